@@ -1,0 +1,2 @@
+/** Roster, programs, placement and tokens, on Raft. */
+package dev.tallymark.catalog;

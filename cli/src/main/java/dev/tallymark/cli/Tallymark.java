@@ -1,0 +1,20 @@
+package dev.tallymark.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point: one program, with a command for each job. */
+@Command(
+    name = "tallymark",
+    description = "Distributed Datalog whose answers are final.",
+    mixinStandardHelpOptions = true,
+    version = "tallymark 0.1.0",
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {})
+public final class Tallymark {
+  private Tallymark() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Tallymark()).execute(arguments));
+  }
+}

@@ -1,0 +1,2 @@
+/** The tallymark command. */
+package dev.tallymark.cli;

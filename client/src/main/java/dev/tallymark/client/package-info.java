@@ -1,0 +1,2 @@
+/** Speaks Tallymark's HTTP interface. */
+package dev.tallymark.client;

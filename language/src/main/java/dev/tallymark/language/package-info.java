@@ -1,0 +1,2 @@
+/** Parses and checks rule programs. */
+package dev.tallymark.language;

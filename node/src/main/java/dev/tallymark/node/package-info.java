@@ -1,0 +1,2 @@
+/** What every node is handed: clock, randomness, network, disk and catalog. */
+package dev.tallymark.node;

@@ -1,0 +1,2 @@
+/** Delays, reorders, duplicates, drops and corrupts messages between nodes. */
+package dev.tallymark.proxy;

@@ -1,0 +1,2 @@
+/** Runs a node on real sockets and disks. */
+package dev.tallymark.server;

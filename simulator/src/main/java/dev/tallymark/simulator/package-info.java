@@ -1,0 +1,2 @@
+/** A whole cluster in one thread, replayable from a seed. */
+package dev.tallymark.simulator;
