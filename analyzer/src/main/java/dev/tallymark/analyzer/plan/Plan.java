@@ -1,0 +1,20 @@
+package dev.tallymark.analyzer.plan;
+
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import java.util.List;
+
+/**
+ * A program laid out to run. Every node derives the same plan from the same source and layout.
+ *
+ * @param stages in a fleet, the first runs at every depot and the others on every shard, and each
+ *     sends only to later ones. In one process there is just one.
+ * @param streams the names of the streams that it reads
+ * @param ticks whether it reads a tick
+ */
+public record Plan(
+    Schema schema,
+    List<Stage> stages,
+    List<Relation> outputs,
+    List<String> streams,
+    boolean ticks) {}

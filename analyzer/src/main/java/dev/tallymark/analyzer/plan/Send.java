@@ -1,0 +1,21 @@
+package dev.tallymark.analyzer.plan;
+
+import java.util.List;
+
+/** Where the tuples of one relation go when they leave a stage. */
+public sealed interface Send {
+  String relation();
+
+  /** To the table of the same name in a later stage, on the shard that the key columns hash to. */
+  record ByKey(String relation, int stage, List<Integer> key) implements Send {}
+
+  /** To the table of the same name in a later stage, on every shard. */
+  record Broadcast(String relation, int stage) implements Send {}
+
+  /**
+   * To the subscribers. Never from a depot, and perhaps from several shards at once.
+   *
+   * @param output the position in {@link Plan#outputs}
+   */
+  record Answer(String relation, int output) implements Send {}
+}

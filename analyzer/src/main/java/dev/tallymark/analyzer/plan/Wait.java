@@ -1,0 +1,33 @@
+package dev.tallymark.analyzer.plan;
+
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.List;
+
+/**
+ * One part of a need, as a formula over variables. A list of waits is met when each one is.
+ *
+ * <p>The time waited for is the least of {@link #through}; if there is none, it is for ever. A term
+ * is evaluated without wrapping around, and one that has no value asks for no wait at all.
+ */
+public sealed interface Wait {
+  List<Term> through();
+
+  /** These depots have closed the stream through that time. */
+  record Close(String stream, Owners owners, List<Term> through) implements Wait {}
+
+  /** Every tick up to that time is known: some finite close has reached it, or none can follow. */
+  record Ticks(List<Term> through) implements Wait {}
+
+  /** Which depots. A name that the roster lacks stands for every depot. */
+  sealed interface Owners {}
+
+  record Every() implements Owners {}
+
+  /** The depot that a variable or a constant names. */
+  record One(Term depot) implements Owners {}
+
+  /** Each {@code depot} that satisfies a body, which reads only relations that never change. */
+  record Group(Variable depot, List<Literal> body) implements Owners {}
+}

@@ -1,0 +1,11 @@
+package dev.tallymark.language.core;
+
+/** One column of a relation. Only a stream's columns have a role. */
+public record Column(String name, Type type, Role role) {
+  public enum Role {
+    PLAIN,
+    OWNER,
+    CLOCK,
+    PRIVATE
+  }
+}

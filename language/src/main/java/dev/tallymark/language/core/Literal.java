@@ -1,0 +1,72 @@
+package dev.tallymark.language.core;
+
+import dev.tallymark.language.core.Term.Variable;
+import java.util.List;
+import java.util.Optional;
+
+/** One subgoal of a body. A body is a conjunction, and its order means nothing. */
+public sealed interface Literal {
+  Span span();
+
+  /**
+   * In a body, each argument is a variable or a constant, and {@code _} is a variable that occurs
+   * once. In a head it may be any term.
+   */
+  record Atom(String relation, List<Term> arguments, Span span) implements Literal {}
+
+  /** {@code =} binds a variable that stands alone on one side, once the other side is known. */
+  record Comparison(Operator operator, Term left, Term right, Span span) implements Literal {}
+
+  /** {@code value = range(from, to, step)}: binds or tests {@code value}. */
+  record Range(Variable value, Term from, Term to, Optional<Term> step, Span span)
+      implements Literal {}
+
+  /** A subgoal that more facts could make false, unless it reads only static relations. */
+  sealed interface Point extends Literal {
+    /** The variables that it takes from the enclosing bodies. All its others are its own. */
+    List<Variable> outer();
+
+    List<Literal> body();
+  }
+
+  /** No binding satisfies the body. */
+  record Negation(List<Variable> outer, List<Literal> body, Span span) implements Point {}
+
+  /**
+   * Binds {@code result}, which nothing else binds, to the fold of {@code target} over the distinct
+   * bindings of {@code over}. The body's other variables only have to exist.
+   *
+   * @param target empty for {@code count}
+   */
+  record Aggregate(
+      Variable result,
+      Fold fold,
+      Optional<Term> target,
+      List<Variable> over,
+      List<Variable> outer,
+      List<Literal> body,
+      Span span)
+      implements Point {}
+
+  enum Fold {
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    MEAN
+  }
+
+  /** {@code MATCH} and {@code CONTAINS} have the pattern on the left, as they are written. */
+  enum Operator {
+    EQUAL,
+    NOT_EQUAL,
+    LESS,
+    LESS_OR_EQUAL,
+    GREATER,
+    GREATER_OR_EQUAL,
+    MATCH,
+    NOT_MATCH,
+    CONTAINS,
+    NOT_CONTAINS
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tallymark.language.core;
+
+import java.util.List;
+
+/**
+ * The fleet's inputs.
+ *
+ * @param streams in order of declaration, each followed by its {@code _late} companion. A stream's
+ *     position here is its number on disk and on the wire.
+ */
+public record Schema(List<Relation> streams, List<Relation> statics) {
+  public static final Schema EMPTY = new Schema(List.of(), List.of());
+
+  /** The number of the stream, or -1. */
+  public int streamNumber(String name) {
+    for (int i = 0; i < streams.size(); i++) {
+      if (streams.get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

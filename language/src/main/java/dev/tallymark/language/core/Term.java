@@ -1,0 +1,24 @@
+package dev.tallymark.language.core;
+
+import java.util.List;
+
+/** A typed expression. Terms carry no place, so equal terms are {@code equals}. */
+public sealed interface Term {
+  Type type();
+
+  /** A name means one variable throughout its rule, inside points too, and has one type. */
+  record Variable(String name, Type type) implements Term {}
+
+  record Symbol(String value) implements Term {
+    @Override
+    public Type type() {
+      return Type.SYMBOL;
+    }
+  }
+
+  /** A number, time or unsigned as it is; a float as its IEEE 754 bits. */
+  record Numeric(long bits, Type type) implements Term {}
+
+  /** Has no value where the functor has none, as in division by zero; nothing is derived then. */
+  record Call(Functor functor, List<Term> arguments, Type type) implements Term {}
+}
