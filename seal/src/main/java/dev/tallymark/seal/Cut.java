@@ -1,0 +1,235 @@
+package dev.tallymark.seal;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How far each depot has closed each stream. Immutable.
+ *
+ * <p>A name that the roster lacks is as far as the slowest depot. That is the language's rule for
+ * unknown names, and it is also true of a depot that has joined unheard of: it joins above the
+ * closes of the depot that carries the news (I7).
+ *
+ * <p>Laws: {@link #includes} is a partial order with {@link #meet} as its greatest lower bound, and
+ * a meet covers a need exactly when both cuts do. There is no join, on purpose: two senders that
+ * have each worked through one cut have not between them worked through both (I3).
+ */
+public final class Cut {
+  /** The close of a stream at a position in the roster. */
+  @FunctionalInterface
+  public interface Closes {
+    long through(int stream, int depot);
+  }
+
+  private final Roster roster;
+  private final long[][] through;
+  private final long[] slowest;
+  private final long horizon;
+
+  /** {@code horizon} is the greatest finite close that any depot has ever made. */
+  public Cut(Roster roster, int streams, long horizon, Closes closes) {
+    this.roster = roster;
+    this.horizon = horizon;
+    through = new long[streams][roster.size()];
+    slowest = new long[streams];
+    for (int stream = 0; stream < streams; stream++) {
+      long least = Time.FOR_EVER;
+      for (int depot = 0; depot < roster.size(); depot++) {
+        through[stream][depot] = closes.through(stream, depot);
+        least = Math.min(least, through[stream][depot]);
+      }
+      slowest[stream] = least;
+    }
+  }
+
+  /** Every depot has closed every stream through one time. */
+  public static Cut level(Roster roster, int streams, long through) {
+    return new Cut(
+        roster, streams, through == Time.FOR_EVER ? Time.NEVER : through, (_, _) -> through);
+  }
+
+  /** This cut after one more close, by a depot of its roster. */
+  public Cut after(int stream, String depot, long time) {
+    int closer = roster.indexOf(depot);
+    Invariant.check(closer >= 0, "only a depot of the roster closes");
+    if (time <= through[stream][closer]) {
+      return this;
+    }
+    long reach = time == Time.FOR_EVER ? horizon : Math.max(horizon, time);
+    return new Cut(
+        roster, streams(), reach, (s, d) -> s == stream && d == closer ? time : through[s][d]);
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public int streams() {
+    return through.length;
+  }
+
+  /** Ticks hold up to here. */
+  public long horizon() {
+    return horizon;
+  }
+
+  /** No tick up to this time is still to come. */
+  public long ticksKnownThrough() {
+    return Arrays.stream(slowest).allMatch(time -> time == Time.FOR_EVER) ? Time.FOR_EVER : horizon;
+  }
+
+  /** How far every depot has closed the stream. */
+  public long through(int stream) {
+    return slowest[stream];
+  }
+
+  public long through(int stream, String depot) {
+    int position = roster.indexOf(depot);
+    return position < 0 ? slowest[stream] : through[stream][position];
+  }
+
+  public long through(int stream, Depots depots) {
+    if (!(depots instanceof Depots.Named(var names))) {
+      return slowest[stream];
+    }
+    long least = Time.FOR_EVER;
+    for (String name : names) {
+      least = Math.min(least, through(stream, name));
+    }
+    return least;
+  }
+
+  /** Whom a need really waits for here: every depot, if it names one that the roster lacks. */
+  public Depots resolve(Depots depots) {
+    boolean known =
+        depots instanceof Depots.Named(var names)
+            && names.stream().allMatch(name -> roster.indexOf(name) >= 0);
+    return known ? depots : Depots.ALL;
+  }
+
+  public boolean covers(Need need) {
+    for (Need.Part part : need.parts()) {
+      if (through(part.stream(), part.depots()) < part.through()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether this cut is nowhere behind the other. */
+  public boolean includes(Cut other) {
+    if (this == other) {
+      return true;
+    }
+    Roster both = roster.and(other.roster);
+    for (int stream = 0; stream < streams(); stream++) {
+      for (int depot = 0; depot < both.size(); depot++) {
+        if (at(both, stream, depot) < other.at(both, stream, depot)) {
+          return false;
+        }
+      }
+    }
+    return ticksKnownThrough() >= other.ticksKnownThrough();
+  }
+
+  public Cut meet(Cut other) {
+    if (this == other) {
+      return this;
+    }
+    Roster both = roster.and(other.roster);
+    Cut left = on(both);
+    Cut right = other.on(both);
+    return new Cut(
+        both,
+        streams(),
+        Math.min(horizon, other.horizon),
+        (s, d) -> Math.min(left.through[s][d], right.through[s][d]));
+  }
+
+  private Cut on(Roster wider) {
+    return wider.equals(roster)
+        ? this
+        : new Cut(wider, streams(), horizon, (s, d) -> at(wider, s, d));
+  }
+
+  // A wider roster of the same size is the same roster.
+  private long at(Roster wider, int stream, int depot) {
+    return wider.size() == roster.size()
+        ? through[stream][depot]
+        : through(stream, wider.names().get(depot));
+  }
+
+  /** The whole cut, roster and all. */
+  public void write(Out out) {
+    out.list(roster.names(), (name, o) -> o.text(name));
+    writeCloses(out);
+  }
+
+  public static Cut read(In in) {
+    return readCloses(new Roster(in.list(In::text)), in);
+  }
+
+  /** For a reader that has the roster: each stream as a base time with exceptions (I6). */
+  public void writeCloses(Out out) {
+    out.signed(horizon).natural(streams());
+    for (long[] closes : through) {
+      long base = majority(closes);
+      out.signed(base).natural(Arrays.stream(closes).filter(time -> time != base).count());
+      for (int depot = 0; depot < closes.length; depot++) {
+        if (closes[depot] != base) {
+          out.natural(depot).signed(closes[depot] - base);
+        }
+      }
+    }
+  }
+
+  public static Cut readCloses(Roster roster, In in) {
+    long horizon = in.signed();
+    List<long[]> closes = in.list(_ -> readStream(roster, in));
+    return new Cut(roster, closes.size(), horizon, (s, d) -> closes.get(s)[d]);
+  }
+
+  private static long[] readStream(Roster roster, In in) {
+    long base = in.signed();
+    long[] closes = new long[roster.size()];
+    Arrays.fill(closes, base);
+    for (int exceptions = in.index(); exceptions > 0; exceptions--) {
+      int depot = in.index();
+      if (depot >= closes.length) {
+        throw new In.Malformed("a depot beyond the roster");
+      }
+      closes[depot] = base + in.signed();
+    }
+    return closes;
+  }
+
+  // Boyer and Moore's vote. Without a majority any of the times will do.
+  private static long majority(long[] times) {
+    long leader = times[0];
+    int lead = 0;
+    for (long time : times) {
+      leader = lead == 0 ? time : leader;
+      lead += time == leader ? 1 : -1;
+    }
+    return leader;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof Cut cut
+            && horizon == cut.horizon
+            && roster.equals(cut.roster)
+            && Arrays.deepEquals(through, cut.through));
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(slowest);
+  }
+
+  @Override
+  public String toString() {
+    return "Cut" + roster.names() + Arrays.deepToString(through) + " horizon " + horizon;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tallymark.seal;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Whose closes a need asks for. */
+public sealed interface Depots {
+  Depots ALL = new All();
+
+  record All() implements Depots {}
+
+  /** Sorted, and without repeats. */
+  record Named(List<String> names) implements Depots {}
+
+  static Depots named(Collection<String> names) {
+    return new Named(List.copyOf(new TreeSet<>(names)));
+  }
+
+  default boolean includes(Depots other) {
+    return switch (this) {
+      case All _ -> true;
+      case Named(var names) ->
+          other instanceof Named(var others)
+              && others.stream().allMatch(name -> Collections.binarySearch(names, name) >= 0);
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tallymark.seal;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The closes that an answer waits for: which streams, from which depots, through what time.
+ *
+ * <p>Laws: {@link #and} is idempotent, commutative and associative, with {@link #NOTHING} as its
+ * unit; and a cut covers {@code a.and(b)} exactly when it covers both.
+ *
+ * @param parts in one canonical order; each depot is named only at its latest time for a stream
+ */
+public record Need(List<Part> parts) {
+  public static final Need NOTHING = new Need(List.of());
+
+  /** {@code stream} is a number in the schema. */
+  public record Part(int stream, long through, Depots depots) {}
+
+  private static final Comparator<Part> LATEST_FIRST =
+      Comparator.comparingInt(Part::stream)
+          .thenComparing(Part::through, Comparator.reverseOrder())
+          .thenComparing(part -> part.depots() instanceof Depots.Named);
+
+  public static Need of(Collection<Part> parts) {
+    var sorted =
+        parts.stream().filter(part -> part.through() != Time.NEVER).sorted(LATEST_FIRST).toList();
+    var kept = new ArrayList<Part>();
+    var named = new HashSet<String>();
+    int stream = -1;
+    boolean all = false;
+    for (Part part : sorted) {
+      if (part.stream() != stream) {
+        stream = part.stream();
+        all = false;
+        named.clear();
+      }
+      if (all) {
+        continue;
+      }
+      if (!(part.depots() instanceof Depots.Named(var names))) {
+        all = true;
+        kept.add(part);
+        continue;
+      }
+      var fresh = new ArrayList<>(names);
+      fresh.removeIf(name -> !named.add(name));
+      if (!kept.isEmpty()
+          && kept.getLast() instanceof Part(int s, long through, Depots.Named(var others))
+          && s == stream
+          && through == part.through()) {
+        fresh.addAll(others);
+        kept.removeLast();
+      }
+      if (!fresh.isEmpty()) {
+        kept.add(new Part(stream, part.through(), Depots.named(fresh)));
+      }
+    }
+    return new Need(List.copyOf(kept));
+  }
+
+  public Need and(Need other) {
+    if (other.parts.isEmpty() || equals(other)) {
+      return this;
+    }
+    return parts.isEmpty()
+        ? other
+        : of(Stream.concat(parts.stream(), other.parts.stream()).toList());
+  }
+
+  public void write(Out out) {
+    out.natural(parts.size());
+    for (Part part : parts) {
+      out.natural(part.stream()).signed(part.through());
+      // No part names nobody, so the empty list is free to mean all.
+      out.list(
+          part.depots() instanceof Depots.Named(var names) ? names : List.<String>of(),
+          (name, o) -> o.text(name));
+    }
+  }
+
+  public static Need read(In in) {
+    List<Part> parts = in.list(Need::readPart);
+    return parts.isEmpty() ? NOTHING : new Need(parts);
+  }
+
+  private static Part readPart(In in) {
+    int stream = in.index();
+    long through = in.signed();
+    List<String> names = in.list(In::text);
+    return new Part(stream, through, names.isEmpty() ? Depots.ALL : Depots.named(names));
+  }
+}

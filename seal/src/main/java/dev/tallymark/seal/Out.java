@@ -1,0 +1,90 @@
+package dev.tallymark.seal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Writes the compact binary form that {@link In} reads. */
+public final class Out {
+  private byte[] bytes = new byte[64];
+  private int size;
+
+  public Out octet(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public Out flag(boolean value) {
+    return octet(value ? 1 : 0);
+  }
+
+  /** Seven bits a byte: short for small values that are not negative. */
+  public Out natural(long value) {
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      octet((int) rest | 0x80);
+    }
+    return octet((int) rest);
+  }
+
+  /** Short for values near zero, of either sign. */
+  public Out signed(long value) {
+    return natural((value << 1) ^ (value >> 63));
+  }
+
+  /** Eight bytes, the highest first, so that keys sort by it when it is not negative. */
+  public Out fixed(long value) {
+    for (int shift = 56; shift >= 0; shift -= 8) {
+      octet((int) (value >>> shift));
+    }
+    return this;
+  }
+
+  public Out raw(byte[] value, int from, int length) {
+    reserve(length);
+    System.arraycopy(value, from, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  public Out raw(byte[] value) {
+    return raw(value, 0, value.length);
+  }
+
+  public Out bytes(byte[] value) {
+    return natural(value.length).raw(value);
+  }
+
+  public Out text(String value) {
+    return bytes(value.getBytes(UTF_8));
+  }
+
+  public <T> Out list(Collection<T> items, BiConsumer<T, Out> write) {
+    natural(items.size());
+    for (T item : items) {
+      write.accept(item, this);
+    }
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+  }
+}
