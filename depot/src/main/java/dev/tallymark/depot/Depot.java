@@ -1,0 +1,47 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.node.Health;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** What a depot's clients can ask of any of its members. Each call is answered once, and soon. */
+public interface Depot {
+  sealed interface Reply {}
+
+  /**
+   * Durable on both members. {@code late} are the positions of the facts that were kept as late.
+   */
+  record Acked(int count, List<Integer> late) implements Reply {}
+
+  /** Nothing was stored, because the facts at these positions are late. */
+  record Late(List<Integer> late) implements Reply {}
+
+  /** Durable on both members: each stream asked for is closed through at least this time. */
+  record Closed(long through) implements Reply {}
+
+  /** Nothing was done, and asking again will not help. */
+  record Refused(String reason) implements Reply {}
+
+  /** Too much is under way. Ask again. */
+  record Overloaded() implements Reply {}
+
+  /** It may or may not take effect. Ask again. */
+  record Unavailable(String reason) implements Reply {}
+
+  /** Some facts, and where to go on from if there may be more. */
+  record Page(List<byte[]> rows, Optional<byte[]> next) {}
+
+  /** All or nothing. The rows are well typed and the depot's own, in the form of {@code Values}. */
+  void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
+
+  void close(long through, List<Integer> streams, Consumer<Reply> done);
+
+  /**
+   * Committed facts, for an audit: start with no {@code from}. The pages have every fact that was
+   * acknowledged before the first was asked for. Empty if the member cannot be sure of that.
+   */
+  void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done);
+
+  Health health();
+}

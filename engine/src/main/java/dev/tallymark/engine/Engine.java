@@ -1,0 +1,70 @@
+package dev.tallymark.engine;
+
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Cut;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Evaluates one stage of a plan, incrementally. Facts, tuples and cuts go in, in any order and any
+ * number of times; what it sends is in the model for good. It has no thread, clock or I/O.
+ */
+public interface Engine {
+
+  /** Takes what leaves the stage, during {@link #run}. {@code send} is a position in its sends. */
+  @FunctionalInterface
+  interface Sink {
+    void accept(int send, Tuple tuple);
+  }
+
+  /** A depot that has yet to close a stream, and the earliest time that a candidate needs of it. */
+  record Holdup(String depot, int stream, long needed) {}
+
+  /**
+   * What an engine is made from.
+   *
+   * @param statics the tuples of each static or input relation, in the form of {@link Values}
+   * @param since facts with an earlier clock are ignored, and ticks start here
+   */
+  record Setup(Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since) {}
+
+  /** A fact of the stream with that number. Ignored if the stage does not read the stream. */
+  void fact(int stream, byte[] values);
+
+  /** A tuple from an earlier stage. Dropped as a repeat if what it follows from is forgotten. */
+  void receive(String relation, Tuple tuple);
+
+  /**
+   * The engine has now been given every fact and tuple that follows from this cut. Cuts need not
+   * grow, since twins overtake each other: a need is met only by one cut that covers all of it, and
+   * state is forgotten only along a chain of growing cuts. Before the first cut no {@code Decide}
+   * step decides anything.
+   */
+  void advance(Cut cut);
+
+  /**
+   * Works for about this many probes and tuples at most.
+   *
+   * @return whether nothing is left to do
+   */
+  boolean run(long fuel);
+
+  /** The last cut given for which everything that follows from it has been sent. */
+  Optional<Cut> finished();
+
+  /** Who holds the pending candidates back, as seen from a cut. */
+  List<Holdup> holdups(Cut cut);
+
+  /** Writes all state, so that an equal engine can be made. Only when nothing is left to do. */
+  void save(OutputStream out) throws IOException;
+
+  /** About how much memory the state takes. */
+  long stateBytes();
+
+  /** How often a functor had no value, as in division by zero. */
+  long undefinedResults();
+}

@@ -1,0 +1,89 @@
+package dev.tallymark.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The one binary form of a tuple's values: in depots' logs, on the wire and among the answers.
+ * Equal tuples have equal bytes, and the bytes can be read without knowing the relation.
+ *
+ * <p>Each value starts with a byte that holds a bit for "symbol", six bits of a number, and a bit
+ * for "more follows as a natural". That number is a symbol's length, and its UTF-8 comes next; or
+ * else it is the zigzag form of the value's 64 bits.
+ */
+public final class Values {
+  private static final int SYMBOL = 0x40;
+  private static final int MORE = 0x80;
+  private static final int LOW_BITS = 6;
+  private static final int LOW = (1 << LOW_BITS) - 1;
+
+  private Values() {}
+
+  /** Each value is a {@code String}, a {@code Long} or a {@code Double}. */
+  public static byte[] encode(List<?> values) {
+    var out = new Out();
+    for (Object value : values) {
+      switch (value) {
+        case String symbol -> writeSymbol(out, symbol.getBytes(UTF_8));
+        case Long number -> writeNumber(out, number);
+        case Double real -> writeNumber(out, bits(real));
+        default -> throw new IllegalArgumentException("not a value: " + value.getClass());
+      }
+    }
+    return out.toBytes();
+  }
+
+  /** Each value is a {@code String}, or a {@code Long} with a number or a float's bits. */
+  public static List<Object> decode(byte[] values) {
+    var decoded = new ArrayList<Object>();
+    for (var in = new In(values); in.hasMore(); ) {
+      int first = in.octet();
+      long number = (first & LOW) | ((first & MORE) == 0 ? 0 : in.natural() << LOW_BITS);
+      decoded.add(
+          (first & SYMBOL) == 0
+              ? (Object) ((number >>> 1) ^ -(number & 1))
+              : new String(in.raw(number), UTF_8));
+    }
+    return decoded;
+  }
+
+  /** A float's bits, with one zero and one NaN, so that equal floats are equal tuples. */
+  public static long bits(double value) {
+    return Double.doubleToLongBits(value + 0.0);
+  }
+
+  public static void writeNumber(Out out, long number) {
+    head(out, 0, (number << 1) ^ (number >> 63));
+  }
+
+  public static void writeSymbol(Out out, byte[] utf8) {
+    head(out, SYMBOL, utf8.length);
+    out.raw(utf8);
+  }
+
+  /** The shard that a tuple belongs to. With no key it is the first, which gathers. */
+  public static int shardOf(byte[] values, List<Integer> key, int shards) {
+    if (shards == 1 || key.isEmpty()) {
+      return 0;
+    }
+    List<Object> decoded = decode(values);
+    long hash = 0;
+    for (int column : key) {
+      hash = (hash + decoded.get(column).hashCode()) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 29;
+    }
+    return (int) ((hash >>> 32) * shards >>> 32);
+  }
+
+  private static void head(Out out, int kind, long number) {
+    long high = number >>> LOW_BITS;
+    out.octet(kind | ((int) number & LOW) | (high == 0 ? 0 : MORE));
+    if (high != 0) {
+      out.natural(high);
+    }
+  }
+}

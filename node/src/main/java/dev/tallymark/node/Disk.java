@@ -1,0 +1,46 @@
+package dev.tallymark.node;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's own storage: keys in unsigned byte order, each starting with its {@link Space}.
+ *
+ * <p>Batches are atomic and are read back at once. A power cut keeps a prefix of them, which
+ * includes all that were synced. Any call may throw a {@link Failure}. Nodes do not catch it: the
+ * host ends the node as if it had crashed and starts it again, on an empty disk if need be.
+ */
+public interface Disk {
+  final class Failure extends RuntimeException {
+    public enum Kind {
+      FULL,
+      CORRUPT
+    }
+
+    private final Kind kind;
+
+    public Failure(Kind kind, String message) {
+      super(message);
+      this.kind = kind;
+    }
+
+    public Kind kind() {
+      return kind;
+    }
+  }
+
+  record Item(byte[] key, byte[] value) {}
+
+  byte @Nullable [] get(byte[] key);
+
+  /**
+   * The first items with {@code from <= key < to}. It stops after {@code maxItems}, or after the
+   * item that brings keys and values to {@code maxBytes}.
+   */
+  List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes);
+
+  void write(Batch batch);
+
+  /** Calls back, later and on the node's thread, once every batch written so far is durable. */
+  void sync(Runnable done);
+}

@@ -1,0 +1,21 @@
+package dev.tallymark.node;
+
+/**
+ * Whole messages between nodes. One may be lost, delayed, reordered or repeated; one that was
+ * corrupted fails the checksum of its {@link Envelope} and is never handed on.
+ */
+public interface Network {
+  /** The largest body that can be sent. */
+  int MAX_BODY_BYTES = 40 << 20;
+
+  @FunctionalInterface
+  interface Listener {
+    void receive(String from, byte[] body);
+  }
+
+  /** Never blocks, and never calls a listener before it returns. A node may send to itself. */
+  void send(String to, Topic topic, byte[] body);
+
+  /** One listener for each topic. A message that it finds malformed is dropped. */
+  void listen(Topic topic, Listener listener);
+}

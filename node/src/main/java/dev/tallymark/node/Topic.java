@@ -1,0 +1,17 @@
+package dev.tallymark.node;
+
+/** The protocols that share the network. The order is part of the wire format. */
+public enum Topic {
+  /** Between the members of one depot; never leaves the site. */
+  PAIR,
+  /** Raft, between the catalog's members. */
+  RAFT,
+  /** Between the catalog and the nodes that follow it. */
+  CATALOG,
+  /** Tuples and seals, from a flow's sender. */
+  FLOW,
+  /** Openings and acknowledgements, from a flow's receiver. */
+  FLOW_REPLY,
+  /** Between tally nodes: who holds a program back. */
+  WAITING
+}

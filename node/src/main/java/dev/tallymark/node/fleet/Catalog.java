@@ -1,0 +1,29 @@
+package dev.tallymark.node.fleet;
+
+import java.util.function.Consumer;
+
+/** The catalog, as any node sees it. Nothing on the data path waits for it. */
+public interface Catalog {
+  enum Outcome {
+    CHANGED,
+    ALREADY_SO,
+    REFUSED,
+    /** No quorum answered in time. The change may still happen. */
+    UNKNOWN
+  }
+
+  /** The newest version that this node has. It is committed, but may be old. */
+  Fleet current();
+
+  /** Called with each newer version that the node learns, perhaps skipping some. */
+  void watch(Consumer<Fleet> watcher);
+
+  /** Calls back once. Unless the outcome is unknown, {@link #current} reflects it by then. */
+  void propose(Change change, Consumer<Outcome> done);
+
+  /**
+   * Calls back once, and soon: with true if {@link #current} now has every change made before this
+   * call, or with false if no quorum could say so.
+   */
+  void refresh(Consumer<Boolean> done);
+}

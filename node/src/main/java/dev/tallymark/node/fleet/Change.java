@@ -1,0 +1,30 @@
+package dev.tallymark.node.fleet;
+
+import java.util.List;
+
+/** A request to change the catalog. Each is safe to make twice. */
+public sealed interface Change {
+  /**
+   * Refused if the name holds another program. Without {@code exactSince}, any since is the same.
+   */
+  record AddProgram(String name, String source, long since, boolean exactSince) implements Change {}
+
+  record RemoveProgram(long id) implements Change {}
+
+  /** Refused if the depot has had another log. */
+  record CreateLog(String depot, long log) implements Change {}
+
+  /**
+   * Refused unless the site is still at {@code epoch}. A member that is left out becomes a spare.
+   */
+  record ChangePair(String depot, long epoch, String owner, String replica) implements Change {}
+
+  /** A new depot, which takes no facts until it is admitted. */
+  record AddSite(String depot, List<String> nodes, String tokenHash) implements Change {}
+
+  /** The news of the depot is committed in another's log. Refused if it was admitted before. */
+  record Admit(String depot, long joinedAt) implements Change {}
+
+  /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
+  record ReplaceTwin(int shard, String lost, String replacement) implements Change {}
+}

@@ -1,0 +1,73 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Need;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** What clients can ask of any tally node. Programs come and go through the catalog. */
+public interface Tally {
+  /** What a subscriber is told. {@code cursor} resumes after it, at any tally node. */
+  sealed interface Event {
+    String cursor();
+  }
+
+  /** {@code seal} names the evidence, and is empty if the answer needed nothing. */
+  record Answer(Relation relation, byte[] values, Need need, Optional<String> seal, String cursor)
+      implements Event {}
+
+  record Progress(long through, String cursor) implements Event {}
+
+  /**
+   * A place in a program's answers. It holds no backlog: a slow subscriber reads the disk later.
+   */
+  interface Subscription {
+    /** The next events, about {@code max} at most. After none, the subscriber will be woken. */
+    List<Event> poll(int max);
+
+    /** Whether the program has been removed. */
+    boolean ended();
+
+    void cancel();
+  }
+
+  /** {@code through} is how far the depot has closed, and {@code needed} how far it has to next. */
+  record Waiting(String depot, String stream, long through, long needed) {}
+
+  record Witness(String depot, String stream, Mark mark) {}
+
+  sealed interface Evidence {}
+
+  record Marks(List<Witness> marks) implements Evidence {}
+
+  /** No node made this id. */
+  record NoSuchSeal() implements Evidence {}
+
+  /** Its program has been removed. */
+  record Gone() implements Evidence {}
+
+  /** This node has not received it yet. Ask again. */
+  record NotHereYet() implements Evidence {}
+
+  /**
+   * All answers so far and then live ones, or those after a cursor.
+   *
+   * @param wake called, later, when a poll that gave nothing is worth repeating
+   * @throws IllegalArgumentException if no node made the cursor
+   */
+  Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake);
+
+  /** Furthest behind first. Calls back once, with nothing if some shard could not be asked. */
+  void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done);
+
+  Evidence evidence(String seal);
+
+  /** Why this node has stopped evaluating the program, if it has. */
+  Optional<String> suspended(Deployment program);
+
+  Health health();
+}
