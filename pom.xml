@@ -15,6 +15,7 @@
     <module>seal</module>
     <module>engine</module>
     <module>node</module>
+    <module>fakes</module>
     <module>depot</module>
     <module>tally</module>
     <module>catalog</module>

@@ -32,5 +32,10 @@
       <artifactId>tallymark-oracle</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-fakes</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,209 @@
+package dev.tallymark.fakes;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Disk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A disk in memory. It remembers how to undo each batch until that has been synced. */
+public final class FakeDisk {
+  /** What a disk held at some moment. */
+  public record Copy(NavigableMap<byte[], byte[]> items) {}
+
+  private record Undo(byte[] key, byte @Nullable [] value) {}
+
+  private final World world;
+  private final RandomGenerator random;
+  private final Deque<List<Undo>> unsynced = new ArrayDeque<>();
+  private NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
+  private Consumer<Batch> observer = _ -> {};
+  private long written;
+  private long syncs;
+  private long lastSyncEnds;
+  private long minSyncMillis = 1;
+  private long maxSyncMillis = 3;
+  private boolean full;
+  private boolean corrupt;
+
+  FakeDisk(World world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  public void setSyncMillis(long min, long max) {
+    minSyncMillis = min;
+    maxSyncMillis = max;
+  }
+
+  /** While it is full, a write ends the node, which the world then starts again. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** The next read ends the node, which the world then starts again on an empty disk. */
+  public void corruptBlock() {
+    corrupt = true;
+  }
+
+  /** Whether a corrupt block lies in wait. */
+  public boolean isCorrupt() {
+    return corrupt;
+  }
+
+  /** Shows each batch as it is written. */
+  public void observe(Consumer<Batch> observer) {
+    this.observer = observer;
+  }
+
+  /** Everything, synced or not. A view, to look at. */
+  public NavigableMap<byte[], byte[]> items() {
+    return Collections.unmodifiableNavigableMap(items);
+  }
+
+  /** What the worst power cut would leave under this key. */
+  public byte @Nullable [] durable(byte[] key) {
+    for (List<Undo> batch : unsynced) {
+      for (Undo undo : batch) {
+        if (Arrays.equals(undo.key, key)) {
+          return undo.value;
+        }
+      }
+    }
+    return items.get(key);
+  }
+
+  public Copy copy() {
+    return new Copy(new TreeMap<>(items));
+  }
+
+  /** What the worst power cut would leave. */
+  public Copy durableCopy() {
+    var copy = new TreeMap<>(items);
+    unsynced.reversed().forEach(batch -> undo(batch, copy));
+    return new Copy(copy);
+  }
+
+  public long syncs() {
+    return syncs;
+  }
+
+  void losePower() {
+    // Losing all of them is the hardest case, so it gets more than its share.
+    int lost = random.nextBoolean() ? unsynced.size() : random.nextInt(unsynced.size() + 1);
+    for (int i = 0; i < lost; i++) {
+      undo(unsynced.removeLast(), items);
+      world.count(Fault.WRITE_LOST);
+    }
+    unsynced.clear();
+  }
+
+  void replace(NavigableMap<byte[], byte[]> contents) {
+    items = new TreeMap<>(contents);
+    unsynced.clear();
+    corrupt = false;
+  }
+
+  Disk open(Clock clock) {
+    return new Disk() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        checkReadable();
+        byte[] value = items.get(key);
+        return value == null ? null : value.clone();
+      }
+
+      @Override
+      public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+        checkReadable();
+        var found = new ArrayList<Item>();
+        long bytes = 0;
+        for (var item : range(from, to).entrySet()) {
+          if (found.size() >= maxItems || bytes >= maxBytes) {
+            break;
+          }
+          found.add(new Item(item.getKey().clone(), item.getValue().clone()));
+          bytes += item.getKey().length + item.getValue().length;
+        }
+        return found;
+      }
+
+      @Override
+      public void write(Batch batch) {
+        apply(batch);
+      }
+
+      @Override
+      public void sync(Runnable done) {
+        long covered = written;
+        syncs++;
+        lastSyncEnds =
+            Math.max(lastSyncEnds, world.now() + random.nextLong(minSyncMillis, maxSyncMillis + 1));
+        clock.after(
+            lastSyncEnds - world.now(),
+            () -> {
+              while (unsynced.size() > written - covered) {
+                unsynced.removeFirst();
+              }
+              done.run();
+            });
+      }
+    };
+  }
+
+  private void checkReadable() {
+    if (corrupt) {
+      world.count(Fault.CORRUPT_BLOCK);
+      throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "a block fails its checksum");
+    }
+  }
+
+  private void apply(Batch batch) {
+    if (full) {
+      world.count(Fault.FULL_DISK);
+      throw new Disk.Failure(Disk.Failure.Kind.FULL, "no space left");
+    }
+    observer.accept(batch);
+    var undos = new ArrayList<Undo>(batch.edits().size());
+    for (Batch.Edit edit : batch.edits()) {
+      switch (edit) {
+        case Batch.Put(byte[] key, byte[] value) -> {
+          byte[] own = key.clone();
+          undos.add(new Undo(own, items.put(own, value.clone())));
+        }
+        case Batch.Delete(byte[] key) -> undos.add(new Undo(key.clone(), items.remove(key)));
+        case Batch.DeleteRange(byte[] from, byte[] to) -> {
+          Map<byte[], byte[]> range = range(from, to);
+          range.forEach((key, value) -> undos.add(new Undo(key, value)));
+          range.clear();
+        }
+      }
+    }
+    unsynced.add(undos);
+    written++;
+  }
+
+  private Map<byte[], byte[]> range(byte[] from, byte[] to) {
+    return items.subMap(from, Arrays.compareUnsigned(from, to) < 0 ? to : from);
+  }
+
+  private static void undo(List<Undo> batch, Map<byte[], byte[]> items) {
+    for (Undo undo : batch.reversed()) {
+      if (undo.value == null) {
+        items.remove(undo.key);
+      } else {
+        items.put(undo.key, undo.value);
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.tallymark.fakes;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Network;
+import dev.tallymark.seal.Invariant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** Carries whole messages between the machines of a {@link World}, as badly as it is told to. */
+public final class FakeNetwork {
+  /** Now and then a message that was held back turns up long after everyone has moved on. */
+  private static final double STRAGGLER_CHANCE = 0.02;
+
+  private static final long STRAGGLER_MILLIS = 10_000;
+
+  private record Link(String from, String to) {}
+
+  private final World world;
+  private final RandomGenerator random;
+  private final Map<Link, long[]> lastArrivals = new HashMap<>();
+  private final List<Predicate<Envelope>> cuts = new ArrayList<>();
+  private final List<Consumer<Envelope>> taps = new ArrayList<>();
+  private Weather weather = Weather.CALM;
+  private long messages;
+  private long bytes;
+
+  FakeNetwork(World world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Loses the messages that match, those under way too. Running the result mends this cut. */
+  public Runnable lose(Predicate<Envelope> which) {
+    cuts.add(which);
+    return () -> cuts.remove(which);
+  }
+
+  public Runnable cutOneWay(Collection<String> from, Collection<String> to) {
+    return lose(message -> from.contains(message.from()) && to.contains(message.to()));
+  }
+
+  public Runnable cut(Collection<String> these, Collection<String> those) {
+    return lose(
+        message ->
+            (these.contains(message.from()) && those.contains(message.to()))
+                || (those.contains(message.from()) && these.contains(message.to())));
+  }
+
+  /** These nodes reach each other, and nobody else. */
+  public Runnable isolate(Collection<String> nodes) {
+    return lose(message -> nodes.contains(message.from()) != nodes.contains(message.to()));
+  }
+
+  /** Mends every cut and calms the weather. */
+  public void heal() {
+    cuts.clear();
+    weather = Weather.CALM;
+  }
+
+  /** Shows each message as it is sent, whatever becomes of it. */
+  public void tap(Consumer<Envelope> tap) {
+    taps.add(tap);
+  }
+
+  public long messages() {
+    return messages;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  void send(Envelope message) {
+    Invariant.check(message.body().length <= Network.MAX_BODY_BYTES, "a message fits the network");
+    messages++;
+    bytes += message.body().length;
+    world.note(Arrays.hashCode(message.body()) * 31L + message.to().hashCode());
+    taps.forEach(tap -> tap.accept(message));
+    if (message.from().equals(message.to())) {
+      arrive(0, message);
+      return;
+    }
+    if (isCut(message) || fires(weather.drop(), Fault.DROPPED)) {
+      return;
+    }
+    if (fires(weather.corrupt(), Fault.CORRUPTED)) {
+      byte[] frame = message.encode();
+      frame[random.nextInt(frame.length)] ^= (byte) random.nextInt(1, 256);
+      Envelope.decode(frame).ifPresent(damaged -> arrive(1, damaged));
+      return;
+    }
+    long delay = random.nextLong(weather.minDelayMillis(), weather.maxDelayMillis() + 1);
+    if (delay > Weather.CALM.maxDelayMillis()) {
+      world.count(Fault.DELAYED);
+    }
+    long[] last =
+        lastArrivals.computeIfAbsent(new Link(message.from(), message.to()), _ -> new long[1]);
+    long inOrder = Math.max(delay, last[0] - world.now());
+    if (fires(weather.reorder(), Fault.REORDERED)) {
+      arrive(inOrder + holdBack(), message);
+    } else {
+      last[0] = world.now() + inOrder;
+      arrive(inOrder, message);
+    }
+    if (fires(weather.duplicate(), Fault.DUPLICATED)) {
+      arrive(inOrder + holdBack(), message);
+    }
+  }
+
+  private long holdBack() {
+    return 1
+        + random.nextLong(
+            random.nextDouble() < STRAGGLER_CHANCE
+                ? STRAGGLER_MILLIS
+                : weather.maxDelayMillis() + 20);
+  }
+
+  private void arrive(long delay, Envelope message) {
+    byte[] body = message.body().clone();
+    world.after(
+        delay,
+        () -> {
+          Machine<?> receiver = world.machine(message.to());
+          if (receiver != null && !isCut(message)) {
+            receiver.deliver(message.from(), message.topic(), body);
+          }
+        });
+  }
+
+  private boolean isCut(Envelope message) {
+    for (Predicate<Envelope> cut : cuts) {
+      if (cut.test(message)) {
+        world.count(Fault.CUT_OFF);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean fires(double chance, Fault fault) {
+    boolean fires = chance > 0 && random.nextDouble() < chance;
+    if (fires) {
+      world.count(fault);
+    }
+    return fires;
+  }
+}

@@ -1,0 +1,207 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.node.fleet.Catalog.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What a change makes of a fleet. The version rises by one if it changed, and not otherwise. */
+public record Transition(Fleet fleet, Outcome outcome) {
+  public static Transition of(Fleet fleet, Change change) {
+    return switch (change) {
+      case Change.AddProgram add -> addProgram(fleet, add);
+      case Change.RemoveProgram(long id) -> removeProgram(fleet, id);
+      case Change.CreateLog create -> createLog(fleet, create);
+      case Change.ChangePair pair -> changePair(fleet, pair);
+      case Change.AddSite add -> addSite(fleet, add);
+      case Change.Admit admit -> admit(fleet, admit);
+      case Change.ReplaceTwin replace -> replaceTwin(fleet, replace);
+    };
+  }
+
+  private static Transition addProgram(Fleet fleet, Change.AddProgram add) {
+    Deployment held = fleet.programs().get(add.name());
+    if (held != null) {
+      return unchanged(
+          fleet,
+          held.source().equals(add.source()) && (!add.exactSince() || held.since() == add.since()));
+    }
+    var program = new Deployment(fleet.version() + 1, add.name(), add.source(), add.since());
+    return withPrograms(fleet, with(fleet.programs(), add.name(), program));
+  }
+
+  private static Transition removeProgram(Fleet fleet, long id) {
+    var programs = new TreeMap<>(fleet.programs());
+    return programs.values().removeIf(program -> program.id() == id)
+        ? withPrograms(fleet, Collections.unmodifiableSortedMap(programs))
+        : unchanged(fleet, true);
+  }
+
+  private static Transition createLog(Fleet fleet, Change.CreateLog create) {
+    Site site = fleet.sites().get(create.depot());
+    var log = OptionalLong.of(create.log());
+    if (site == null || site.log().isPresent()) {
+      return unchanged(fleet, site != null && site.log().equals(log));
+    }
+    return withSite(
+        fleet,
+        new Site(
+            site.depot(),
+            site.epoch(),
+            site.owner(),
+            site.replica(),
+            site.spares(),
+            log,
+            site.joinedAt()),
+        fleet.tokens());
+  }
+
+  private static Transition changePair(Fleet fleet, Change.ChangePair change) {
+    Site site = fleet.sites().get(change.depot());
+    List<String> pair = List.of(change.owner(), change.replica());
+    if (site == null
+        || change.owner().equals(change.replica())
+        || !site.nodes().containsAll(pair)) {
+      return unchanged(fleet, false);
+    }
+    if (site.epoch() != change.epoch()) {
+      return unchanged(
+          fleet,
+          site.epoch() == change.epoch() + 1 && pair.equals(List.of(site.owner(), site.replica())));
+    }
+    // One that was just left out is the least likely to be well, so it goes last.
+    List<String> spares =
+        Stream.concat(site.spares().stream(), Stream.of(site.owner(), site.replica()))
+            .filter(node -> !pair.contains(node))
+            .toList();
+    return withSite(
+        fleet,
+        new Site(
+            site.depot(),
+            site.epoch() + 1,
+            change.owner(),
+            change.replica(),
+            spares,
+            site.log(),
+            site.joinedAt()),
+        fleet.tokens());
+  }
+
+  private static Transition addSite(Fleet fleet, Change.AddSite add) {
+    var nodes = new TreeSet<>(add.nodes());
+    var grant = new Grant.Depot(add.depot());
+    Site held = fleet.sites().get(add.depot());
+    if (held != null) {
+      return unchanged(
+          fleet,
+          nodes.equals(new TreeSet<>(held.nodes()))
+              && grant.equals(fleet.tokens().get(add.tokenHash())));
+    }
+    boolean taken =
+        Stream.concat(
+                fleet.tallies().stream(),
+                fleet.sites().values().stream().flatMap(site -> site.nodes().stream()))
+            .anyMatch(nodes::contains);
+    if (taken
+        || nodes.size() < 2
+        || nodes.size() != add.nodes().size()
+        || fleet.tokens().containsKey(add.tokenHash())) {
+      return unchanged(fleet, false);
+    }
+    List<String> spares = List.copyOf(add.nodes().subList(2, nodes.size()));
+    return withSite(
+        fleet,
+        new Site(
+            add.depot(),
+            0,
+            add.nodes().get(0),
+            add.nodes().get(1),
+            spares,
+            OptionalLong.empty(),
+            OptionalLong.empty()),
+        with(fleet.tokens(), add.tokenHash(), grant));
+  }
+
+  private static Transition admit(Fleet fleet, Change.Admit admit) {
+    Site site = fleet.sites().get(admit.depot());
+    var at = OptionalLong.of(admit.joinedAt());
+    if (site == null || site.joinedAt().isPresent()) {
+      return unchanged(fleet, site != null && site.joinedAt().equals(at));
+    }
+    return withSite(
+        fleet,
+        new Site(
+            site.depot(),
+            site.epoch(),
+            site.owner(),
+            site.replica(),
+            site.spares(),
+            site.log(),
+            at),
+        fleet.tokens());
+  }
+
+  private static Transition replaceTwin(Fleet fleet, Change.ReplaceTwin replace) {
+    if (replace.shard() < 0
+        || replace.shard() >= fleet.shards().size()
+        || !fleet.tallies().contains(replace.replacement())) {
+      return unchanged(fleet, false);
+    }
+    var twins = new ArrayList<>(fleet.shards().get(replace.shard()));
+    if (!twins.contains(replace.lost()) || twins.contains(replace.replacement())) {
+      return unchanged(fleet, false);
+    }
+    twins.set(twins.indexOf(replace.lost()), replace.replacement());
+    var shards = new ArrayList<>(fleet.shards());
+    shards.set(replace.shard(), List.copyOf(twins));
+    return changed(
+        new Fleet(
+            fleet.version() + 1,
+            fleet.sites(),
+            fleet.tallies(),
+            List.copyOf(shards),
+            fleet.programs(),
+            fleet.tokens()));
+  }
+
+  private static Transition withPrograms(Fleet fleet, SortedMap<String, Deployment> programs) {
+    return changed(
+        new Fleet(
+            fleet.version() + 1,
+            fleet.sites(),
+            fleet.tallies(),
+            fleet.shards(),
+            programs,
+            fleet.tokens()));
+  }
+
+  private static Transition withSite(Fleet fleet, Site site, SortedMap<String, Grant> tokens) {
+    return changed(
+        new Fleet(
+            fleet.version() + 1,
+            with(fleet.sites(), site.depot(), site),
+            fleet.tallies(),
+            fleet.shards(),
+            fleet.programs(),
+            tokens));
+  }
+
+  private static Transition changed(Fleet next) {
+    return new Transition(next, Outcome.CHANGED);
+  }
+
+  private static Transition unchanged(Fleet fleet, boolean alreadySo) {
+    return new Transition(fleet, alreadySo ? Outcome.ALREADY_SO : Outcome.REFUSED);
+  }
+
+  private static <V> SortedMap<String, V> with(SortedMap<String, V> map, String key, V value) {
+    var copy = new TreeMap<>(map);
+    copy.put(key, value);
+    return Collections.unmodifiableSortedMap(copy);
+  }
+}
