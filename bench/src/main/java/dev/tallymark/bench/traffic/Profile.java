@@ -1,0 +1,57 @@
+package dev.tallymark.bench.traffic;
+
+import java.time.Duration;
+
+/**
+ * What traffic to make. Equal profiles give equal traffic.
+ *
+ * @param factsPerHour of event time, over all streams and depots, on the average of a day
+ * @param start no fact is earlier. Parcels are already under way then, so there is no ramp.
+ * @param disorder an upload that is not late comes at most this many ms after each of its facts
+ * @param lateShare the share of uploads that come one to six hours later than that
+ * @param waves whether the night's sort peaks at twice the mean, and deliveries wait for daylight
+ */
+public record Profile(
+    long seed,
+    int depots,
+    long factsPerHour,
+    long start,
+    long disorder,
+    double lateShare,
+    boolean waves) {
+
+  public Profile {
+    if (depots < 1 || factsPerHour < 1 || disorder < 0 || lateShare < 0 || lateShare > 1) {
+      throw new IllegalArgumentException(
+          "traffic needs a depot, a positive rate, disorder >= 0 and a late share from 0 to 1");
+    }
+  }
+
+  /** From time 0, with waves, five minutes of disorder and one late upload in 500. */
+  public static Profile of(long seed, int depots, long factsPerHour) {
+    return new Profile(
+        seed, depots, factsPerHour, 0, Duration.ofMinutes(5).toMillis(), 0.002, true);
+  }
+
+  public Profile startingAt(long time) {
+    return new Profile(seed, depots, factsPerHour, time, disorder, lateShare, waves);
+  }
+
+  public Profile withDisorder(long millis) {
+    return new Profile(seed, depots, factsPerHour, start, millis, lateShare, waves);
+  }
+
+  public Profile withLateShare(double share) {
+    return new Profile(seed, depots, factsPerHour, start, disorder, share, waves);
+  }
+
+  /** The same rate at every hour, as a benchmark at a stated load wants it. */
+  public Profile flat() {
+    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, false);
+  }
+
+  /** How far a depot may close once it has all uploads up to a time, refusing only late ones. */
+  public long closableAt(long uploadTime) {
+    return uploadTime - disorder - 1;
+  }
+}

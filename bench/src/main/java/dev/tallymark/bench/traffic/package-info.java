@@ -1,0 +1,2 @@
+/** Northgate traffic, made from a seed. */
+package dev.tallymark.bench.traffic;
