@@ -1,0 +1,54 @@
+package dev.tallymark.analyzer.explain;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a program will do, as plain data: {@code explain --json} and the server print it as it is.
+ *
+ * @param outputs by name, in order of declaration
+ * @param leaves all that leaves a depot
+ * @param state all that is kept
+ */
+public record Explanation(
+    Map<String, Output> outputs,
+    List<RuleReport> rules,
+    List<Export> leaves,
+    List<Kept> state,
+    List<String> warnings) {
+
+  /**
+   * @param coordination the widest need of the points that its answers pass: {@code none}, {@code
+   *     depot}, {@code group} or {@code fleet}
+   * @param needs over the output's columns where they show the need, else over a rule's variables
+   */
+  public record Output(String coordination, List<Need> needs) {}
+
+  /**
+   * @param runs where, in words: one entry for each place that does part of it
+   */
+  public record RuleReport(
+      String relation, int line, String text, List<Subgoal> points, List<String> runs) {}
+
+  /**
+   * One non-monotone point.
+   *
+   * @param verdict {@code static}, {@code streams} or {@code waits}
+   */
+  public record Subgoal(String text, int line, String verdict, String why, List<Need> needs) {}
+
+  /**
+   * @param depots who must close it, in words
+   * @param through a term in the language's syntax
+   * @param because the subgoal that reads the stream
+   */
+  public record Need(
+      String stream, String coordination, String depots, String through, String because) {}
+
+  /** Derived tuples that leave a depot, and where they go. */
+  public record Export(String relation, List<String> columns, String to) {}
+
+  /** One table, where it is, and until when a row stays in it. */
+  public record Kept(
+      String relation, List<String> columns, String where, String until, boolean forEver) {}
+}

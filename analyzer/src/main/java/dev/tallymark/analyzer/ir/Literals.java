@@ -1,0 +1,42 @@
+package dev.tallymark.analyzer.ir;
+
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Questions about bodies, and ways to make the commonest literals. */
+public final class Literals {
+  private Literals() {}
+
+  /** Every atom, those inside points too. */
+  public static List<Literal.Atom> atoms(Collection<? extends Literal> body) {
+    var atoms = new ArrayList<Literal.Atom>();
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Atom atom) {
+        atoms.add(atom);
+      } else if (literal instanceof Literal.Point point) {
+        atoms.addAll(atoms(point.body()));
+      }
+    }
+    return atoms;
+  }
+
+  /** Every point, each before those inside it. */
+  public static List<Literal.Point> points(Collection<? extends Literal> body) {
+    var points = new ArrayList<Literal.Point>();
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Point point) {
+        points.add(point);
+        points.addAll(points(point.body()));
+      }
+    }
+    return points;
+  }
+
+  public static Literal.Comparison equal(Term left, Term right) {
+    return new Literal.Comparison(Literal.Operator.EQUAL, left, right, Span.NOWHERE);
+  }
+}
