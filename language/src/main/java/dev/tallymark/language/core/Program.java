@@ -11,9 +11,20 @@ import java.util.Map;
  *
  * @param relations every relation that a rule may name, the schema's too, in a fixed order
  * @param outputs names, in order of declaration
+ * @param directives what the program says about files, in its own order
  */
 public record Program(
-    Schema schema, Map<String, Relation> relations, List<Rule> rules, List<String> outputs) {
+    Schema schema,
+    Map<String, Relation> relations,
+    List<Rule> rules,
+    List<String> outputs,
+    List<Directive> directives) {
+
+  /** A program that says nothing about files. */
+  public Program(
+      Schema schema, Map<String, Relation> relations, List<Rule> rules, List<String> outputs) {
+    this(schema, relations, rules, outputs, List.of());
+  }
 
   public Relation relation(String name) {
     return requireNonNull(relations.get(name), name);

@@ -1,0 +1,113 @@
+package dev.tallymark.language;
+
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Shows diagnostics to people, in the layout of rustc. */
+public final class Diagnostics {
+  private static final int WIDEST_LINE = 160;
+
+  private Diagnostics() {}
+
+  /** The line on which the span starts, from 1. */
+  public static int line(Span span) {
+    return 1
+        + (int) span.source().text().chars().limit(span.start()).filter(c -> c == '\n').count();
+  }
+
+  /** The column at which the span starts, from 1, in code points. */
+  public static int column(Span span) {
+    return 1 + span.source().text().codePointCount(lineStart(span), span.start());
+  }
+
+  /** Each diagnostic ends with a line break, and an empty line separates them. */
+  public static String render(List<Diagnostic> diagnostics) {
+    return diagnostics.stream().map(Diagnostics::render).collect(Collectors.joining("\n"));
+  }
+
+  private static String render(Diagnostic diagnostic) {
+    var labels =
+        diagnostic.labels().stream().filter(l -> !l.span().source().text().isEmpty()).toList();
+    int lastLine = labels.stream().mapToInt(l -> line(l.span())).max().orElse(1);
+    String margin = " ".repeat(Integer.toString(lastLine).length());
+    var out = new StringBuilder();
+    out.append(diagnostic.severity().name().toLowerCase(Locale.ROOT));
+    out.append("[" + diagnostic.code() + "]: " + printable(diagnostic.message()) + "\n");
+    Source source = null;
+    String shown = "";
+    char mark = '^';
+    for (Diagnostic.Label label : labels) {
+      Span span = label.span();
+      if (!span.source().equals(source)) {
+        source = span.source();
+        out.append(margin + "--> " + source.name() + ":" + line(span) + ":" + column(span) + "\n");
+        out.append(margin + " |\n");
+        shown = "";
+      }
+      Excerpt excerpt = excerpt(span);
+      String line = ("%" + margin.length() + "d | %s").formatted(line(span), excerpt.text());
+      if (!line.equals(shown)) {
+        out.append(line.stripTrailing() + "\n");
+        shown = line;
+      }
+      String underline =
+          " ".repeat(excerpt.indent()) + String.valueOf(mark).repeat(excerpt.width());
+      out.append(
+          (margin + " | " + underline + " " + printable(label.text())).stripTrailing() + "\n");
+      mark = '-';
+    }
+    diagnostic.notes().forEach(note -> out.append(remark(margin, "note", note)));
+    diagnostic.help().ifPresent(help -> out.append(remark(margin, "help", help)));
+    return out.toString();
+  }
+
+  private static String remark(String margin, String kind, String text) {
+    String lead = margin + " = " + kind + ": ";
+    return text.lines()
+        .map(Diagnostics::printable)
+        .collect(Collectors.joining("\n" + " ".repeat(lead.length()), lead, "\n"));
+  }
+
+  private record Excerpt(String text, int indent, int width) {}
+
+  /** The span's first line, or of a long one the part around the span. */
+  private static Excerpt excerpt(Span span) {
+    String text = span.source().text();
+    int lineStart = lineStart(span);
+    int lineBreak = text.indexOf('\n', span.start());
+    int lineEnd = lineBreak < 0 ? text.length() : lineBreak;
+    int from =
+        lineEnd - lineStart > WIDEST_LINE
+            ? Math.max(lineStart, span.start() - WIDEST_LINE / 2)
+            : lineStart;
+    int to = Math.min(lineEnd, from + WIDEST_LINE);
+    int end = Math.min(to, span.end());
+    String before = (from > lineStart ? "..." : "") + printable(text.substring(from, span.start()));
+    String inside = printable(text.substring(span.start(), end));
+    String after = printable(text.substring(end, to)) + (to < lineEnd ? "..." : "");
+    return new Excerpt(
+        before + inside + after, width(before), Math.max(1, width(inside.stripTrailing())));
+  }
+
+  private static int lineStart(Span span) {
+    return span.source().text().lastIndexOf('\n', span.start() - 1) + 1;
+  }
+
+  private static int width(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  /** A source must not be able to send commands to the terminal that shows its errors. */
+  private static String printable(String text) {
+    var out = new StringBuilder();
+    for (int c : text.codePoints().toArray()) {
+      boolean hidden = Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE;
+      out.appendCodePoint(Character.isWhitespace(c) ? ' ' : hidden ? '\uFFFD' : c);
+    }
+    return out.toString();
+  }
+}

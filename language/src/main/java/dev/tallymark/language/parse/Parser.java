@@ -1,0 +1,117 @@
+package dev.tallymark.language.parse;
+
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.grammar.RulesLexer;
+import dev.tallymark.language.grammar.RulesParser;
+import dev.tallymark.language.syntax.Statement;
+import dev.tallymark.language.syntax.Tree;
+import dev.tallymark.language.text.Findings;
+import dev.tallymark.language.text.Limits;
+import dev.tallymark.language.text.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.antlr.v4.runtime.ANTLRInputStream;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.Token;
+
+/** The first pass: text to tree. A bad statement is reported and skipped, and reading goes on. */
+public final class Parser {
+  private final Source source;
+  private final Findings findings = new Findings();
+  private final CommonTokenStream tokens;
+
+  // The newer streams count code points, and a span counts chars.
+  @SuppressWarnings("deprecation")
+  private Parser(Source source) {
+    this.source = source;
+    var lexer = new RulesLexer(new ANTLRInputStream(source.text()));
+    lexer.removeErrorListeners();
+    tokens = new CommonTokenStream(lexer);
+    tokens.fill();
+  }
+
+  public static Result<Tree> parse(Source source) {
+    return unreadable(source)
+        .map(reason -> Result.<Tree>refused(List.of(reason)))
+        .orElseGet(() -> new Parser(source).tree());
+  }
+
+  private static Optional<Diagnostic> unreadable(Source source) {
+    String text = source.text();
+    if (text.length() > Limits.CHARACTERS) {
+      return Optional.of(
+          Limits.exceeded(
+              "the source has more than " + Limits.CHARACTERS + " characters",
+              new Span(source, Limits.CHARACTERS, Limits.CHARACTERS + 1),
+              "keep data in a `.static` relation or an `.input` file"));
+    }
+    for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
+      if (Character.getType(text.codePointAt(i)) == Character.SURROGATE) {
+        var span = new Span(source, i, i + 1);
+        return Optional.of(
+            Diagnostic.error("syntax", "the source is not valid Unicode", span, "half a character")
+                .help("save the file as UTF-8"));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Result<Tree> tree() {
+    var places = new Places(source);
+    var statements = new ArrayList<Statement>();
+    // We have no grammar for these features, so errors in and around them would only be noise.
+    Unsupported.scan(tokens.getTokens(), places).forEach(findings::add);
+    if (findings.errors() == 0) {
+      var parser = new BoundedParser(tokens, places);
+      var builder = new Statements(places);
+      while (tokens.LA(1) != Token.EOF) {
+        int start = tokens.index();
+        RulesParser.StatementContext parsed;
+        try {
+          parsed = parser.next();
+        } catch (Refusal refusal) {
+          findings.add(refusal.diagnostic());
+          recover(start);
+          continue;
+        }
+        try {
+          statements.addAll(builder.build(parsed));
+        } catch (Refusal refusal) {
+          findings.add(refusal.diagnostic());
+        }
+      }
+    }
+    return findings.result(new Tree(source, List.copyOf(statements)));
+  }
+
+  private void recover(int failed) {
+    if (tokens.index() == failed) {
+      tokens.consume();
+    }
+    while (tokens.LA(1) != Token.EOF && !startsStatement(failed)) {
+      tokens.consume();
+    }
+  }
+
+  private boolean startsStatement(int failed) {
+    Token next = tokens.LT(1);
+    Token last = tokens.LT(-1);
+    if (Places.isDirective(next)) {
+      return true;
+    }
+    boolean apart = next.getStartIndex() > last.getStopIndex() + 1;
+    if (last.getType() == RulesLexer.DOT) {
+      return apart && last.getTokenIndex() != failed;
+    }
+    // An unindented atom most likely follows a rule that lacks its full stop.
+    boolean continued = List.of(",", ";", ":-", "(", "{").contains(last.getText());
+    return !continued
+        && next.getCharPositionInLine() == 0
+        && next.getType() == RulesLexer.IDENT
+        && tokens.LA(2) == RulesLexer.LPAREN;
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads text into a syntax tree. */
+package dev.tallymark.language.parse;

@@ -1,0 +1,46 @@
+package dev.tallymark.language.syntax;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Directive;
+import dev.tallymark.language.core.Span;
+import java.util.List;
+
+/** A declaration, directive or clause. One that lists several relations is repeated for each. */
+public sealed interface Statement {
+  Span span();
+
+  record Declaration(Keyword keyword, Name name, List<Attribute> columns, Span span)
+      implements Statement {}
+
+  enum Keyword {
+    DECL,
+    STATE,
+    STREAM,
+    STATIC
+  }
+
+  record Attribute(Name name, Name type, Column.Role role) {}
+
+  /** {@code .type name <: parent} */
+  record Subtype(Name name, Name parent, Span span) implements Statement {}
+
+  /** {@code .type name = a | b}; with one member, an alias. */
+  record Union(Name name, List<Name> members, Span span) implements Statement {}
+
+  record Io(Directive.Kind kind, Name relation, List<Option> options, Span span)
+      implements Statement {}
+
+  record Option(Name key, String value) {}
+
+  /** A rule, or a fact, whose body is an empty {@link Goal.All}. */
+  record Clause(List<Head> heads, Goal body, Span span) implements Statement {}
+
+  /** For a state, the atom has a time. */
+  record Head(Effect effect, Goal.Atom atom) {}
+
+  enum Effect {
+    DERIVE,
+    INSERT,
+    DELETE
+  }
+}

@@ -1,0 +1,2 @@
+/** What all passes share for reporting on a source. */
+package dev.tallymark.language.text;
