@@ -1,26 +1,54 @@
 package dev.tallymark.language;
 
+import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.declare.Declarations;
+import dev.tallymark.language.declare.Directives;
+import dev.tallymark.language.declare.Schemas;
 import dev.tallymark.language.parse.Parser;
+import dev.tallymark.language.rules.Clauses;
 import dev.tallymark.language.syntax.Tree;
+import dev.tallymark.language.text.Findings;
+import java.util.List;
 
-/** The front of the compiler. */
+/**
+ * The front of the compiler. It parses, resolves declarations, and then expands, scopes, types and
+ * lowers each clause. What a rule waits for, and whether it ever can be final, is the analyzer's.
+ */
 public final class Language {
   private Language() {}
 
   /** The syntax of a schema or a program. */
   public static Result<Tree> parse(Source source) {
-    return Parser.parse(source);
+    var findings = new Findings();
+    return findings.result(Parser.parse(source, findings));
   }
 
   public static Result<Schema> schema(Source source) {
-    throw new UnsupportedOperationException("schemas are parsed but not yet checked");
+    var findings = new Findings();
+    return findings.result(
+        Parser.parse(source, findings).map(tree -> Schemas.check(tree, findings)));
   }
 
   public static Result<Program> check(Schema schema, Source source) {
-    throw new UnsupportedOperationException("programs are parsed but not yet checked");
+    var findings = new Findings();
+    return findings.result(
+        Parser.parse(source, findings).map(tree -> program(schema, tree, findings)));
+  }
+
+  private static Program program(Schema schema, Tree tree, Findings findings) {
+    Declarations declarations = Declarations.ofProgram(schema, tree, findings);
+    List<Directive> directives = Directives.check(tree, declarations, findings);
+    Clauses.Lowered lowered = Clauses.lower(tree, declarations, findings);
+    List<String> outputs =
+        directives.stream()
+            .filter(d -> d.kind() == Directive.Kind.OUTPUT)
+            .map(Directive::relation)
+            .distinct()
+            .toList();
+    return new Program(schema, lowered.relations(), lowered.rules(), outputs, directives);
   }
 }

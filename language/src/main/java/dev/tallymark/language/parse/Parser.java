@@ -1,7 +1,6 @@
 package dev.tallymark.language.parse;
 
 import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.grammar.RulesLexer;
@@ -21,12 +20,13 @@ import org.antlr.v4.runtime.Token;
 /** The first pass: text to tree. A bad statement is reported and skipped, and reading goes on. */
 public final class Parser {
   private final Source source;
-  private final Findings findings = new Findings();
+  private final Findings findings;
   private final CommonTokenStream tokens;
 
   // The newer streams count code points, and a span counts chars.
   @SuppressWarnings("deprecation")
-  private Parser(Source source) {
+  private Parser(Source source, Findings findings) {
+    this.findings = findings;
     this.source = source;
     var lexer = new RulesLexer(new ANTLRInputStream(source.text()));
     lexer.removeErrorListeners();
@@ -34,10 +34,14 @@ public final class Parser {
     tokens.fill();
   }
 
-  public static Result<Tree> parse(Source source) {
-    return unreadable(source)
-        .map(reason -> Result.<Tree>refused(List.of(reason)))
-        .orElseGet(() -> new Parser(source).tree());
+  /**
+   * The statements that could be read. Empty if a declaration may be among those that could not:
+   * checking the rest would then only report the names that are missing.
+   */
+  public static Optional<Tree> parse(Source source, Findings findings) {
+    Optional<Diagnostic> unreadable = unreadable(source);
+    unreadable.ifPresent(findings::add);
+    return unreadable.isPresent() ? Optional.empty() : new Parser(source, findings).tree();
   }
 
   private static Optional<Diagnostic> unreadable(Source source) {
@@ -60,32 +64,35 @@ public final class Parser {
     return Optional.empty();
   }
 
-  private Result<Tree> tree() {
+  private Optional<Tree> tree() {
     var places = new Places(source);
+    var unsupported = Unsupported.scan(tokens.getTokens(), places);
+    if (!unsupported.isEmpty()) {
+      // We have no grammar for these features, so errors in and around them would only be noise.
+      unsupported.forEach(findings::add);
+      return Optional.empty();
+    }
+    var parser = new BoundedParser(tokens, places);
+    var builder = new Statements(places);
     var statements = new ArrayList<Statement>();
-    // We have no grammar for these features, so errors in and around them would only be noise.
-    Unsupported.scan(tokens.getTokens(), places).forEach(findings::add);
-    if (findings.errors() == 0) {
-      var parser = new BoundedParser(tokens, places);
-      var builder = new Statements(places);
-      while (tokens.LA(1) != Token.EOF) {
-        int start = tokens.index();
-        RulesParser.StatementContext parsed;
-        try {
-          parsed = parser.next();
-        } catch (Refusal refusal) {
-          findings.add(refusal.diagnostic());
-          recover(start);
-          continue;
-        }
-        try {
-          statements.addAll(builder.build(parsed));
-        } catch (Refusal refusal) {
-          findings.add(refusal.diagnostic());
+    boolean declarationLost = false;
+    while (tokens.LA(1) != Token.EOF && !findings.isFull()) {
+      Token first = tokens.LT(1);
+      RulesParser.StatementContext parsed = null;
+      try {
+        parsed = parser.next();
+        statements.addAll(builder.build(parsed));
+      } catch (Refusal refusal) {
+        findings.add(refusal.diagnostic());
+        declarationLost |= first.getText().startsWith(".") || findings.isFull();
+        if (parsed == null) {
+          recover(first.getTokenIndex());
         }
       }
     }
-    return findings.result(new Tree(source, List.copyOf(statements)));
+    return declarationLost
+        ? Optional.empty()
+        : Optional.of(new Tree(source, List.copyOf(statements)));
   }
 
   private void recover(int failed) {

@@ -8,12 +8,14 @@ public final class Limits {
   public static final int CHARACTERS = 4 << 20;
   public static final int TOKENS_IN_A_STATEMENT = 10_000;
   public static final int NESTING = 100;
+  public static final int COLUMNS = 1_000;
+  public static final int TYPES = 2_000;
 
   /** The conjunctions that the {@code ;} of one body may expand to. */
   public static final int ALTERNATIVES = 1024;
 
-  /** The subgoals and expressions of a whole program, once its sugar is expanded. */
-  public static final int EXPANDED_SIZE = 2_000_000;
+  /** The steps spent on a whole program. Sugar can make them far more than its text suggests. */
+  public static final int STEPS = 20_000_000;
 
   private Limits() {}
 

@@ -1,0 +1,160 @@
+package dev.tallymark.language.declare;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.language.syntax.Name;
+import dev.tallymark.language.syntax.Statement;
+import dev.tallymark.language.syntax.Tree;
+import dev.tallymark.language.text.Findings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Checks a schema, and gives each stream its late companion. */
+public final class Schemas {
+  private static final String RECORDED = "recorded";
+
+  private final Findings findings;
+
+  private Schemas(Findings findings) {
+    this.findings = findings;
+  }
+
+  public static Schema check(Tree tree, Findings findings) {
+    return new Schemas(findings).schema(tree);
+  }
+
+  private Schema schema(Tree tree) {
+    var declarations = new Declarations(tree, findings);
+    var streams = new ArrayList<Relation>();
+    var statics = new ArrayList<Relation>();
+    for (Statement statement : tree.statements()) {
+      switch (statement) {
+        case Statement.Declaration d when d.keyword() == Statement.Keyword.STREAM ->
+            declarations
+                .add(d, new Relation.Stream())
+                .ifPresent(s -> streams.add(checked(s.relation(), d)));
+        case Statement.Declaration d when d.keyword() == Statement.Keyword.STATIC ->
+            declarations.add(d, new Relation.Static()).ifPresent(s -> statics.add(s.relation()));
+        case Statement.Subtype _, Statement.Union _ -> {}
+        default ->
+            findings.add(
+                Diagnostic.error(
+                    "misplaced",
+                    "a schema holds only `.stream`, `.static` and `.type`",
+                    statement.span(),
+                    "this belongs in a program"));
+      }
+    }
+    var withCompanions = new ArrayList<Relation>();
+    for (Relation stream : streams) {
+      Relation late = late(stream);
+      if (declarations.declares(late.name())) {
+        declarations
+            .find(new Name(late.name(), stream.span()))
+            .ifPresent(
+                taken ->
+                    findings.add(
+                        Diagnostic.error(
+                                "duplicate",
+                                "the name `" + late.name() + "` is taken",
+                                taken.relation().span(),
+                                "choose another")
+                            .label(stream.span(), "it holds the late facts of this stream")));
+      }
+      withCompanions.addAll(List.of(stream, late));
+    }
+    return new Schema(List.copyOf(withCompanions), List.copyOf(statics));
+  }
+
+  private Relation checked(Relation stream, Statement.Declaration declaration) {
+    checkRole(
+        stream,
+        declaration,
+        Column.Role.OWNER,
+        Type.SYMBOL,
+        "it names the depot that holds the fact",
+        "depot");
+    checkRole(
+        stream,
+        declaration,
+        Column.Role.CLOCK,
+        Type.TIME,
+        "a depot closes the stream through a value of it",
+        "at");
+    for (var column : declaration.columns()) {
+      if (column.name().text().equals(RECORDED)) {
+        findings.add(
+            Diagnostic.error(
+                    "schema",
+                    "a stream cannot have a column named `recorded`",
+                    column.name().span(),
+                    "choose another name")
+                .note("`" + stream.name() + "_late` adds a column of that name"));
+      }
+    }
+    return stream;
+  }
+
+  private void checkRole(
+      Relation stream,
+      Statement.Declaration declaration,
+      Column.Role role,
+      Type type,
+      String why,
+      String example) {
+    String word = role.name().toLowerCase(Locale.ROOT);
+    int first = stream.indexOf(role);
+    if (first < 0) {
+      findings.add(
+          Diagnostic.error(
+                  "schema",
+                  "stream `" + stream.name() + "` has no `" + word + "` column",
+                  stream.span(),
+                  "needs exactly one")
+              .note(why)
+              .help("mark one, as in `" + example + ": " + Sort.nameOf(type) + " " + word + "`"));
+      return;
+    }
+    var column = declaration.columns().get(first);
+    if (stream.columns().get(first).type() != type) {
+      findings.add(
+          Diagnostic.error(
+                  "schema",
+                  "the `" + word + "` column must be a `" + Sort.nameOf(type) + "`",
+                  column.type().span(),
+                  "wrong type")
+              .note(why));
+    }
+    declaration.columns().stream()
+        .filter(c -> c.role() == role)
+        .skip(1)
+        .forEach(
+            c ->
+                findings.add(
+                    Diagnostic.error(
+                            "schema",
+                            "stream `"
+                                + stream.name()
+                                + "` has more than one `"
+                                + word
+                                + "` column",
+                            c.name().span(),
+                            "another")
+                        .label(column.name().span(), "the first")));
+  }
+
+  private static Relation late(Relation stream) {
+    var columns = new ArrayList<Column>();
+    for (Column c : stream.columns()) {
+      columns.add(
+          c.role() == Column.Role.CLOCK ? new Column(c.name(), c.type(), Column.Role.PLAIN) : c);
+    }
+    columns.add(new Column(RECORDED, Type.TIME, Column.Role.CLOCK));
+    return new Relation(
+        stream.name() + "_late", List.copyOf(columns), stream.kind(), stream.span());
+  }
+}

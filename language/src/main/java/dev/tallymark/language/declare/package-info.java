@@ -1,0 +1,2 @@
+/** Checks declarations: types, relations, schemas and directives. */
+package dev.tallymark.language.declare;

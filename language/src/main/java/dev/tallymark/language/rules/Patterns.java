@@ -1,0 +1,60 @@
+package dev.tallymark.language.rules;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.syntax.Expr;
+import dev.tallymark.language.text.Limits;
+import java.util.Optional;
+
+/** Checks the constant patterns of {@code match}. */
+final class Patterns {
+  private static final int LONGEST = 2_000;
+  private static final long MOST_STATES = 100_000;
+  private static final Pattern REPETITION = Pattern.compile("\\{(?:\\d*,)?(\\d{1,9}),?\\}");
+
+  private Patterns() {}
+
+  static Optional<Diagnostic> check(Expr.Text pattern) {
+    if (isTooLarge(pattern.value())) {
+      return Optional.of(
+          Limits.exceeded(
+              "this pattern is too large",
+              pattern.span(),
+              "shorten it, or repeat less with `{n}`"));
+    }
+    try {
+      Pattern.compile(pattern.value());
+      return Optional.empty();
+    } catch (PatternSyntaxException e) {
+      // Soufflé, too, runs such a program.
+      return Optional.of(
+          Diagnostic.warning(
+                  "bad-pattern",
+                  "this is not a regular expression",
+                  pattern.span(),
+                  e.getDescription())
+              .note("neither `match` nor `!match` will hold with it")
+              .help("patterns have the syntax of RE2, which has no lookaround or backreferences"));
+    }
+  }
+
+  /** RE2J unrolls counted repetitions, and those of nested groups multiply. */
+  private static boolean isTooLarge(String pattern) {
+    if (pattern.length() > LONGEST) {
+      return true;
+    }
+    long ofGroups = 1;
+    long ofOthers = 1;
+    var repetitions = REPETITION.matcher(pattern);
+    while (repetitions.find() && ofGroups <= MOST_STATES) {
+      long count = Math.clamp(Long.parseLong(repetitions.group(1)), 1, 1_000);
+      if (pattern.startsWith(")", repetitions.start() - 1)) {
+        ofGroups *= count;
+      } else {
+        ofOthers += count;
+      }
+    }
+    return ofGroups * (ofOthers + pattern.length()) > MOST_STATES;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tallymark.language.rules;
+
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.syntax.Expr;
+import dev.tallymark.language.text.Limits;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A witness is a variable that only a {@code min} or {@code max} binds, and that is used outside
+ * it. {@code n = max h : { s(x, h) }} with the witness {@code x} becomes {@code n = max h1 : {
+ * s(x1, h1) }, s(x, h2), h2 = n}.
+ */
+record Witnesses(Variables variables, Binding binding, Names names) {
+
+  /** The body with its witnesses bound. {@code results} are the head's terms, or the target. */
+  List<Item> bind(List<Item> body, List<Expr> results, Set<String> given) {
+    // A copied body may hold further aggregates with witnesses, each less deep than the last.
+    for (int round = 0;
+        round <= Limits.NESTING && body.stream().anyMatch(Item.Fold.class::isInstance);
+        round++) {
+      Set<String> bound = binding.closure(given, body);
+      var loose = new LinkedHashSet<>(variables.surface(body, results).keySet());
+      loose.removeAll(bound);
+      var next = new ArrayList<Item>();
+      for (Item item : body) {
+        if (!(item instanceof Item.Fold fold) || loose.isEmpty()) {
+          next.add(item);
+        } else if (fold.hasWitnesses()) {
+          next.addAll(expose(fold, binding.taken(fold, given, body), loose));
+        } else {
+          next.add(fold);
+          next.addAll(hoisted(fold, bound, loose));
+        }
+      }
+      if (next.size() == body.size()) {
+        break;
+      }
+      body = next;
+    }
+    return body;
+  }
+
+  private List<Item> expose(Item.Fold fold, Set<String> taken, Set<String> loose) {
+    Set<String> witnesses = witnesses(fold, taken, loose);
+    if (witnesses.isEmpty()) {
+      return List.of(fold);
+    }
+    // A loose variable that this aggregate cannot bind may yet be another's witness.
+    Predicate<String> outer = name -> taken.contains(name) || loose.contains(name);
+    var own = new HashMap<String, String>();
+    var items = new ArrayList<Item>();
+    items.add(
+        variables.renameWithin(
+            fold,
+            fold.result(),
+            name ->
+                outer.test(name) && !witnesses.contains(name)
+                    ? name
+                    : own.computeIfAbsent(name, names::like)));
+    var copied = new HashMap<String, String>();
+    Item.Fold copy =
+        variables.renameWithin(
+            fold,
+            fold.result(),
+            name -> outer.test(name) ? name : copied.computeIfAbsent(name, names::copyOf));
+    items.addAll(copy.body());
+    items.add(
+        new Item.Test(
+            Literal.Operator.EQUAL, copy.target().orElseThrow(), fold.result(), fold.span()));
+    return items;
+  }
+
+  private Set<String> witnesses(Item.Fold fold, Set<String> known, Set<String> loose) {
+    Set<String> bound = binding.closure(known, fold.body());
+    var found = new LinkedHashSet<>(bound);
+    for (Item item : fold.body()) {
+      if (item instanceof Item.Fold inner && inner.hasWitnesses()) {
+        found.addAll(witnesses(inner, bound, loose));
+      }
+    }
+    found.retainAll(loose);
+    return found;
+  }
+
+  /**
+   * Soufflé lets a witness reach out through a {@code count}, {@code sum} or {@code mean}. That has
+   * a meaning when the inner aggregate takes nothing from it, and so could stand beside it.
+   */
+  private List<Item> hoisted(Item.Fold through, Set<String> bound, Set<String> loose) {
+    Set<String> between = binding.closure(bound, through.body());
+    between.removeAll(bound);
+    var copies = new ArrayList<Item>();
+    for (Item item : through.body()) {
+      if (item instanceof Item.Fold inner
+          && inner.hasWitnesses()
+          && !witnesses(inner, bound, loose).isEmpty()
+          && Collections.disjoint(binding.taken(inner, bound, through.body()), between)) {
+        var result = Variables.rename(inner.result(), names::copyOf);
+        copies.addAll(
+            expose(
+                variables.renameWithin(inner, result, name -> name),
+                binding.taken(inner, bound, through.body()),
+                loose));
+      }
+    }
+    return copies;
+  }
+}

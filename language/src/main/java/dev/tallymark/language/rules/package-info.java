@@ -1,0 +1,2 @@
+/** The passes over each clause. */
+package dev.tallymark.language.rules;
