@@ -1,0 +1,51 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import java.util.List;
+
+/** Starts a node's part of the catalog. See {@code docs/catalog.md}. */
+public final class Catalogs {
+  private static final int MAX_VOTERS = 3;
+  private static final int DELTAS_KEPT = 1024;
+
+  private Catalogs() {}
+
+  /** For a tally node. It spreads what it knows, and votes if it is among the first three. */
+  public static Catalog member(Host host, Genesis genesis) {
+    var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT);
+    var follower = new Follower(host, copy);
+    var herald = new Herald(host, copy);
+    Voter voter =
+        voters(genesis.fleet()).contains(host.name())
+            ? new Voter(host, copy, new Survey(host, copy, herald))
+            : null;
+    host.network()
+        .listen(
+            Topic.CATALOG,
+            (from, body) -> {
+              switch (Message.decode(body)) {
+                case Message.Have(long version) -> herald.heard(from, version);
+                case Message.Request request when voter != null -> voter.serve(from, request);
+                case Message other -> follower.receive(from, other);
+              }
+            });
+    return follower;
+  }
+
+  /** For a depot node. It loads nothing of Raft. */
+  public static Catalog follower(Host host, Genesis genesis) {
+    var follower = new Follower(host, new Copy(host.disk(), genesis.fleet(), 0));
+    host.network()
+        .listen(Topic.CATALOG, (from, body) -> follower.receive(from, Message.decode(body)));
+    return follower;
+  }
+
+  /** The tally nodes that vote. They never change. */
+  public static List<String> voters(Fleet fleet) {
+    return fleet.tallies().subList(0, Math.min(MAX_VOTERS, fleet.tallies().size()));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tallymark.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A node's newest committed fleet. On disk it is the items that differ from the genesis. It is not
+ * synced: it can be learned again, and whatever the node writes because of it comes after it.
+ */
+final class Copy {
+  private static final byte[] VERSION = Space.CATALOG.key().octet(0).toBytes();
+  private static final byte[] ITEMS = Space.CATALOG.key().octet(1).toBytes();
+
+  private final Disk disk;
+  private final Fleet genesis;
+  private final int deltasKept;
+  private final Deque<Delta> recent = new ArrayDeque<>();
+  private final List<Consumer<Fleet>> watchers = new ArrayList<>();
+  private Fleet fleet;
+
+  Copy(Disk disk, Fleet genesis, int deltasKept) {
+    this.disk = disk;
+    this.genesis = genesis;
+    this.deltasKept = deltasKept;
+    byte[] version = disk.get(VERSION);
+    var items = new TreeMap<String, byte[]>();
+    for (Disk.Item item :
+        disk.scan(ITEMS, Space.after(ITEMS), Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+      items.put(
+          new String(item.key(), ITEMS.length, item.key().length - ITEMS.length, UTF_8),
+          item.value());
+    }
+    fleet =
+        version == null
+            ? genesis
+            : new Delta(Delta.WHOLE, new In(version).natural(), items).over(genesis);
+  }
+
+  Fleet genesis() {
+    return genesis;
+  }
+
+  Fleet fleet() {
+    return fleet;
+  }
+
+  long version() {
+    return fleet.version();
+  }
+
+  void watch(Consumer<Fleet> watcher) {
+    watchers.add(watcher);
+  }
+
+  void learn(Fleet committed) {
+    if (committed.version() == version() + 1) {
+      advance(Delta.step(fleet, committed), committed);
+    } else if (committed.version() > version()) {
+      advance(Delta.whole(genesis, committed), committed);
+    }
+  }
+
+  /** Ignores a delta that is old, or that starts from a version which is still to come. */
+  void learn(Delta delta) {
+    if (delta.from() <= version() && version() < delta.to()) {
+      advance(delta, delta.over(delta.isWhole() ? genesis : fleet));
+    }
+  }
+
+  /** What a node at that version lacks. */
+  Delta since(long version) {
+    var items = new TreeMap<String, byte[]>();
+    long reached = version();
+    for (Iterator<Delta> older = recent.descendingIterator();
+        reached > version && older.hasNext(); ) {
+      Delta delta = older.next();
+      delta.items().forEach(items::putIfAbsent);
+      reached = delta.from();
+    }
+    return reached <= version ? new Delta(Math.min(version, version()), version(), items) : whole();
+  }
+
+  Delta whole() {
+    return Delta.whole(genesis, fleet);
+  }
+
+  private void advance(Delta delta, Fleet next) {
+    save(delta);
+    if (delta.isWhole()) {
+      recent.clear();
+    } else {
+      // The part that overlaps what came before is kept too, which does no harm.
+      recent.add(new Delta(version(), delta.to(), delta.items()));
+      if (recent.size() > deltasKept) {
+        recent.removeFirst();
+      }
+    }
+    fleet = next;
+    List.copyOf(watchers).forEach(watcher -> watcher.accept(next));
+  }
+
+  private void save(Delta delta) {
+    var batch = new Batch();
+    if (delta.isWhole()) {
+      batch.deletePrefix(ITEMS);
+    }
+    delta
+        .items()
+        .forEach(
+            (item, value) -> {
+              byte[] key = new Out().raw(ITEMS).raw(item.getBytes(UTF_8)).toBytes();
+              if (value.length > 0 || Delta.removesFoundingProgram(genesis, item)) {
+                batch.put(key, value);
+              } else {
+                batch.delete(key);
+              }
+            });
+    disk.write(batch.put(VERSION, new Out().natural(delta.to()).toBytes()));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Takes a fleet to version {@code to} from any version since {@code from}: it has the last value of
+ * every item that was touched in between.
+ *
+ * @param from or {@link #WHOLE}, if it is to be laid over the genesis instead
+ * @param items by a letter for their kind and their name. An empty value is a removal.
+ */
+record Delta(long from, long to, SortedMap<String, byte[]> items) {
+  static final long WHOLE = -1;
+
+  private static final char SITE = 's';
+  private static final char PROGRAM = 'p';
+  private static final char TOKEN = 't';
+  private static final String SHARDS = "h";
+
+  static Delta whole(Fleet genesis, Fleet fleet) {
+    return new Delta(WHOLE, fleet.version(), differences(genesis, fleet));
+  }
+
+  /** Only for neighbours: across a gap, a comparison misses what came and went. */
+  static Delta step(Fleet before, Fleet after) {
+    Invariant.check(after.version() == before.version() + 1, "a step is one version");
+    return new Delta(before.version(), after.version(), differences(before, after));
+  }
+
+  boolean isWhole() {
+    return from == WHOLE;
+  }
+
+  Fleet over(Fleet base) {
+    byte[] shards = items.get(SHARDS);
+    return new Fleet(
+        to,
+        patch(base.sites(), SITE, Forms::readSite),
+        base.tallies(),
+        shards == null ? base.shards() : Forms.readShards(new In(shards)),
+        patch(base.programs(), PROGRAM, Forms::readProgram),
+        patch(base.tokens(), TOKEN, Forms::readGrant));
+  }
+
+  static boolean removesFoundingProgram(Fleet genesis, String item) {
+    return item.charAt(0) == PROGRAM && genesis.programs().containsKey(item.substring(1));
+  }
+
+  void write(Out out) {
+    out.signed(from)
+        .natural(to)
+        .list(items.entrySet(), (item, o) -> o.text(item.getKey()).bytes(item.getValue()));
+  }
+
+  static Delta read(In in) {
+    var delta = new Delta(in.signed(), in.natural(), new TreeMap<>());
+    for (int left = in.index(); left > 0; left--) {
+      delta.items.put(in.text(), in.bytes());
+    }
+    return delta;
+  }
+
+  @Override
+  public String toString() {
+    Fleet shown =
+        over(new Fleet(0, new TreeMap<>(), List.of(), List.of(), new TreeMap<>(), new TreeMap<>()));
+    List<String> removed =
+        items.entrySet().stream()
+            .filter(item -> item.getValue().length == 0)
+            .map(item -> item.getKey().substring(1))
+            .toList();
+    return "%s..%d %s %s %s %s removed=%s"
+        .formatted(
+            isWhole() ? "" : from,
+            to,
+            shown.sites().values(),
+            shown.shards(),
+            shown.programs().values(),
+            shown.tokens().values(),
+            removed);
+  }
+
+  private static SortedMap<String, byte[]> differences(Fleet before, Fleet after) {
+    var items = new TreeMap<String, byte[]>();
+    compare(before.sites(), after.sites(), SITE, Forms::writeSite, items);
+    compare(before.programs(), after.programs(), PROGRAM, Forms::writeProgram, items);
+    compare(before.tokens(), after.tokens(), TOKEN, Forms::writeGrant, items);
+    if (!before.shards().equals(after.shards())) {
+      items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
+    }
+    return items;
+  }
+
+  private static <V> void compare(
+      SortedMap<String, V> before,
+      SortedMap<String, V> after,
+      char kind,
+      BiConsumer<V, Out> write,
+      Map<String, byte[]> items) {
+    if (before == after) {
+      return;
+    }
+    var gone = new HashMap<>(before);
+    after.forEach(
+        (name, value) -> {
+          if (!value.equals(gone.remove(name))) {
+            items.put(kind + name, Forms.bytes(value, write));
+          }
+        });
+    gone.keySet().forEach(name -> items.put(kind + name, new byte[0]));
+  }
+
+  /** Gives back the same map if nothing of its kind was touched, so that watchers can tell. */
+  private <V> SortedMap<String, V> patch(
+      SortedMap<String, V> base, char kind, Function<In, V> read) {
+    Map<String, byte[]> touched =
+        items.subMap(String.valueOf(kind), String.valueOf((char) (kind + 1)));
+    if (touched.isEmpty()) {
+      return base;
+    }
+    var patched = new TreeMap<>(base);
+    touched.forEach(
+        (item, value) -> {
+          if (value.length == 0) {
+            patched.remove(item.substring(1));
+          } else {
+            patched.put(item.substring(1), read.apply(new In(value)));
+          }
+        });
+    return Collections.unmodifiableSortedMap(patched);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The catalog as every node has it: a copy that takes news, and requests to the voters. */
+final class Follower implements Catalog {
+  private static final long FIRST_POLL_MILLIS = 250;
+  private static final long IDLE_POLL_MILLIS = 10_000;
+  private static final long RESEND_MILLIS = 200;
+
+  /** Long enough to sit out an election. */
+  private static final long READ_MILLIS = 2_000;
+
+  private static final long CHANGE_MILLIS = 3_000;
+  private static final int MAX_PENDING = 10_000;
+
+  private final Host host;
+  private final Copy copy;
+  private final List<String> tallies;
+  private final List<String> voters;
+  private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
+  private int likelyLeader;
+  private int polled;
+
+  Follower(Host host, Copy copy) {
+    this.host = host;
+    this.copy = copy;
+    tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
+    voters = Catalogs.voters(copy.genesis());
+    if (!tallies.isEmpty()) {
+      // They may remember a newer version than this disk does.
+      tallies.forEach(this::sayVersion);
+      polled = host.random().nextInt(tallies.size());
+      pollAfter(FIRST_POLL_MILLIS);
+    }
+  }
+
+  @Override
+  public Fleet current() {
+    return copy.fleet();
+  }
+
+  @Override
+  public void watch(Consumer<Fleet> watcher) {
+    copy.watch(watcher);
+  }
+
+  @Override
+  public void propose(Change change, Consumer<Outcome> done) {
+    Runnable submit =
+        () ->
+            ask(
+                Optional.of(new Proposal(host.random().nextLong(), copy.version(), change)),
+                CHANGE_MILLIS,
+                done);
+    if (Proposal.subject(change).isEmpty()) {
+      submit.run();
+      return;
+    }
+    // It is void if its subject was undone after its basis, so the basis had better be fresh.
+    ask(
+        Optional.empty(),
+        CHANGE_MILLIS,
+        read -> {
+          if (read == Outcome.UNKNOWN) {
+            done.accept(read);
+          } else {
+            submit.run();
+          }
+        });
+  }
+
+  @Override
+  public void refresh(Consumer<Boolean> done) {
+    ask(Optional.empty(), READ_MILLIS, outcome -> done.accept(outcome != Outcome.UNKNOWN));
+  }
+
+  void receive(String from, Message message) {
+    switch (message) {
+      case Message.Notice _ -> sayVersion(from);
+      case Message.News(Delta delta) -> {
+        copy.learn(delta);
+        sayVersion(from);
+      }
+      case Message.Pull(long version) -> send(from, new Message.News(copy.since(version)));
+      case Message.Reply(long id, Outcome outcome, Delta delta) -> {
+        copy.learn(delta);
+        if (pending.containsKey(id) && copy.version() >= delta.to()) {
+          likelyLeader = Math.max(0, voters.indexOf(from));
+          finish(id, outcome);
+        }
+      }
+      case Message.Have _, Message.Request _ -> {}
+    }
+  }
+
+  private void ask(Optional<Proposal> proposal, long patience, Consumer<Outcome> done) {
+    if (pending.size() >= MAX_PENDING) {
+      host.clock().after(0, () -> done.accept(Outcome.UNKNOWN));
+      return;
+    }
+    long id = host.random().nextLong();
+    pending.put(id, done);
+    attempt(id, proposal, likelyLeader, patience / RESEND_MILLIS);
+  }
+
+  /** Counts attempts instead of time, so that a pause of this node does not use them up. */
+  private void attempt(long id, Optional<Proposal> proposal, int voter, long left) {
+    if (left == 0) {
+      finish(id, Outcome.UNKNOWN);
+    } else if (pending.containsKey(id)) {
+      send(
+          voters.get(voter % voters.size()),
+          new Message.Request(host.name(), id, copy.version(), proposal));
+      host.clock().after(RESEND_MILLIS, () -> attempt(id, proposal, voter + 1, left - 1));
+    }
+  }
+
+  private void finish(long id, Outcome outcome) {
+    Consumer<Outcome> done = pending.remove(id);
+    if (done != null) {
+      done.accept(outcome);
+    }
+  }
+
+  /**
+   * News is repeated until it is acknowledged. This only corrects what a sender wrongly believes.
+   */
+  private void pollAfter(long millis) {
+    host.clock()
+        .after(
+            millis,
+            () -> {
+              polled = (polled + 1) % tallies.size();
+              sayVersion(tallies.get(polled));
+              pollAfter(Math.min(2 * millis, IDLE_POLL_MILLIS));
+            });
+  }
+
+  private void sayVersion(String to) {
+    send(to, new Message.Have(copy.version()));
+  }
+
+  private void send(String to, Message message) {
+    host.network().send(to, Topic.CATALOG, message.encode());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+
+/** The binary forms of a fleet's parts and of its changes, on disk and on the wire. */
+final class Forms {
+  private Forms() {}
+
+  static <T> byte[] bytes(T value, BiConsumer<T, Out> write) {
+    var out = new Out();
+    write.accept(value, out);
+    return out.toBytes();
+  }
+
+  static void writeSite(Site site, Out out) {
+    out.text(site.depot()).natural(site.epoch()).text(site.owner()).text(site.replica());
+    writeNames(site.spares(), out);
+    writeOptional(site.log(), out);
+    writeOptional(site.joinedAt(), out);
+  }
+
+  static Site readSite(In in) {
+    return new Site(
+        in.text(),
+        in.natural(),
+        in.text(),
+        in.text(),
+        readNames(in),
+        readOptional(in),
+        readOptional(in));
+  }
+
+  static void writeProgram(Deployment program, Out out) {
+    out.natural(program.id()).text(program.name()).text(program.source()).signed(program.since());
+  }
+
+  static Deployment readProgram(In in) {
+    return new Deployment(in.natural(), in.text(), in.text(), in.signed());
+  }
+
+  static void writeGrant(Grant grant, Out out) {
+    switch (grant) {
+      case Grant.Admin _ -> out.octet(0);
+      case Grant.Analyst _ -> out.octet(1);
+      case Grant.Depot(String depot) -> out.octet(2).text(depot);
+    }
+  }
+
+  static Grant readGrant(In in) {
+    return switch (in.octet()) {
+      case 0 -> new Grant.Admin();
+      case 1 -> new Grant.Analyst();
+      case 2 -> new Grant.Depot(in.text());
+      default -> throw new In.Malformed("not a grant");
+    };
+  }
+
+  static void writeShards(List<List<String>> shards, Out out) {
+    out.list(shards, Forms::writeNames);
+  }
+
+  static List<List<String>> readShards(In in) {
+    return List.copyOf(in.list(Forms::readNames));
+  }
+
+  static void writeChange(Change change, Out out) {
+    switch (change) {
+      case Change.AddProgram c ->
+          out.octet(0).text(c.name()).text(c.source()).signed(c.since()).flag(c.exactSince());
+      case Change.RemoveProgram c -> out.octet(1).natural(c.id());
+      case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
+      case Change.ChangePair c ->
+          out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
+      case Change.AddSite c ->
+          out.octet(4)
+              .text(c.depot())
+              .list(c.nodes(), (node, o) -> o.text(node))
+              .text(c.tokenHash());
+      case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
+      case Change.ReplaceTwin c ->
+          out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
+    }
+  }
+
+  static Change readChange(In in) {
+    return switch (in.octet()) {
+      case 0 -> new Change.AddProgram(in.text(), in.text(), in.signed(), in.flag());
+      case 1 -> new Change.RemoveProgram(in.natural());
+      case 2 -> new Change.CreateLog(in.text(), in.fixed());
+      case 3 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text());
+      case 4 -> new Change.AddSite(in.text(), readNames(in), in.text());
+      case 5 -> new Change.Admit(in.text(), in.signed());
+      case 6 -> new Change.ReplaceTwin((int) in.signed(), in.text(), in.text());
+      default -> throw new In.Malformed("not a change");
+    };
+  }
+
+  static Catalog.Outcome readOutcome(In in) {
+    int ordinal = in.octet();
+    if (ordinal >= Catalog.Outcome.values().length) {
+      throw new In.Malformed("not an outcome");
+    }
+    return Catalog.Outcome.values()[ordinal];
+  }
+
+  private static void writeNames(List<String> names, Out out) {
+    out.list(names, (name, o) -> o.text(name));
+  }
+
+  private static List<String> readNames(In in) {
+    return List.copyOf(in.list(In::text));
+  }
+
+  private static void writeOptional(OptionalLong value, Out out) {
+    out.flag(value.isPresent());
+    value.ifPresent(out::signed);
+  }
+
+  private static OptionalLong readOptional(In in) {
+    return in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
+  }
+}

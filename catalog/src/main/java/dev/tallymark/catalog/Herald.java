@@ -1,0 +1,151 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Brings every node up to this tally node's version, and is silent once they are. Each node has one
+ * herald that sends it news at once. The others ask a little later, each in turn, whether that
+ * worked.
+ */
+final class Herald {
+  static final long UNHEARD = -1;
+
+  /** Changes that come faster than this go out together. */
+  private static final long ROUND_MILLIS = 50;
+
+  private static final long TURN_MILLIS = 300;
+  private static final long MAX_RETRY_MILLIS = 2_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final class Hearer {
+    private final int turn;
+    private long has = UNHEARD;
+    private long offered = UNHEARD;
+    private long due = NEVER;
+    private int unanswered;
+
+    Hearer(int turn) {
+      this.turn = turn;
+    }
+
+    /** Otherwise it is only asked: it may have the news from elsewhere, or be down. */
+    boolean isSentNews() {
+      return has != UNHEARD && unanswered == 0 && (turn == 0 || has < offered);
+    }
+  }
+
+  private final Host host;
+  private final Copy copy;
+  private final Map<String, Hearer> audience = new LinkedHashMap<>();
+  private int sitesKnown = -1;
+  private long lastRound;
+  private long nextRound = NEVER;
+
+  Herald(Host host, Copy copy) {
+    this.host = host;
+    this.copy = copy;
+    lastRound = now() - ROUND_MILLIS;
+    copy.watch(_ -> changed());
+    changed();
+  }
+
+  /** What the node last said that it has, or {@link #UNHEARD}. */
+  long versionAt(String node) {
+    Hearer hearer = audience.get(node);
+    return hearer == null ? UNHEARD : hearer.has;
+  }
+
+  Set<String> audience() {
+    return audience.keySet();
+  }
+
+  void heard(String from, long version) {
+    Hearer hearer = audience.get(from);
+    if (hearer != null) {
+      hearer.has = version;
+      hearer.unanswered = 0;
+      hearer.due = NEVER;
+      if (version < copy.version()) {
+        roundAt(now());
+      }
+    }
+  }
+
+  private void changed() {
+    Fleet fleet = copy.fleet();
+    if (fleet.sites().size() != sitesKnown) {
+      sitesKnown = fleet.sites().size();
+      fleet.tallies().forEach(this::include);
+      fleet.sites().values().forEach(site -> site.nodes().forEach(this::include));
+    }
+    roundAt(now());
+  }
+
+  private void include(String node) {
+    if (!node.equals(host.name()) && !audience.containsKey(node)) {
+      List<String> heralds =
+          copy.genesis().tallies().stream().filter(name -> !name.equals(node)).toList();
+      audience.put(
+          node,
+          new Hearer(
+              Math.floorMod(
+                  heralds.indexOf(host.name()) - (long) node.hashCode(), heralds.size())));
+    }
+  }
+
+  private void roundAt(long wanted) {
+    long at = Math.max(wanted, lastRound + ROUND_MILLIS);
+    if (at < nextRound) {
+      nextRound = at;
+      host.clock()
+          .after(
+              Math.max(0, at - now()),
+              () -> {
+                if (nextRound == at) {
+                  round();
+                }
+              });
+    }
+  }
+
+  private void round() {
+    long now = now();
+    lastRound = now;
+    nextRound = NEVER;
+    long soonest = NEVER;
+    var news = new HashMap<Long, byte[]>();
+    for (var entry : audience.entrySet()) {
+      Hearer hearer = entry.getValue();
+      if (hearer.has >= copy.version()) {
+        continue;
+      }
+      if (hearer.due == NEVER) {
+        hearer.due =
+            hearer.has == UNHEARD || hearer.isSentNews() ? now : now + hearer.turn * TURN_MILLIS;
+      }
+      if (hearer.due <= now) {
+        byte[] body =
+            hearer.isSentNews()
+                ? news.computeIfAbsent(
+                    hearer.has, has -> new Message.News(copy.since(has)).encode())
+                : new Message.Notice().encode();
+        host.network().send(entry.getKey(), Topic.CATALOG, body);
+        hearer.offered = copy.version();
+        hearer.due = now + Math.min(TURN_MILLIS * ++hearer.unanswered, MAX_RETRY_MILLIS);
+      }
+      soonest = Math.min(soonest, hearer.due);
+    }
+    roundAt(soonest);
+  }
+
+  private long now() {
+    return host.clock().steadyMillis();
+  }
+}

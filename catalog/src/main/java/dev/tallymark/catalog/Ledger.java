@@ -1,0 +1,116 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.LinkedHashMap;
+
+/** The state that Raft replicates: the fleet, and what keeps a proposal from acting twice. */
+final class Ledger {
+  /** Versions leap by this after a salvage, past any that were lost, so that none is used twice. */
+  static final long LEAP = 1_000_000;
+
+  private static final int KEPT = 1024;
+
+  private Fleet fleet;
+  private final LinkedHashMap<Long, Outcome> outcomes = new LinkedHashMap<>();
+  private final LinkedHashMap<String, Long> undoneAt = new LinkedHashMap<>();
+
+  /** Any subject may have been undone as late as this. */
+  private long forgottenThrough;
+
+  Ledger(Fleet genesis) {
+    fleet = genesis;
+  }
+
+  Fleet fleet() {
+    return fleet;
+  }
+
+  Outcome apply(Proposal proposal) {
+    Outcome outcome = outcomes.get(proposal.id());
+    if (outcome == null) {
+      outcome = isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal.change());
+      outcomes.put(proposal.id(), outcome);
+      if (outcomes.size() > KEPT) {
+        outcomes.pollFirstEntry();
+      }
+    }
+    return outcome;
+  }
+
+  /** Goes on from a committed fleet that the log should have had. Mostly it does have it. */
+  void salvage(Fleet found) {
+    if (found.version() > fleet.version()) {
+      forgottenThrough = found.version() + LEAP;
+      fleet =
+          new Fleet(
+              forgottenThrough,
+              found.sites(),
+              found.tallies(),
+              found.shards(),
+              found.programs(),
+              found.tokens());
+    }
+  }
+
+  /** Whether it, or its caller's second try, may have happened and been undone already. */
+  private boolean isOvertaken(Proposal proposal) {
+    return Proposal.subject(proposal.change())
+        .filter(
+            subject ->
+                proposal.basis() < Math.max(forgottenThrough, undoneAt.getOrDefault(subject, 0L)))
+        .isPresent();
+  }
+
+  private Outcome change(Change change) {
+    Fleet before = fleet;
+    Transition transition = Transition.of(before, change);
+    fleet = transition.fleet();
+    if (transition.outcome() == Outcome.CHANGED) {
+      switch (change) {
+        case Change.RemoveProgram(long id) ->
+            before.programs().values().stream()
+                .filter(program -> program.id() == id)
+                .forEach(program -> undone(Proposal.programSubject(program.name())));
+        case Change.ReplaceTwin _ -> Proposal.subject(change).ifPresent(this::undone);
+        default -> {}
+      }
+    }
+    return transition.outcome();
+  }
+
+  private void undone(String subject) {
+    undoneAt.putLast(subject, fleet.version());
+    if (undoneAt.size() > KEPT) {
+      forgottenThrough = Math.max(forgottenThrough, undoneAt.pollFirstEntry().getValue());
+    }
+  }
+
+  byte[] save(Fleet genesis) {
+    var out = new Out();
+    Delta.whole(genesis, fleet).write(out);
+    return out.natural(forgottenThrough)
+        .list(
+            outcomes.entrySet(),
+            (entry, o) -> o.fixed(entry.getKey()).octet(entry.getValue().ordinal()))
+        .list(undoneAt.entrySet(), (entry, o) -> o.text(entry.getKey()).natural(entry.getValue()))
+        .toBytes();
+  }
+
+  static Ledger restore(Fleet genesis, byte[] saved) {
+    var in = new In(saved);
+    var ledger = new Ledger(Delta.read(in).over(genesis));
+    ledger.forgottenThrough = in.natural();
+    for (int left = in.index(); left > 0; left--) {
+      ledger.outcomes.put(in.fixed(), Forms.readOutcome(in));
+    }
+    for (int left = in.index(); left > 0; left--) {
+      ledger.undoneAt.put(in.text(), in.natural());
+    }
+    return ledger;
+  }
+}

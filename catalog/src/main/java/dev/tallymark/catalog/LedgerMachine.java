@@ -1,0 +1,65 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.In;
+import io.microraft.statemachine.StateMachine;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The ledger as MicroRaft drives it. Operations and the snapshot's one chunk are bytes. */
+final class LedgerMachine implements StateMachine {
+  private static final int NOTHING = 0;
+  private static final int PROPOSAL = 1;
+  private static final int SALVAGE = 2;
+
+  private final Copy copy;
+  private final Consumer<Fleet> committed;
+  private Ledger ledger;
+
+  LedgerMachine(Copy copy, Consumer<Fleet> committed) {
+    this.copy = copy;
+    this.committed = committed;
+    ledger = new Ledger(copy.genesis());
+  }
+
+  static byte[] nothing() {
+    return new byte[] {NOTHING};
+  }
+
+  static byte[] operation(Proposal proposal) {
+    return Forms.bytes(proposal, (p, out) -> p.write(out.octet(PROPOSAL)));
+  }
+
+  @Override
+  public Object runOperation(long index, Object operation) {
+    var in = new In((byte[]) operation);
+    var outcome = Catalog.Outcome.ALREADY_SO;
+    switch (in.octet()) {
+      case PROPOSAL -> outcome = ledger.apply(Proposal.read(in));
+      case SALVAGE -> ledger.salvage(Delta.read(in).over(copy.genesis()));
+      default -> {}
+    }
+    committed.accept(ledger.fleet());
+    return outcome;
+  }
+
+  /** A new leader cannot tell yet whether its log reaches its copy, so it offers the copy. */
+  @Override
+  public Object getNewTermOperation() {
+    return copy.version() > ledger.fleet().version()
+        ? Forms.bytes(copy.whole(), (whole, out) -> whole.write(out.octet(SALVAGE)))
+        : nothing();
+  }
+
+  @Override
+  public void takeSnapshot(long index, Consumer<Object> chunks) {
+    chunks.accept(ledger.save(copy.genesis()));
+  }
+
+  @Override
+  public void installSnapshot(long index, List<Object> chunks) {
+    ledger = Ledger.restore(copy.genesis(), (byte[]) chunks.getFirst());
+    committed.accept(ledger.fleet());
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.Optional;
+
+/** What is said on {@link Topic#CATALOG}. Every version named here is committed. */
+sealed interface Message {
+  /** From a tally node: say what you have. */
+  record Notice() implements Message {}
+
+  /** To a tally node, at a start, now and then, and in reply to a notice or news. */
+  record Have(long version) implements Message {}
+
+  record News(Delta delta) implements Message {}
+
+  /** From a voter that is behind the receiver: send news. */
+  record Pull(long version) implements Message {}
+
+  /** To any voter, which passes it on to the leader. With no proposal it only reads. */
+  record Request(String origin, long id, long version, Optional<Proposal> proposal)
+      implements Message {}
+
+  /** From the leader to a request's origin, with the news that goes with the outcome. */
+  record Reply(long id, Catalog.Outcome outcome, Delta delta) implements Message {}
+
+  default byte[] encode() {
+    var out = new Out();
+    switch (this) {
+      case Notice _ -> out.octet(0);
+      case Have(long version) -> out.octet(1).natural(version);
+      case News(Delta delta) -> delta.write(out.octet(2));
+      case Pull(long version) -> out.octet(3).natural(version);
+      case Request(String origin, long id, long version, var proposal) -> {
+        out.octet(4).text(origin).fixed(id).natural(version).flag(proposal.isPresent());
+        proposal.ifPresent(present -> present.write(out));
+      }
+      case Reply(long id, var outcome, Delta delta) ->
+          delta.write(out.octet(5).fixed(id).octet(outcome.ordinal()));
+    }
+    return out.toBytes();
+  }
+
+  static Message decode(byte[] body) {
+    var in = new In(body);
+    return switch (in.octet()) {
+      case 0 -> new Notice();
+      case 1 -> new Have(in.natural());
+      case 2 -> new News(Delta.read(in));
+      case 3 -> new Pull(in.natural());
+      case 4 ->
+          new Request(
+              in.text(),
+              in.fixed(),
+              in.natural(),
+              in.flag() ? Optional.of(Proposal.read(in)) : Optional.empty());
+      case 5 -> new Reply(in.fixed(), Forms.readOutcome(in), Delta.read(in));
+      default -> throw new In.Malformed("not a catalog message");
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.Optional;
+
+/**
+ * One call's wish for a change, however often it is sent.
+ *
+ * @param basis a version that was committed when the call was made
+ */
+record Proposal(long id, long basis, Change change) {
+  /** What the change acts on, if a later change could undo it and so let it happen again. */
+  static Optional<String> subject(Change change) {
+    return switch (change) {
+      case Change.AddProgram add -> Optional.of(programSubject(add.name()));
+      case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
+      case Change.RemoveProgram _,
+          Change.CreateLog _,
+          Change.ChangePair _,
+          Change.AddSite _,
+          Change.Admit _ ->
+          Optional.empty();
+    };
+  }
+
+  static String programSubject(String name) {
+    return "program " + name;
+  }
+
+  void write(Out out) {
+    Forms.writeChange(change, out.fixed(id).natural(basis));
+  }
+
+  static Proposal read(In in) {
+    return new Proposal(in.fixed(), in.natural(), Forms.readChange(in));
+  }
+}

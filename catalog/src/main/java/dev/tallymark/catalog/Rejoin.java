@@ -1,0 +1,102 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * What a voter does at every start, because it cannot tell whether its disk is old: it joins its
+ * image with that of every other voter. Each vote and acknowledgement that it may have forgotten
+ * went to one of them, who holds the term and the entries that it was about. So the result keeps
+ * all its promises, and is no shorter than the leader believes.
+ */
+final class Rejoin {
+  static final int ASK = 1;
+  static final int TELL = 2;
+
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long MAX_RETRY_MILLIS = 800;
+
+  private final Host host;
+  private final Turns turns;
+  private final Store store;
+  private final Copy copy;
+  private final Survey survey;
+  private final Consumer<Image> done;
+  private final long nonce;
+  private final SortedSet<String> unheard = new TreeSet<>();
+  private boolean anotherIsRunning;
+  private boolean running;
+
+  Rejoin(Host host, Turns turns, Store store, Copy copy, Survey survey, Consumer<Image> done) {
+    this.host = host;
+    this.turns = turns;
+    this.store = store;
+    this.copy = copy;
+    this.survey = survey;
+    this.done = done;
+    nonce = host.random().nextLong();
+    unheard.addAll(Catalogs.voters(copy.genesis()));
+    unheard.remove(host.name());
+    if (unheard.isEmpty()) {
+      host.clock().after(0, this::allHeard);
+    }
+    askUntilHeard(FIRST_RETRY_MILLIS);
+  }
+
+  /** Another voter has started. It is answered even if this one is still rejoining too. */
+  void asked(String from, In in) {
+    var out = new Out().octet(TELL).fixed(in.fixed()).flag(running);
+    boolean first = in.flag();
+    store.load().write(out);
+    copy.whole().write(out);
+    turns.execute(
+        () -> turns.whenDurable(() -> host.network().send(from, Topic.RAFT, out.toBytes())));
+    if (first && unheard.contains(from)) {
+      ask(from, false);
+    }
+  }
+
+  void told(String from, In in) {
+    if (in.fixed() != nonce || !unheard.contains(from)) {
+      return;
+    }
+    anotherIsRunning |= in.flag();
+    Image joined = store.load().join(Image.read(in));
+    copy.learn(Delta.read(in));
+    turns.execute(() -> store.replace(joined));
+    unheard.remove(from);
+    if (unheard.isEmpty()) {
+      allHeard();
+    }
+  }
+
+  private void allHeard() {
+    Image image = store.load();
+    Runnable finish =
+        () -> {
+          running = true;
+          done.accept(image);
+        };
+    if (anotherIsRunning) {
+      finish.run();
+    } else {
+      survey.run(image.last().index() == 0, finish);
+    }
+  }
+
+  private void askUntilHeard(long wait) {
+    if (!unheard.isEmpty()) {
+      unheard.forEach(voter -> ask(voter, wait == FIRST_RETRY_MILLIS));
+      host.clock().after(wait, () -> askUntilHeard(Math.min(2 * wait, MAX_RETRY_MILLIS)));
+    }
+  }
+
+  private void ask(String voter, boolean first) {
+    host.network().send(voter, Topic.RAFT, new Out().octet(ASK).fixed(nonce).flag(first).toBytes());
+  }
+}

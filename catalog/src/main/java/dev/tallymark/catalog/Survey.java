@@ -1,0 +1,70 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Site;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * When no voter has stayed up, all their disks may be old or empty. Before they go on, they look
+ * for a newer copy at the other nodes.
+ */
+final class Survey {
+  private static final long CHECK_MILLIS = 20;
+  private static final long PULL_MILLIS = 200;
+
+  /** How long the last few nodes are waited for. */
+  private static final long GRACE_MILLIS = 500;
+
+  /** How long a node that has claimed a newer copy is waited for. */
+  private static final long PATIENCE_MILLIS = 10_000;
+
+  private final Host host;
+  private final Copy copy;
+  private final Herald herald;
+
+  Survey(Host host, Copy copy, Herald herald) {
+    this.host = host;
+    this.copy = copy;
+    this.herald = herald;
+  }
+
+  /**
+   * @param blank whether no voter has a log. Then only the sites can say whether the fleet is new,
+   *     and half of them must.
+   */
+  void run(boolean blank, Runnable done) {
+    check(blank, 0, done);
+  }
+
+  private void check(boolean blank, long waited, Runnable done) {
+    long newest = herald.audience().stream().mapToLong(herald::versionAt).max().orElse(0);
+    if (newest > copy.version() && waited < PATIENCE_MILLIS) {
+      List<String> ahead =
+          herald.audience().stream().filter(node -> herald.versionAt(node) == newest).toList();
+      host.network()
+          .send(
+              ahead.get(host.random().nextInt(ahead.size())),
+              Topic.CATALOG,
+              new Message.Pull(copy.version()).encode());
+      host.clock().after(PULL_MILLIS, () -> check(blank, waited + PULL_MILLIS, done));
+    } else if (blank && !halfOfTheSitesHeard()) {
+      host.clock().after(CHECK_MILLIS, () -> check(blank, 0, done));
+    } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
+      host.clock().after(CHECK_MILLIS, () -> check(blank, waited + CHECK_MILLIS, done));
+    } else {
+      done.run();
+    }
+  }
+
+  private boolean halfOfTheSitesHeard() {
+    Collection<Site> sites = copy.genesis().sites().values();
+    return 2 * sites.stream().filter(site -> site.nodes().stream().anyMatch(this::heard)).count()
+        >= sites.size();
+  }
+
+  private boolean heard(String node) {
+    return herald.versionAt(node) != Herald.UNHEARD;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Host;
+import dev.tallymark.seal.Invariant;
+import io.microraft.executor.RaftNodeExecutor;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs MicroRaft on the node's thread, a turn at a time.
+ *
+ * <p>MicroRaft expects a flush to block, and a {@link Disk} does not. So a turn's edits are written
+ * as one batch at its end, and nothing that it did is seen outside until that batch is durable.
+ * This also keeps a {@link Disk.Failure} away from MicroRaft, which would swallow it.
+ */
+final class Turns implements RaftNodeExecutor {
+  /** MicroRaft's timeouts are in whole seconds, so its clock runs this much faster than ours. */
+  static final int SPEED = 5;
+
+  /** MicroRaft takes 0 for the time of a heartbeat that never came. */
+  private static final long CLOCK_START = 1L << 40;
+
+  private final Host host;
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private Batch batch = new Batch();
+  private List<Runnable> effects = new ArrayList<>();
+  private boolean inTurn;
+  private boolean syncing;
+
+  /** What an earlier process wrote may not be durable yet. */
+  private boolean unsynced = true;
+
+  Turns(Host host) {
+    this.host = host;
+  }
+
+  java.time.Clock clock() {
+    InstantSource source =
+        () -> Instant.ofEpochMilli(CLOCK_START + host.clock().steadyMillis() * SPEED);
+    return source.withZone(ZoneOffset.UTC);
+  }
+
+  Batch batch() {
+    Invariant.check(inTurn, "edits are made in a turn");
+    return batch;
+  }
+
+  /** Runs the effect once all edits so far are durable, and after earlier effects. */
+  void whenDurable(Runnable effect) {
+    Invariant.check(inTurn, "effects come from a turn");
+    effects.add(effect);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (inTurn) {
+      return;
+    }
+    inTurn = true;
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    inTurn = false;
+    if (!batch.edits().isEmpty()) {
+      host.disk().write(batch);
+      batch = new Batch();
+      unsynced = true;
+    }
+    release();
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    execute(task);
+  }
+
+  /** MicroRaft's own jitter shrinks with its clock to less than a slow network's, so add some. */
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    long millis = unit.toMillis(delay) / SPEED;
+    host.clock().after(millis - host.random().nextLong(millis / 2 + 1), () -> execute(task));
+  }
+
+  /** Effects may start turns, whose own effects wait until these are through. */
+  private void release() {
+    if (syncing || (effects.isEmpty() && !unsynced)) {
+      return;
+    }
+    List<Runnable> ready = effects;
+    effects = new ArrayList<>();
+    syncing = true;
+    Runnable run =
+        () -> {
+          ready.forEach(Runnable::run);
+          syncing = false;
+          release();
+        };
+    if (unsynced) {
+      unsynced = false;
+      host.disk().sync(run);
+    } else {
+      run.run();
+    }
+  }
+}

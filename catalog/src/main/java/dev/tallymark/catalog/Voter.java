@@ -1,0 +1,178 @@
+package dev.tallymark.catalog;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A member of the Raft group. It is deaf to Raft until it has been through {@link Rejoin}. */
+final class Voter implements Transport {
+  static final int SNAPSHOT_EVERY = 128;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final int RAFT = 0;
+
+  /** By our clock: a heartbeat every 200 ms at most, and an election after 800 ms without one. */
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatTimeoutSecs(4)
+          .setLeaderElectionTimeoutMillis(500 * Turns.SPEED)
+          .setCommitCountToTakeSnapshot(SNAPSHOT_EVERY)
+          .setMaxPendingLogEntryCount(1024)
+          .setAppendEntriesRequestBatchSize(256)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .setRaftNodeReportPublishPeriodSecs(3600)
+          .build();
+
+  private final Host host;
+  private final Copy copy;
+  private final Turns turns;
+  private final Store store;
+  private final RaftForms forms;
+  private final Rejoin rejoin;
+
+  /** Requests that Raft is working on, so that a resent one does not take another log entry. */
+  private final Set<Long> underWay = new HashSet<>();
+
+  private @Nullable RaftNode raft;
+
+  Voter(Host host, Copy copy, Survey survey) {
+    this.host = host;
+    this.copy = copy;
+    turns = new Turns(host);
+    store = new Store(host.disk(), turns);
+    forms = new RaftForms(Catalogs.voters(copy.genesis()));
+    rejoin = new Rejoin(host, turns, store, copy, survey, this::start);
+    host.network().listen(Topic.RAFT, this::receive);
+  }
+
+  static String describe(byte[] body) {
+    var in = new In(body);
+    return switch (in.octet()) {
+          case RAFT ->
+              new RaftForms(List.of())
+                  .read("", in)
+                  .getClass()
+                  .getSimpleName()
+                  .replaceAll("^Default|OrBuilder$", "");
+          case Rejoin.ASK -> "RejoinAsk";
+          case Rejoin.TELL -> "RejoinTell";
+          default -> throw new In.Malformed("not a voter's message");
+        }
+        + "["
+        + body.length
+        + " bytes]";
+  }
+
+  /** A request that cannot be served is dropped. Its origin tries the next voter. */
+  void serve(String from, Message.Request request) {
+    RaftNode node = raft;
+    RaftEndpoint leader = node == null ? null : node.getTerm().getLeaderEndpoint();
+    if (node == null || leader == null) {
+      return;
+    }
+    if (leader.equals(node.getLocalEndpoint())) {
+      if (underWay.add(request.id())) {
+        turns.execute(() -> submit(node, request));
+      }
+    } else if (from.equals(request.origin())) {
+      host.network().send((String) leader.getId(), Topic.CATALOG, request.encode());
+    }
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    byte[] body = Forms.bytes(message, (m, out) -> RaftForms.write(m, out.octet(RAFT)));
+    turns.whenDurable(() -> host.network().send((String) target.getId(), Topic.RAFT, body));
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  private void submit(RaftNode node, Message.Request request) {
+    CompletableFuture<Ordered<Catalog.Outcome>> result =
+        request.proposal().isPresent()
+            ? node.replicate(LedgerMachine.operation(request.proposal().get()))
+            : node.query(
+                LedgerMachine.nothing(),
+                QueryPolicy.LINEARIZABLE,
+                Optional.empty(),
+                Optional.empty());
+    var _ =
+        result.whenComplete(
+            (ordered, failure) -> {
+              underWay.remove(request.id());
+              if (failure == null) {
+                turns.whenDurable(() -> reply(request, ordered.getResult()));
+              }
+            });
+  }
+
+  private void reply(Message.Request request, Catalog.Outcome outcome) {
+    var reply = new Message.Reply(request.id(), outcome, copy.since(request.version()));
+    host.network().send(request.origin(), Topic.CATALOG, reply.encode());
+  }
+
+  private void start(Image image) {
+    LOG.info(
+        "{} votes in the catalog, from term {} and entry {}",
+        host.name(),
+        image.term(),
+        image.last().index());
+    raft =
+        RaftNode.newBuilder()
+            .setGroupId(RaftForms.GROUP)
+            .setRestoredState(forms.restored(host.name(), image))
+            .setConfig(CONFIG)
+            .setExecutor(turns)
+            .setClock(turns.clock())
+            .setRandom(new Random(host.random().nextLong()))
+            .setTransport(this)
+            .setStore(store)
+            .setStateMachine(
+                new LedgerMachine(copy, fleet -> turns.whenDurable(() -> copy.learn(fleet))))
+            .build();
+    var _ = raft.start();
+    checkAlive(raft);
+  }
+
+  private void receive(String from, byte[] body) {
+    var in = new In(body);
+    switch (in.octet()) {
+      case RAFT -> {
+        if (raft != null) {
+          raft.handle(forms.read(from, in));
+          checkAlive(raft);
+        }
+      }
+      case Rejoin.ASK -> rejoin.asked(from, in);
+      case Rejoin.TELL -> rejoin.told(from, in);
+      default -> throw new In.Malformed("not a voter's message");
+    }
+  }
+
+  private static void checkAlive(RaftNode raft) {
+    Invariant.check(raft.getStatus() != RaftNodeStatus.TERMINATED, "Raft is running");
+  }
+}

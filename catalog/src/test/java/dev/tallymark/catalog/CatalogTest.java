@@ -1,0 +1,193 @@
+package dev.tallymark.catalog;
+
+import static dev.tallymark.catalog.Cluster.add;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One story each. All times are virtual. */
+class CatalogTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void aFreshClusterTakesChangesAndRecoversFromARestartOfEverything(int tallies) {
+    var cluster = new Cluster(1, tallies, 2);
+    cluster.commit(add("a"));
+    assertThat(cluster.world.now()).isLessThan(1_000);
+    cluster.all().forEach(Machine::powerCut);
+    cluster.all().forEach(Machine::start);
+    assertThat(cluster.propose(cluster.tallies.getLast(), add("a"))).isEqualTo(Outcome.ALREADY_SO);
+    cluster.commit(add("b"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    assertThat(cluster.newest().version()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewLeaderTakesOverInAboutASecond() {
+    var waits = new ArrayList<Long>();
+    for (int seed = 0; seed < 200; seed++) {
+      var cluster = new Cluster(seed, 3, 1);
+      cluster.commit(add("a"));
+      Machine<Catalog> leader = cluster.leader();
+      cluster.world.run(cluster.world.random().nextInt(500));
+      leader.crash();
+      long start = cluster.world.now();
+      cluster.commit(new Change.ChangePair("d000", 0, "d000-a", "d000-c"));
+      waits.add(cluster.world.now() - start);
+    }
+    Collections.sort(waits);
+    System.out.println(
+        "change after the leader's crash, ms: p50 " + waits.get(100) + ", max " + waits.getLast());
+    assertThat(waits.get(100)).isLessThan(1_300);
+    assertThat(waits.getLast()).isLessThan(2_500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eitherOfTwoVotersComesStraightBackWithoutItsDisk(boolean empty) {
+    for (int which = 0; which < 2; which++) {
+      var cluster = new Cluster(2, 2, 1);
+      cluster.commit(add("first"));
+      Machine<Catalog> victim = cluster.tallies.get(which);
+      FakeDisk.Copy old = victim.disk().copy();
+      IntStream.range(0, 200).forEach(i -> cluster.commit(add("p" + i)));
+      if (empty) {
+        victim.wipe();
+      } else {
+        victim.restore(old);
+      }
+      victim.start();
+      cluster.commit(add("last"));
+      assertThat(cluster.newest().programs()).hasSize(202);
+    }
+  }
+
+  @Test
+  void aVoterWithAnOldDiskMakesNoQuorumWithOneThatIsBehind() {
+    var cluster = new Cluster(3, 3, 1);
+    cluster.commit(add("a"));
+    Machine<Catalog> leader = cluster.leader();
+    List<Machine<Catalog>> others = cluster.tallies.stream().filter(m -> m != leader).toList();
+    FakeDisk.Copy old = others.get(0).disk().copy();
+    // Only the leader and one other ever hear of b.
+    Runnable mend = cluster.world.network().isolate(List.of(leader.name(), others.get(0).name()));
+    assertThat(cluster.propose(leader, add("b"))).isEqualTo(Outcome.CHANGED);
+    leader.crash();
+    others.get(0).restore(old);
+    cluster.world.run(10);
+    mend.run();
+    others.get(0).start();
+    assertThat(cluster.propose(others.get(1), add("c"))).isEqualTo(Outcome.UNKNOWN);
+    leader.start();
+    cluster.commit(add("c"));
+    assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theDepotsCopiesOutliveEveryVotersDisk(int tallies) {
+    var cluster = new Cluster(4, tallies, 3);
+    cluster.commit(add("a"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    Runnable mend = cluster.world.network().isolate(cluster.genesis.fleet().tallies());
+    cluster.tallies.forEach(Machine::wipe);
+    cluster.tallies.forEach(Machine::start);
+    assertThat(cluster.propose(cluster.tallies.getFirst(), add("b"))).isEqualTo(Outcome.UNKNOWN);
+    mend.run();
+    cluster.world.run(3_000);
+    cluster.commit(add("b"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void aNodeLearnsFromOneTallyNodeWithNoQuorum() {
+    var cluster = new Cluster(5, 4, 1);
+    cluster.commit(add("a"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    cluster.voters().forEach(Machine::crash);
+    Machine<Catalog> depot = cluster.depots.getFirst();
+    depot.wipe();
+    depot.start();
+    assertThat(cluster.agreesWithin(1_500)).isTrue();
+    var fresh = new ArrayList<Boolean>();
+    depot.call(catalog -> catalog.refresh(fresh::add));
+    cluster.world.run(2_500);
+    assertThat(fresh).containsExactly(false);
+  }
+
+  @Test
+  void newsReachesTwelveHundredNodesAtOnceAndThenAllIsQuiet() {
+    var cluster = new Cluster(6, 3, 400);
+    cluster.commit(add("a"));
+    cluster.world.run(30_000);
+    long[] traffic = new long[2];
+    cluster
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.CATALOG) {
+                traffic[0]++;
+                traffic[1] += message.body().length;
+              }
+            });
+    long start = cluster.world.now();
+    cluster.commit(add("b"));
+    assertThat(cluster.agreesWithin(100)).isTrue();
+    long took = cluster.world.now() - start;
+    cluster.world.run(2_000);
+    System.out.println(
+        "one change: " + took + " ms, messages and bytes " + Arrays.toString(traffic));
+    assertThat(traffic[1]).isLessThan(1_200 * 100);
+    traffic[0] = 0;
+    cluster.world.run(60_000);
+    assertThat(traffic[0]).isLessThanOrEqualTo(1_203 * 6);
+  }
+
+  @Test
+  void snapshotsBoundTheLogAndReachAVoterThatWasCutOff() {
+    var cluster = new Cluster(7, 3, 1);
+    cluster.commit(add("first"));
+    Machine<Catalog> leader = cluster.leader();
+    List<Machine<Catalog>> others = cluster.tallies.stream().filter(m -> m != leader).toList();
+    Runnable mend = cluster.world.network().isolate(List.of(others.get(0).name()));
+    IntStream.range(0, 600).forEach(i -> cluster.commit(add("p" + i)));
+    mend.run();
+    others.get(1).crash();
+    cluster.commit(add("last"));
+    for (Machine<Catalog> voter : cluster.tallies) {
+      assertThat(
+              voter.disk().items().keySet().stream().filter(key -> key[0] == Space.RAFT.ordinal()))
+          .hasSizeLessThan(Voter.SNAPSHOT_EVERY + 10);
+    }
+  }
+
+  @Test
+  void everyMessageHasAText() {
+    var cluster = new Cluster(8, 2, 1);
+    var texts = new StringBuilder();
+    cluster
+        .world
+        .network()
+        .tap(message -> texts.append(CatalogText.describe(message.topic(), message.body())));
+    cluster.commit(add("a"));
+    assertThat(texts)
+        .contains("source of a", "AppendEntriesRequest", "RejoinTell")
+        .doesNotContain("malformed");
+    assertThat(CatalogText.describe(Topic.CATALOG, new byte[] {9})).startsWith("malformed");
+  }
+}
