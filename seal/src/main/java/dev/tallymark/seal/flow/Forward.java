@@ -1,0 +1,61 @@
+package dev.tallymark.seal.flow;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
+/** What a sender says. Each statement stays true, so any of them may be repeated or overtaken. */
+public sealed interface Forward {
+
+  /** What belongs to one flow. */
+  sealed interface InFlow extends Forward {
+    FlowName flow();
+  }
+
+  /** Message {@code number} of the flow, counted from 1. */
+  record Data(FlowName flow, long number, byte[] body) implements InFlow {}
+
+  /**
+   * "With messages 1 to {@code count}, on top of what you told me you had, you have all that I owe
+   * you under this claim." A seal with a higher {@code serial} says at least as much.
+   */
+  record Seal(FlowName flow, long serial, long count, byte[] claim) implements InFlow {}
+
+  /** "I have sent this many; what do you hold?" */
+  record Probe(FlowName flow, long count) implements InFlow {}
+
+  /** "I do not run this flow, and never will again." */
+  record Gone(FlowName flow) implements InFlow {}
+
+  /** "I can serve you." Of two nodes that say so for one sender, the higher rank is the newer. */
+  record Hello(long rank) implements Forward {}
+
+  default void write(Out out) {
+    switch (this) {
+      case Data(var flow, long number, byte[] body) -> {
+        flow.write(out.octet(0));
+        out.natural(number).bytes(body);
+      }
+      case Seal(var flow, long serial, long count, byte[] claim) -> {
+        flow.write(out.octet(1));
+        out.natural(serial).natural(count).bytes(claim);
+      }
+      case Probe(var flow, long count) -> {
+        flow.write(out.octet(2));
+        out.natural(count);
+      }
+      case Gone(var flow) -> flow.write(out.octet(3));
+      case Hello(long rank) -> out.octet(4).natural(rank);
+    }
+  }
+
+  static Forward read(In in) {
+    return switch (in.octet()) {
+      case 0 -> new Data(FlowName.read(in), in.natural(), in.bytes());
+      case 1 -> new Seal(FlowName.read(in), in.natural(), in.natural(), in.bytes());
+      case 2 -> new Probe(FlowName.read(in), in.natural());
+      case 3 -> new Gone(FlowName.read(in));
+      case 4 -> new Hello(in.natural());
+      default -> throw new In.Malformed("not a sender's message");
+    };
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tallymark.seal.flow;
+
+import dev.tallymark.seal.Invariant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of a flow. It is told the time, and keeps no timer.
+ *
+ * <p>Law: if {@link #repeat} is called whenever it is {@link #due}, then once the network heals the
+ * receiver holds every message and the newest seal takes effect. Gaps are sent again when the
+ * receiver names them, and the newest seal is repeated until it is acknowledged.
+ */
+public final class Outflow {
+  static final int WINDOW_BYTES = 512 << 10;
+
+  /** Longer than the time between closes, whose seals get data acknowledged at no extra cost. */
+  private static final long CALM_MILLIS = 1_200;
+
+  private static final long MIN_RETRY_MILLIS = 100;
+  private static final long MAX_RETRY_MILLIS = 1_000;
+  private static final long WARY_MILLIS = 10_000;
+
+  private static final class Sent {
+    final Forward.Data data;
+    long at;
+
+    Sent(Forward.Data data, long at) {
+      this.data = data;
+      this.at = at;
+    }
+  }
+
+  private final FlowName name;
+  private final Consumer<Forward> wire;
+  private final ArrayDeque<Forward.Data> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+  private long count;
+  private long bytesInFlight;
+  private boolean credit = true;
+
+  private Forward.@Nullable Seal unacknowledgedSeal;
+  private long serial;
+  private long sealedAt;
+
+  private long askedAt;
+  private int unanswered;
+  private long roundTrip = MIN_RETRY_MILLIS / 2;
+  private long waryUntil = Long.MIN_VALUE;
+
+  public Outflow(FlowName name, Consumer<Forward> wire) {
+    this.name = name;
+    this.wire = wire;
+  }
+
+  public FlowName name() {
+    return name;
+  }
+
+  /** Whether a message would leave at once. Senders stop reading their log when it would not. */
+  public boolean hasRoom() {
+    return unsent.isEmpty() && windowIsOpen();
+  }
+
+  /** Whether there is room for work that can wait, such as a backfill, and for more beside it. */
+  public boolean hasRoomToSpare() {
+    return hasRoom() && inFlight.size() < Held.WINDOW / 2 && bytesInFlight < WINDOW_BYTES / 2;
+  }
+
+  public void send(byte[] body, long now) {
+    if (isSettled()) {
+      askedAt = now;
+    }
+    unsent.add(new Forward.Data(name, ++count, body));
+    transmit(now);
+  }
+
+  /** States that everything given to {@link #send} so far makes the claim true. */
+  public void seal(byte[] claim, long now) {
+    unacknowledgedSeal = new Forward.Seal(name, ++serial, count, claim);
+    sealedAt = now;
+    askedAt = now;
+    wire.accept(unacknowledgedSeal);
+  }
+
+  public void receive(Reply.Ack ack, long now) {
+    Invariant.check(ack.flow().equals(name), "an acknowledgement counts only in its own flow");
+    Invariant.check(
+        ack.held() <= count && ack.serial() <= serial, "only what was sent is acknowledged");
+    unanswered = 0;
+    credit = ack.credit();
+    if (unacknowledgedSeal != null && ack.serial() == serial) {
+      unacknowledgedSeal = null;
+      roundTrip = (3 * roundTrip + Math.min(now - sealedAt, MAX_RETRY_MILLIS / 2)) / 4;
+    }
+    while (!inFlight.isEmpty() && inFlight.getFirst().data.number() <= ack.held()) {
+      bytesInFlight -= inFlight.removeFirst().data.body().length;
+    }
+    if (!ack.missing().isEmpty()) {
+      resend(ack.missing(), now);
+    }
+    transmit(now);
+  }
+
+  /** When to call {@link #repeat}; {@code Long.MAX_VALUE} if everything is acknowledged. */
+  public long due() {
+    if (isSettled()) {
+      return Long.MAX_VALUE;
+    }
+    boolean urgent = unacknowledgedSeal != null || !hasRoomToSpare() || askedAt < waryUntil;
+    long retry =
+        Math.clamp(2 * roundTrip, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)
+            << Math.min(unanswered / 2, 4);
+    return askedAt + (urgent ? Math.min(retry, MAX_RETRY_MILLIS) : CALM_MILLIS);
+  }
+
+  public void repeat(long now) {
+    askedAt = now;
+    unanswered++;
+    if (unacknowledgedSeal != null) {
+      wire.accept(unacknowledgedSeal);
+    }
+    if (unacknowledgedSeal == null || unacknowledgedSeal.count() < count) {
+      wire.accept(new Forward.Probe(name, count));
+    }
+  }
+
+  /** Whether the receiver has let several repeats pass, and so may have turned to another flow. */
+  public boolean isIgnored() {
+    return unanswered > 2;
+  }
+
+  private boolean isSettled() {
+    return credit && unacknowledgedSeal == null && inFlight.isEmpty() && unsent.isEmpty();
+  }
+
+  private boolean windowIsOpen() {
+    return credit && inFlight.size() < Held.WINDOW && bytesInFlight < WINDOW_BYTES;
+  }
+
+  private void transmit(long now) {
+    while (!unsent.isEmpty() && windowIsOpen()) {
+      Forward.Data data = unsent.removeFirst();
+      inFlight.add(new Sent(data, now));
+      bytesInFlight += data.body().length;
+      wire.accept(data);
+    }
+  }
+
+  private void resend(List<Long> missing, long now) {
+    for (Sent sent : inFlight) {
+      if (missing.contains(sent.data.number())) {
+        waryUntil = now + WARY_MILLIS;
+        // A message that left less than a round trip ago has more likely been overtaken than lost.
+        if (now - sent.at > roundTrip) {
+          sent.at = now;
+          wire.accept(sent.data);
+        }
+      }
+    }
+  }
+}

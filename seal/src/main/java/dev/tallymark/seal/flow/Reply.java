@@ -1,0 +1,43 @@
+package dev.tallymark.seal.flow;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/** What a receiver says. */
+public sealed interface Reply {
+
+  /** "Start a flow; this is what I have" (I4). */
+  record Open(long receiverHalf, byte[] have) implements Reply {}
+
+  /**
+   * "I hold messages 1 to {@code held}, and seal {@code serial} is in effect."
+   *
+   * @param missing later messages that are known to have been sent, and are not held
+   * @param credit whether more data is welcome
+   */
+  record Ack(FlowName flow, long held, long serial, List<Long> missing, boolean credit)
+      implements Reply {}
+
+  default void write(Out out) {
+    switch (this) {
+      case Open(long half, byte[] have) -> out.octet(0).fixed(half).bytes(have);
+      case Ack(var flow, long held, long serial, var missing, boolean credit) -> {
+        flow.write(out.octet(1));
+        out.natural(held)
+            .natural(serial)
+            .list(missing, (number, o) -> o.natural(number))
+            .flag(credit);
+      }
+    }
+  }
+
+  static Reply read(In in) {
+    return switch (in.octet()) {
+      case 0 -> new Open(in.fixed(), in.bytes());
+      case 1 ->
+          new Ack(FlowName.read(in), in.natural(), in.natural(), in.list(In::natural), in.flag());
+      default -> throw new In.Malformed("not a receiver's message");
+    };
+  }
+}

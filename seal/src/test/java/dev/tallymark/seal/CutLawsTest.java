@@ -1,0 +1,116 @@
+package dev.tallymark.seal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+
+class CutLawsTest {
+  private static final List<String> DEPOTS = List.of("a", "b", "c", "d");
+  private static final int STREAMS = 2;
+
+  @Property
+  void aMeetCoversExactlyWhatBothCutsCover(
+      @ForAll("cuts") Cut a, @ForAll("cuts") Cut b, @ForAll("needs") Need need) {
+    assertThat(a.meet(b).covers(need)).isEqualTo(a.covers(need) && b.covers(need));
+  }
+
+  @Property
+  void aMeetIsTheGreatestLowerBound(
+      @ForAll("cuts") Cut a, @ForAll("cuts") Cut b, @ForAll("cuts") Cut c) {
+    assertThat(a.meet(b)).isEqualTo(b.meet(a));
+    assertThat(a.includes(a.meet(b))).isTrue();
+    Cut below = a.meet(b).meet(c);
+    assertThat(a.meet(b).includes(below)).isTrue();
+    assertThat(below).isEqualTo(a.meet(b.meet(c)));
+  }
+
+  @Property
+  void aCutCoversWhatACutThatItIncludesCovers(
+      @ForAll("cuts") Cut a, @ForAll("cuts") Cut b, @ForAll("needs") Need need) {
+    assertThat(!a.includes(b) || !b.covers(need) || a.covers(need)).isTrue();
+  }
+
+  @Property
+  void aCutCoversAUnionExactlyWhenItCoversBoth(
+      @ForAll("cuts") Cut cut, @ForAll("needs") Need a, @ForAll("needs") Need b) {
+    assertThat(cut.covers(a.and(b))).isEqualTo(cut.covers(a) && cut.covers(b));
+  }
+
+  @Property
+  void needsFormASemilattice(
+      @ForAll("needs") Need a, @ForAll("needs") Need b, @ForAll("needs") Need c) {
+    assertThat(a.and(b)).isEqualTo(b.and(a));
+    assertThat(a.and(b).and(c)).isEqualTo(a.and(b.and(c)));
+    assertThat(a.and(b).and(a)).isEqualTo(a.and(b));
+    assertThat(a.and(Need.NOTHING)).isEqualTo(a);
+  }
+
+  @Property
+  void cutsAndNeedsSurviveTheWire(@ForAll("cuts") Cut cut, @ForAll("needs") Need need) {
+    var out = new Out();
+    cut.write(out);
+    need.write(out);
+    var in = new In(out.toBytes());
+    assertThat(Cut.read(in)).isEqualTo(cut);
+    assertThat(Need.read(in)).isEqualTo(need);
+  }
+
+  @Test
+  void aDepotThatACutHasNotHeardOfIsAsFarAsTheSlowest() {
+    Cut cut = Cut.level(new Roster(List.of("a", "b")), 1, 5).after(0, "a", 10);
+    assertThat(cut.through(0, "new")).isEqualTo(5);
+    assertThat(cut.resolve(Depots.named(List.of("a", "new")))).isEqualTo(Depots.ALL);
+  }
+
+  @Test
+  void aLevelCutCostsTheSameHoweverManyDepotsItHas() {
+    var few = new Out();
+    var many = new Out();
+    Cut.level(new Roster(DEPOTS), 8, 1000).writeCloses(few);
+    Cut.level(new Roster(IntStream.range(0, 1000).mapToObj(i -> "d" + i).toList()), 8, 1000)
+        .writeCloses(many);
+    assertThat(many.size()).isEqualTo(few.size());
+  }
+
+  @Provide
+  Arbitrary<Cut> cuts() {
+    return Combinators.combine(
+            names(),
+            times().list().ofSize(STREAMS * DEPOTS.size()),
+            Arbitraries.longs().between(0, 4))
+        .as(
+            (names, times, horizon) ->
+                new Cut(
+                    new Roster(names),
+                    STREAMS,
+                    horizon,
+                    (s, d) -> times.get(s * DEPOTS.size() + d)));
+  }
+
+  @Provide
+  Arbitrary<Need> needs() {
+    Arbitrary<Depots> depots =
+        Arbitraries.oneOf(Arbitraries.just(Depots.ALL), names().map(Depots::named));
+    return Combinators.combine(Arbitraries.integers().between(0, STREAMS - 1), times(), depots)
+        .as(Need.Part::new)
+        .list()
+        .ofMaxSize(3)
+        .map(Need::of);
+  }
+
+  private static Arbitrary<List<String>> names() {
+    return Arbitraries.of(DEPOTS).list().ofMinSize(1).ofMaxSize(4);
+  }
+
+  private static Arbitrary<Long> times() {
+    return Arbitraries.of(Time.NEVER, 1L, 2L, 3L, 3L, 4L, 4L, Time.FOR_EVER);
+  }
+}
