@@ -1,7 +1,10 @@
 package dev.tallymark.node;
 
 import dev.tallymark.seal.Out;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The first byte of every key, which says whose it is. The order is part of the disk format. */
 public enum Space {
@@ -38,5 +41,19 @@ public enum Space {
     byte[] next = Arrays.copyOf(prefix, last + 1);
     next[last]++;
     return next;
+  }
+
+  /**
+   * Of the keys that go on from a prefix with a program's id, deletes those of removed programs.
+   */
+  public static void dropRemoved(Disk disk, byte[] prefix, LongPredicate removed) {
+    List<Disk.Item> next = disk.scan(prefix, after(prefix), 1, 1);
+    while (!next.isEmpty()) {
+      byte[] ofProgram = Arrays.copyOf(next.getFirst().key(), prefix.length + Long.BYTES);
+      if (removed.test(ByteBuffer.wrap(ofProgram).getLong(prefix.length))) {
+        disk.write(new Batch().deletePrefix(ofProgram));
+      }
+      next = disk.scan(after(ofProgram), after(prefix), 1, 1);
+    }
   }
 }

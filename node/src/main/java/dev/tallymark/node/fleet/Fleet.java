@@ -18,4 +18,9 @@ public record Fleet(
     List<String> tallies,
     List<List<String>> shards,
     SortedMap<String, Deployment> programs,
-    SortedMap<String, Grant> tokens) {}
+    SortedMap<String, Grant> tokens) {
+  /** Whether the program with this id is gone, rather than running or not yet heard of. */
+  public boolean hasRemoved(long program) {
+    return program <= version && programs.values().stream().noneMatch(one -> one.id() == program);
+  }
+}

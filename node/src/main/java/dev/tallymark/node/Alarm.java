@@ -1,0 +1,40 @@
+package dev.tallymark.node;
+
+/** One task that runs by the earliest time asked for, however often it is asked. */
+public final class Alarm {
+  private static final long UNSET = Long.MAX_VALUE;
+
+  private final Clock clock;
+  private final Runnable task;
+  private long due = UNSET;
+  private boolean stopped;
+
+  public Alarm(Clock clock, Runnable task) {
+    this.clock = clock;
+    this.task = task;
+  }
+
+  public void within(long millis) {
+    by(clock.steadyMillis() + millis);
+  }
+
+  /** {@code Long.MAX_VALUE} asks for nothing. */
+  public void by(long time) {
+    if (time < due) {
+      due = time;
+      clock.after(Math.max(0, time - clock.steadyMillis()), () -> ring(time));
+    }
+  }
+
+  /** The task never runs again. */
+  public void stop() {
+    stopped = true;
+  }
+
+  private void ring(long time) {
+    if (!stopped && time == due) {
+      due = UNSET;
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/**
+ * What a depot's seal claims.
+ *
+ * @param current whether every program that the depot can run has reached the end of its log
+ * @param holding what candidates that are pending at the depot itself wait for
+ * @param suspended why the depot has stopped evaluating some programs
+ */
+public record DepotClaim(
+    Coverage coverage, boolean current, List<Holding> holding, List<Suspended> suspended) {
+
+  public record Holding(long program, int stream, long needed) {}
+
+  public byte[] encode() {
+    var out = new Out();
+    coverage.write(out);
+    return out.flag(current)
+        .list(holding, (h, o) -> o.natural(h.program).natural(h.stream).signed(h.needed))
+        .list(suspended, Suspended::write)
+        .toBytes();
+  }
+
+  public static DepotClaim decode(byte[] bytes) {
+    var in = new In(bytes);
+    return new DepotClaim(
+        Coverage.read(in),
+        in.flag(),
+        in.list(_ -> new Holding(in.natural(), in.index(), in.signed())),
+        in.list(Suspended::read));
+  }
+}

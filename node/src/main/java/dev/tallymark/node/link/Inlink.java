@@ -1,0 +1,137 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.seal.flow.Inflow;
+import dev.tallymark.seal.flow.Reply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A receiver's standing order with one sender: it opens a flow, and another when that one ends. */
+public final class Inlink implements Link {
+  /** The owner of the state that the link feeds. */
+  public interface Receiver extends Inflow.Receiver {
+    /** What the state has now. It is never more than the seals in effect have covered (I4). */
+    byte[] have();
+
+    /** The nodes that might speak for the sender, the likeliest first. */
+    List<String> speakers();
+  }
+
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long LAST_RETRY_MILLIS = 1_000;
+
+  private final Host host;
+  private final Route route;
+  private final Receiver receiver;
+  private final Alarm alarm;
+  private Reply.Open opening;
+  private @Nullable Inflow flow;
+  private String speaker = "";
+  private long rank;
+  private long retryMillis = FIRST_RETRY_MILLIS;
+  private long heardAt;
+
+  /** Says nothing until the current task has ended. */
+  public Inlink(Host host, Route route, Receiver receiver) {
+    this.host = host;
+    this.route = route;
+    this.receiver = receiver;
+    opening = new Reply.Open(host.random().nextLong(), receiver.have());
+    heardAt = host.clock().steadyMillis();
+    alarm = new Alarm(host.clock(), this::ask);
+    alarm.within(0);
+  }
+
+  /** Ends the flow and opens another. Nothing more of the old one is heard. */
+  public void reopen() {
+    flow = null;
+    opening = new Reply.Open(host.random().nextLong(), receiver.have());
+    retryMillis = FIRST_RETRY_MILLIS;
+    alarm.within(0);
+  }
+
+  public void receive(String from, Forward message) {
+    heardAt = host.clock().steadyMillis();
+    switch (message) {
+      case Forward.Hello hello -> greeted(from, hello.rank());
+      case Forward.InFlow inFlow -> receive(from, inFlow);
+    }
+  }
+
+  /** Tells the sender that the receiver has room again. */
+  public void resume() {
+    if (flow != null) {
+      flow.acknowledge();
+    }
+  }
+
+  /** For health and for replacing twins only: no timeout ever stands in for a close (I2). */
+  public long silentMillis() {
+    return host.clock().steadyMillis() - heardAt;
+  }
+
+  @Override
+  public void stop() {
+    flow = null;
+    alarm.stop();
+  }
+
+  private void receive(String from, Forward.InFlow message) {
+    if (flow == null && message.flow().receiverHalf() == opening.receiverHalf()) {
+      speaker = from;
+      flow = new Inflow(message.flow(), receiver, reply -> say(from, reply));
+    }
+    if (flow == null) {
+      return;
+    }
+    if (!message.flow().equals(flow.name())) {
+      // A late opening may have displaced our flow. If so, the sender will answer that it is gone.
+      if (message instanceof Forward.Seal && from.equals(speaker)) {
+        flow.acknowledge();
+      }
+      return;
+    }
+    switch (message) {
+      case Forward.Data data -> flow.receive(data);
+      case Forward.Seal seal -> flow.receive(seal);
+      case Forward.Probe probe -> flow.receive(probe);
+      case Forward.Gone _ -> reopen();
+    }
+  }
+
+  private void greeted(String from, long theirRank) {
+    if (flow == null) {
+      say(from, opening);
+    } else if (from.equals(speaker)) {
+      flow.acknowledge();
+    } else if (theirRank >= rank) {
+      speaker = from;
+      reopen();
+    }
+    rank = Math.max(rank, theirRank);
+  }
+
+  private void ask() {
+    if (flow != null) {
+      return;
+    }
+    List<String> speakers = receiver.speakers();
+    if (retryMillis > FIRST_RETRY_MILLIS) {
+      speakers.forEach(node -> say(node, opening));
+    } else if (!speakers.isEmpty()) {
+      say(speakers.contains(speaker) ? speaker : speakers.getFirst(), opening);
+    }
+    alarm.within(retryMillis);
+    retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
+  }
+
+  private void say(String to, Reply reply) {
+    Out out = route.start();
+    reply.write(out);
+    host.network().send(to, Topic.FLOW_REPLY, out.toBytes());
+  }
+}

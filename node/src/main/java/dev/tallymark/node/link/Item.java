@@ -1,0 +1,39 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the body of a data message is a row of. */
+public sealed interface Item {
+
+  /** A tuple, named by the send of the program's plan that it left through. */
+  record Derived(long program, int stage, int send, Tuple tuple) implements Item {}
+
+  /** A close that a later answer in the same log relies on. */
+  record Evidence(String depot, int stream, Mark mark) implements Item {}
+
+  default void write(Out out) {
+    switch (this) {
+      case Derived(long program, int stage, int send, Tuple tuple) ->
+          tuple.write(out.natural(stage + 1).natural(program).natural(send));
+      case Evidence(String depot, int stream, Mark mark) ->
+          mark.write(out.natural(0).text(depot).natural(stream));
+    }
+  }
+
+  static List<Item> readAll(byte[] body) {
+    var items = new ArrayList<Item>();
+    for (var in = new In(body); in.hasMore(); ) {
+      int kind = in.index();
+      items.add(
+          kind == 0
+              ? new Evidence(in.text(), in.index(), Mark.read(in))
+              : new Derived(in.natural(), kind - 1, in.index(), Tuple.read(in)));
+    }
+    return items;
+  }
+}

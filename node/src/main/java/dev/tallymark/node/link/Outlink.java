@@ -1,0 +1,118 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.flow.FlowName;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.seal.flow.Outflow;
+import dev.tallymark.seal.flow.Reply;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A sender's standing offer to one receiver: it serves whichever flow that receiver opens. */
+public final class Outlink implements Link {
+  /** A place in the sender's log. */
+  @FunctionalInterface
+  public interface Cursor {
+    /** Sends and seals what it can. */
+    void fill(Outflow flow, long now);
+  }
+
+  /** The owner of the log. */
+  public interface Sender {
+    /** A cursor just after what the receiver has, unless that is not of this log. */
+    Optional<Cursor> open(byte[] have);
+
+    long rank();
+  }
+
+  private record Serving(Outflow flow, Cursor cursor) {}
+
+  private static final long FIRST_HELLO_MILLIS = 100;
+  private static final long LAST_HELLO_MILLIS = 2_000;
+
+  private final Host host;
+  private final String receiver;
+  private final Route route;
+  private final Sender sender;
+  private final Alarm alarm;
+  private @Nullable Serving serving;
+  private long helloMillis = FIRST_HELLO_MILLIS;
+  private long spokeAt;
+
+  public Outlink(Host host, String receiver, Route route, Sender sender) {
+    this.host = host;
+    this.receiver = receiver;
+    this.route = route;
+    this.sender = sender;
+    alarm = new Alarm(host.clock(), this::ring);
+    alarm.within(0);
+  }
+
+  public void receive(Reply reply) {
+    switch (reply) {
+      case Reply.Open open -> open(open);
+      case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) ->
+          serving.flow.receive(ack, now());
+      case Reply.Ack ack -> say(new Forward.Gone(ack.flow()));
+    }
+    fill();
+  }
+
+  /** To be called when the log has more. */
+  public void fill() {
+    if (serving != null) {
+      serving.cursor.fill(serving.flow, now());
+      alarm.by(serving.flow.due());
+    }
+  }
+
+  @Override
+  public void stop() {
+    serving = null;
+    alarm.stop();
+  }
+
+  private void open(Reply.Open open) {
+    if (serving != null && serving.flow.name().receiverHalf() == open.receiverHalf()) {
+      return;
+    }
+    var name = new FlowName(open.receiverHalf(), host.random().nextLong());
+    sender
+        .open(open.have())
+        .ifPresent(cursor -> serving = new Serving(new Outflow(name, this::say), cursor));
+  }
+
+  private void ring() {
+    if (serving == null) {
+      say(new Forward.Hello(sender.rank()));
+      alarm.within(helloMillis);
+      helloMillis = Math.min(2 * helloMillis, LAST_HELLO_MILLIS);
+      return;
+    }
+    if (now() >= serving.flow.due()) {
+      serving.flow.repeat(now());
+      if (serving.flow.isIgnored()) {
+        say(new Forward.Hello(sender.rank()));
+      }
+    } else if (now() >= spokeAt + LAST_HELLO_MILLIS) {
+      // The receiver may have turned to a node that no longer leads, and nothing else would tell
+      // it.
+      say(new Forward.Hello(sender.rank()));
+    }
+    alarm.by(Math.min(serving.flow.due(), spokeAt + LAST_HELLO_MILLIS));
+  }
+
+  private void say(Forward message) {
+    spokeAt = now();
+    Out out = route.start();
+    message.write(out);
+    host.network().send(receiver, Topic.FLOW, out.toBytes());
+  }
+
+  private long now() {
+    return host.clock().steadyMillis();
+  }
+}
