@@ -1,13 +1,94 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.need.Strata;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Decides what each point of a program waits for, or refuses the program. */
 public final class Analyzer {
-  private Analyzer() {}
+  private final Program program;
+  private final Needs needs;
+  private final List<Literal.Point> points;
+  private final Set<String> beneathPoints;
+  private final List<Analysis.Verdict> verdicts = new ArrayList<>();
+
+  private Analyzer(Program program) {
+    this.program = program;
+    needs = Needs.of(program);
+    points =
+        program.rules().stream().flatMap(rule -> Literals.points(rule.body()).stream()).toList();
+    beneathPoints = beneath(points);
+  }
 
   public static Result<Analysis> analyze(Program program) {
-    throw new UnsupportedOperationException("not written yet");
+    return new Analyzer(program).run();
+  }
+
+  private Result<Analysis> run() {
+    program.rules().forEach(rule -> judge(rule, rule.body(), true));
+    Result<Strata> strata = Strata.of(needs);
+    var diagnostics = new ArrayList<>(strata.diagnostics());
+    diagnostics.addAll(
+        UnboundedNeeds.find(program, needs, verdicts, !strata.diagnostics().isEmpty()));
+    diagnostics.addAll(new TickRule(program, needs, verdicts).check());
+    // One written rule may have become several, and each would report the same place.
+    var places = new HashSet<List<Object>>();
+    diagnostics.removeIf(
+        each -> !places.add(List.of(each.code(), each.labels().getFirst().span())));
+    diagnostics.sort(Comparator.comparingInt(each -> each.labels().getFirst().span().start()));
+    return strata
+        .value()
+        .map(
+            order ->
+                Result.of(new Analysis(program, needs, order, List.copyOf(verdicts)), diagnostics))
+        .orElseGet(() -> Result.refused(diagnostics));
+  }
+
+  private void judge(Rule rule, List<Literal> body, boolean outermost) {
+    for (Literal literal : body) {
+      if (!(literal instanceof Literal.Point point)) {
+        continue;
+      }
+      Optional<Threshold> threshold =
+          outermost && point instanceof Literal.Aggregate aggregate
+              ? Threshold.of(aggregate, rule)
+              : Optional.empty();
+      if (needs.timeless(point)) {
+        verdicts.add(new Analysis.Timeless(rule, point));
+      } else if (threshold.isPresent() && !beneathAnother(rule, point)) {
+        verdicts.add(new Analysis.Streams(rule, threshold.get()));
+        judge(rule, point.body(), false);
+      } else {
+        verdicts.add(new Analysis.Waits(rule, point, needs.need(point)));
+      }
+    }
+  }
+
+  private boolean beneathAnother(Rule rule, Literal.Point point) {
+    String head = rule.head().relation();
+    if (!beneathPoints.contains(head)) {
+      return false;
+    }
+    Dependencies dependencies = needs.dependencies();
+    boolean recursive =
+        dependencies.recursive(dependencies.components().get(dependencies.componentOf(head)));
+    return !recursive
+        || beneath(points.stream().filter(other -> !other.equals(point)).toList()).contains(head);
+  }
+
+  private Set<String> beneath(List<Literal.Point> above) {
+    List<String> read = Literals.atoms(above).stream().map(Literal.Atom::relation).toList();
+    return needs.dependencies().beneath(read, needs::timeless);
   }
 }

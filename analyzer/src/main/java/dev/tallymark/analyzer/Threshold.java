@@ -1,6 +1,8 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Rule;
@@ -34,7 +36,10 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
     var tests = new ArrayList<Test>();
     for (Literal literal : rule.body()) {
       if (!literal.equals(aggregate) && Variables.of(literal).contains(result)) {
-        Optional<Test> test = test(literal, result).filter(t -> lasts(aggregate.fold(), t));
+        Optional<Test> test =
+            test(literal, result)
+                .map(t -> nonZero(aggregate, t))
+                .filter(t -> lasts(aggregate.fold(), t));
         if (test.isEmpty()) {
           return Optional.empty();
         }
@@ -54,8 +59,36 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
       if (written.right().equals(result) && !Variables.of(written.left()).contains(result)) {
         return Optional.of(new Test(written, turned(written.operator()), written.left()));
       }
+      return solved(written, result);
     }
     return Optional.empty();
+  }
+
+  /** Turns {@code result - t > 1h} into {@code result > t + 1h}. */
+  private static Optional<Test> solved(Literal.Comparison written, Term.Variable result) {
+    if (!Linear.isInteger(result.type()) || !Linear.isInteger(written.left().type())) {
+      return Optional.empty();
+    }
+    List<Term> sides = List.of(written.left(), written.right());
+    Linear difference = Linear.of(new Term.Call(Functor.SUBTRACT, sides, result.type()));
+    long factor = difference.parts().getOrDefault(new Linear.Leaf(result), 0L);
+    if (Math.abs(factor) != 1) {
+      return Optional.empty();
+    }
+    Term limit = Linear.of(result).minus(difference.times(factor)).toTerm();
+    Operator operator = factor > 0 ? written.operator() : turned(written.operator());
+    return Optional.of(new Test(written, operator, limit))
+        .filter(_ -> !Variables.of(limit).contains(result));
+  }
+
+  /** A count is never negative, so {@code count != 0} is {@code count > 0}. */
+  private static Test nonZero(Literal.Aggregate aggregate, Test test) {
+    boolean nonZero =
+        aggregate.fold() == Literal.Fold.COUNT
+            && test.operator() == Operator.NOT_EQUAL
+            && test.limit() instanceof Term.Numeric limit
+            && limit.bits() == 0;
+    return nonZero ? new Test(test.written(), Operator.GREATER, test.limit()) : test;
   }
 
   private static Operator turned(Operator operator) {

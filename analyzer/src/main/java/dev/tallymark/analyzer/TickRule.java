@@ -1,0 +1,122 @@
+package dev.tallymark.analyzer;
+
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Ticks run up to the fleet's greatest close, which depends on timing. A rule hides that only if it
+ * waits for a close at or after its tick anyway.
+ */
+final class TickRule {
+  /** How many rules deep a need that an answer has passed is looked for. */
+  private static final int MAX_DEPTH = 8;
+
+  private record Place(String relation, int column) {}
+
+  private final Program program;
+  private final Needs needs;
+  private final Map<Rule, List<Analysis.Waits>> waits = new HashMap<>();
+  private final Map<Place, Boolean> waitedFor = new HashMap<>();
+  private final List<Diagnostic> diagnostics = new ArrayList<>();
+
+  TickRule(Program program, Needs needs, List<Analysis.Verdict> verdicts) {
+    this.program = program;
+    this.needs = needs;
+    for (Analysis.Verdict verdict : verdicts) {
+      if (verdict instanceof Analysis.Waits waiting) {
+        waits.computeIfAbsent(waiting.rule(), _ -> new ArrayList<>()).add(waiting);
+      }
+    }
+  }
+
+  List<Diagnostic> check() {
+    program.rules().forEach(rule -> check(rule, rule.body(), rule.body()));
+    return diagnostics;
+  }
+
+  private void check(Rule rule, List<Literal> body, List<Literal> holding) {
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Point point) {
+        check(rule, point.body(), Stream.concat(holding.stream(), point.body().stream()).toList());
+      } else if (literal instanceof Literal.Atom atom
+          && program.relation(atom.relation()).kind() instanceof Relation.Tick(long period)
+          && !waitsThrough(rule, holding, atom.arguments().getFirst(), 0)) {
+        diagnostics.add(refusal(rule, atom, period));
+      }
+    }
+  }
+
+  private boolean waitsThrough(Rule rule, List<Literal> holding, Term time, int depth) {
+    boolean itself =
+        waits.getOrDefault(rule, List.of()).stream()
+            .flatMap(point -> point.need().stream())
+            .filter(Wait.Close.class::isInstance)
+            .anyMatch(
+                close -> close.through().stream().allMatch(t -> needs.proves(holding, time, t)));
+    return itself
+        || (depth < MAX_DEPTH
+            && rule.body().stream()
+                .anyMatch(
+                    l -> l instanceof Literal.Atom atom && passed(atom, holding, time, depth)));
+  }
+
+  /** Whether each tuple that the atom matches has itself waited through the time. */
+  private boolean passed(Literal.Atom atom, List<Literal> holding, Term time, int depth) {
+    for (int i = 0; i < atom.arguments().size(); i++) {
+      Term argument = atom.arguments().get(i);
+      if (Linear.isInteger(argument.type())
+          && waitedFor(new Place(atom.relation(), i), depth)
+          && needs.proves(holding, time, argument)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean waitedFor(Place place, int depth) {
+    if (waitedFor.putIfAbsent(place, false) == null) {
+      List<Rule> rules = needs.dependencies().rules(place.relation());
+      waitedFor.put(
+          place,
+          !rules.isEmpty()
+              && rules.stream()
+                  .allMatch(
+                      r ->
+                          waitsThrough(
+                              r, r.body(), r.head().arguments().get(place.column()), depth + 1)));
+    }
+    return waitedFor.getOrDefault(place, false);
+  }
+
+  private Diagnostic refusal(Rule rule, Literal.Atom tick, long period) {
+    String time = Printer.print(tick.arguments().getFirst());
+    Diagnostic diagnostic =
+        Diagnostic.error(
+                "tick-without-need",
+                "this rule does not wait for its tick",
+                tick.span(),
+                "the rule has no need at or after `" + time + "`")
+            .note(
+                "ticks run up to the fleet's greatest close, so the answers would depend on which depot is ahead");
+    for (Analysis.Waits waiting : waits.getOrDefault(rule, List.of())) {
+      diagnostic =
+          diagnostic.label(waiting.point().span(), "this may be settled before `" + time + "`");
+    }
+    return diagnostic.help(
+        "use the tick for a negation or an aggregate over the period that it starts, with `bucket(t, %s) = %s` inside the braces; or drop it, and take `%s = bucket(t, %s)` from a fact"
+            .formatted(Printer.duration(period), time, time, Printer.duration(period)));
+  }
+}

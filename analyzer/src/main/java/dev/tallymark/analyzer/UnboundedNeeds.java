@@ -1,0 +1,149 @@
+package dev.tallymark.analyzer;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Refuses the points that no close can settle, and says how to bound them. */
+final class UnboundedNeeds {
+  private final Program program;
+  private final Needs needs;
+
+  private UnboundedNeeds(Program program, Needs needs) {
+    this.program = program;
+    this.needs = needs;
+  }
+
+  /**
+   * @param badCycles whether a cycle was refused, which is then the cause to fix first
+   */
+  static List<Diagnostic> find(
+      Program program, Needs needs, List<Analysis.Verdict> verdicts, boolean badCycles) {
+    var finder = new UnboundedNeeds(program, needs);
+    var found = new ArrayList<Diagnostic>();
+    for (Analysis.Verdict verdict : verdicts) {
+      if (verdict instanceof Analysis.Waits(var rule, var point, var need)
+          && need.stream().anyMatch(wait -> wait.through().isEmpty())
+          && !(badCycles && finder.recurses(rule, point))) {
+        found.add(finder.describe(rule, point));
+      }
+    }
+    return found;
+  }
+
+  private boolean recurses(Rule rule, Literal.Point point) {
+    int own = needs.dependencies().componentOf(rule.head().relation());
+    return Literals.atoms(point.body()).stream()
+        .anyMatch(atom -> needs.dependencies().componentOf(atom.relation()) == own);
+  }
+
+  private Diagnostic describe(Rule rule, Literal.Point point) {
+    Literal.Atom source =
+        needs.reasons(point.body(), new LinkedHashSet<>(point.outer())).stream()
+            .filter(reason -> reason.waitFor().through().isEmpty())
+            .findFirst()
+            .orElseThrow()
+            .source();
+    boolean tick = program.relation(source.relation()).kind() instanceof Relation.Tick;
+    String what = tick ? "tick" : "`" + source.relation() + "` fact";
+    Diagnostic diagnostic =
+        Diagnostic.error(
+                "unbounded-need",
+                "this %s could never be final"
+                    .formatted(point instanceof Literal.Negation ? "negation" : "aggregate"),
+                point.span(),
+                "a " + what + " of any later time could still change it")
+            .note(
+                "depots close a stream through a time, so an answer can wait only for facts whose clock has an upper bound");
+    if (!source.span().equals(Span.NOWHERE)) {
+      diagnostic = diagnostic.label(source.span(), "nothing bounds this clock from above");
+    }
+    if (point instanceof Literal.Aggregate aggregate && Threshold.of(aggregate, rule).isPresent()) {
+      diagnostic =
+          diagnostic.note(
+              "a threshold streams only if it is beneath no other negation or aggregate");
+    }
+    return diagnostic.help(help(rule, point, source));
+  }
+
+  private String help(Rule rule, Literal.Point point, Literal.Atom source) {
+    Literal.Atom read =
+        Literals.atoms(point.body()).stream()
+            .filter(atom -> atom.equals(source) || reaches(atom, source))
+            .min(Comparator.comparing(atom -> !atom.equals(source)))
+            .orElse(source);
+    Relation relation = program.relation(read.relation());
+    int column = timeColumn(relation, read, point);
+    if (column < 0) {
+      return "carry the clock of `%s` up into a time column of `%s`, and bound that column here, as in `u <= t + 24h`"
+          .formatted(source.relation(), read.relation());
+    }
+    Set<Term.Variable> taken = Variables.deep(rule.body());
+    boolean named = written(read.arguments().get(column));
+    String clock = named ? Printer.print(read.arguments().get(column)) : unused("u", taken);
+    String naming =
+        named
+            ? ""
+            : "name the column `%s` of `%s` `%s`, and "
+                .formatted(relation.columns().get(column).name(), read.relation(), clock);
+    Optional<Term.Variable> outside =
+        Stream.concat(Variables.of(rule.head()).stream(), Variables.of(rule.body()).stream())
+            .filter(v -> v.type() == Type.TIME && written(v))
+            .filter(v -> !(point instanceof Literal.Aggregate a && a.result().equals(v)))
+            .findFirst();
+    if (outside.isPresent()) {
+      return naming
+          + "say how far ahead to look: add `%s <= %s + 24h` inside the braces"
+              .formatted(clock, outside.get().name());
+    }
+    String window = unused("w", taken);
+    return naming
+        + "ask for each hour: add `tick(1h, %s)` to the rule, and `bucket(%s, 1h) = %s` inside the braces"
+            .formatted(window, clock, window);
+  }
+
+  private boolean reaches(Literal.Atom atom, Literal.Atom source) {
+    return needs
+        .dependencies()
+        .beneath(List.of(atom.relation()), needs::timeless)
+        .contains(source.relation());
+  }
+
+  /** A column of the atom that, once bounded, settles it. */
+  private int timeColumn(Relation relation, Literal.Atom atom, Literal.Point point) {
+    for (int i = 0; i < relation.columns().size(); i++) {
+      if (relation.columns().get(i).type() == Type.TIME
+          && atom.arguments().get(i) instanceof Term.Variable variable
+          && !point.outer().contains(variable)
+          && needs.settle(List.of(atom), Set.of(variable)).stream()
+              .noneMatch(w -> w.through().isEmpty())) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private static boolean written(Term term) {
+    return term instanceof Term.Variable variable && variable.name().matches("[a-zA-Z]\\w*");
+  }
+
+  private static String unused(String name, Set<Term.Variable> taken) {
+    return taken.stream().anyMatch(v -> v.name().equals(name)) ? unused(name + "2", taken) : name;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.tallymark.analyzer.need;
+
+import dev.tallymark.analyzer.bound.Bounds;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * All that is sure to hold of a body's bindings, whatever facts arrive, and what it says about
+ * terms given the known variables. Nothing inside a point holds outside it, except that a minimum
+ * or a maximum is one of the values that it ranged over.
+ */
+final class Context {
+  private record Inequality(Linear left, long gap, Linear right) {}
+
+  private final InvariantTable table;
+  private final Set<Variable> known;
+  private final Names names = new Names("§v");
+  private final List<Literal> conditions = new ArrayList<>();
+  private final List<Inequality> inequalities = new ArrayList<>();
+  private final Definitions definitions;
+  private final Bounds bounds;
+  private boolean possible = true;
+
+  Context(InvariantTable table, List<Literal> body, Set<Variable> known) {
+    this.table = table;
+    this.known = known;
+    body.forEach(this::assume);
+    definitions = new Definitions(conditions, known);
+    bounds = new Bounds(definitions::known);
+    inequalities.forEach(each -> bounds.assume(each.left, each.gap, each.right));
+  }
+
+  /** False while the body reads a relation for which the fixpoint has found no tuple yet. */
+  boolean possible() {
+    return possible;
+  }
+
+  Names names() {
+    return names;
+  }
+
+  /** Terms over the known variables that are each at least this one. */
+  List<Linear> above(Linear term) {
+    return bounds.above(term);
+  }
+
+  Owner lift(Owner owner) {
+    return owner.within(conditions, known);
+  }
+
+  List<Literal> conditionsOnKnown() {
+    List<Literal> evaluable = Conditions.evaluable(conditions, definitions, known);
+    return new Names("§c").keeping(known).body(Conditions.about(evaluable, known, Set.of(), known));
+  }
+
+  private void assume(Literal literal) {
+    switch (literal) {
+      case Literal.Atom atom -> assumeAtom(atom);
+      case Literal.Comparison comparison -> assumeComparison(comparison);
+      case Literal.Range range -> assumeRange(range);
+      case Literal.Aggregate aggregate -> assumeAggregate(aggregate);
+      case Literal.Negation negation -> {
+        boolean plain =
+            Literals.points(negation.body()).isEmpty()
+                && negation.body().stream().noneMatch(Literal.Range.class::isInstance);
+        if (plain && table.dependencies().timeless(negation)) {
+          conditions.add(names.keeping(negation.outer()).apply(literal));
+        }
+      }
+    }
+  }
+
+  private void assumeAtom(Literal.Atom atom) {
+    Optional<Invariants> invariants = table.of(atom.relation());
+    if (invariants.isEmpty()) {
+      possible = false;
+      return;
+    }
+    Substitution instance =
+        Columns.instance(table.program().relation(atom.relation()), atom, names);
+    if (table.dependencies().timeless(atom.relation())) {
+      conditions.add(atom);
+    } else {
+      conditions.addAll(instance.body(invariants.get().conditions()));
+    }
+    invariants
+        .get()
+        .above()
+        .forEach(
+            (value, limits) ->
+                limits.forEach(l -> atMost(value.substitute(instance), 0, l.substitute(instance))));
+  }
+
+  private void assumeComparison(Literal.Comparison comparison) {
+    conditions.add(comparison);
+    if (!Linear.isInteger(comparison.left().type())
+        || !Linear.isInteger(comparison.right().type())) {
+      return;
+    }
+    Linear left = Linear.of(comparison.left());
+    Linear right = Linear.of(comparison.right());
+    switch (comparison.operator()) {
+      case EQUAL -> {
+        atMost(left, 0, right);
+        atMost(right, 0, left);
+      }
+      case LESS -> atMost(left, 1, right);
+      case LESS_OR_EQUAL -> atMost(left, 0, right);
+      case GREATER -> atMost(right, 1, left);
+      case GREATER_OR_EQUAL -> atMost(right, 0, left);
+      default -> {}
+    }
+  }
+
+  private void assumeRange(Literal.Range range) {
+    if (!Linear.isInteger(range.value().type())) {
+      return;
+    }
+    Linear value = Linear.of(range.value());
+    Linear from = Linear.of(range.from());
+    Linear to = Linear.of(range.to());
+    long direction =
+        range
+            .step()
+            .map(step -> Linear.of(step).isConstant() ? Linear.of(step).constant() : 0)
+            .orElseGet(() -> -Order.excess(from, to));
+    if (direction > 0) {
+      atMost(from, 0, value);
+      atMost(value, 1, to);
+    } else {
+      List<Term> ends = List.of(range.from(), range.to());
+      atMost(Linear.of(new Term.Call(Functor.MIN, ends, range.value().type())), 0, value);
+      atMost(value, 0, Linear.of(new Term.Call(Functor.MAX, ends, range.value().type())));
+    }
+  }
+
+  private void assumeAggregate(Literal.Aggregate aggregate) {
+    switch (aggregate.fold()) {
+      case COUNT -> {
+        if (Linear.isInteger(aggregate.result().type())) {
+          atMost(Linear.of(0), 0, Linear.of(aggregate.result()));
+        }
+      }
+      case MIN, MAX -> {
+        Substitution witness = names.keeping(aggregate.outer());
+        witness.body(aggregate.body()).forEach(this::assume);
+        assume(Literals.equal(aggregate.result(), witness.apply(aggregate.target().orElseThrow())));
+      }
+      case SUM, MEAN -> {}
+    }
+  }
+
+  private void atMost(Linear left, long gap, Linear right) {
+    inequalities.add(new Inequality(left, gap, right));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tallymark.analyzer.need;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Whose facts a stream atom can match: each value of {@code depot} for which {@code where} holds.
+ * The conditions are kept even while the depot is known, for the rule above that forgets it.
+ */
+record Owner(Optional<Term> depot, List<Literal> where) {
+  static final Owner EVERY = new Owner(Optional.empty(), List.of());
+
+  static Owner of(Term depot) {
+    return new Owner(Optional.of(depot), List.of());
+  }
+
+  Owner substitute(Substitution substitution) {
+    return new Owner(depot.map(substitution::apply), substitution.body(where));
+  }
+
+  /** The same owners, or more, stated over the variables that a body knows. */
+  Owner within(List<Literal> conditions, Set<Variable> known) {
+    if (depot.isEmpty()) {
+      return EVERY;
+    }
+    var all = new ArrayList<>(where);
+    all.addAll(conditions);
+    Variable name = new Variable("§depot", Type.SYMBOL);
+    all.add(Literals.equal(name, depot.get()));
+    var definitions = new Definitions(all, known);
+    Term value = definitions.apply(name);
+    if (!(value instanceof Variable)) {
+      return Owner.of(value);
+    }
+    List<Literal> about =
+        Conditions.about(
+            Conditions.evaluable(all, definitions, known), Variables.of(value), Set.of(), known);
+    if (!Variables.bound(about, known).contains(value)) {
+      return EVERY;
+    }
+    return new Owner(Optional.of(value), about).substitute(new Names("§o").keeping(known));
+  }
+
+  /** Only what the engine needs to find the depots: no conditions on a depot that is known. */
+  Owner trimmed(Set<Variable> known) {
+    if (depot.isEmpty() || isOne(known)) {
+      return new Owner(depot, List.of());
+    }
+    List<Literal> about = Conditions.about(where, Variables.of(depot.get()), known, known);
+    if (!Variables.bound(about, known).contains(depot.get()) || unanchored(about, known)) {
+      return EVERY;
+    }
+    return new Owner(depot, about).substitute(new Names("§d").keeping(known));
+  }
+
+  boolean covers(Owner other, Set<Variable> known) {
+    if (depot.isEmpty() || other.depot.isEmpty()) {
+      return depot.isEmpty();
+    }
+    if (isOne(known)) {
+      return depot.equals(other.depot) && Conditions.implies(other.where, where, known, Map.of());
+    }
+    return Conditions.implies(
+        other.where, where, known, Map.of((Variable) depot.get(), other.depot.get()));
+  }
+
+  Wait.Owners toOwners(Set<Variable> known) {
+    if (depot.isEmpty()) {
+      return new Wait.Every();
+    }
+    return isOne(known) ? new Wait.One(depot.get()) : new Wait.Group((Variable) depot.get(), where);
+  }
+
+  boolean isOne(Set<Variable> known) {
+    return depot.isPresent() && known.containsAll(Variables.of(depot.get()));
+  }
+
+  /** {@code region(d, _)} selects nothing; the language counts it as every depot. */
+  private static boolean unanchored(List<Literal> about, Set<Variable> known) {
+    return about.size() == 1
+        && about.getFirst() instanceof Literal.Atom atom
+        && atom.arguments().size() > 1
+        && Variables.of(atom).size() == atom.arguments().size()
+        && Collections.disjoint(Variables.of(atom), known);
+  }
+}
