@@ -51,6 +51,33 @@ public final class Values {
     return decoded;
   }
 
+  /** Where the value of a column starts. */
+  public static int offset(byte[] values, int column) {
+    int at = 0;
+    for (int skipped = 0; skipped < column; skipped++) {
+      int length = (values[at] & SYMBOL) == 0 ? 0 : (int) headAt(values, at);
+      while ((values[at] & MORE) != 0) {
+        at++;
+      }
+      at += 1 + length;
+    }
+    return at;
+  }
+
+  /** The number in one column, without decoding the others. */
+  public static long number(byte[] values, int column) {
+    long zigzag = headAt(values, offset(values, column));
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  private static long headAt(byte[] values, int start) {
+    long number = values[start] & LOW;
+    for (int at = start, shift = LOW_BITS; (values[at] & MORE) != 0; shift += 7) {
+      number |= (long) (values[++at] & 0x7F) << shift;
+    }
+    return number;
+  }
+
   /** A float's bits, with one zero and one NaN, so that equal floats are equal tuples. */
   public static long bits(double value) {
     return Double.doubleToLongBits(value + 0.0);

@@ -1,0 +1,42 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads one stream's facts out of the committed log, a bounded page at a time. */
+final class Audit {
+  private Audit() {}
+
+  /** The first page fixes where the last one ends, so an audit finishes while facts keep coming. */
+  static Response page(Log log, Request.Audit request) {
+    long from = 0;
+    long end = log.committed();
+    if (request.cursor().length > 0) {
+      try {
+        var cursor = new In(request.cursor());
+        from = cursor.natural();
+        end = cursor.natural();
+      } catch (In.Malformed _) {
+        from = -1;
+      }
+    }
+    if (from < 0 || from > end || end > log.committed()) {
+      return new Response.Replied(new Depot.Refused("that is no place in this depot's log"));
+    }
+    var rows = new ArrayList<byte[]>();
+    List<Entry> entries = log.chunk(from, end);
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Facts facts && facts.stream() == request.stream()) {
+        rows.addAll(facts.rows());
+      }
+    }
+    long next = from + entries.size();
+    byte[] cursor = new Out().natural(next).natural(end).toBytes();
+    return new Response.Paged(
+        new Depot.Page(rows, next < end ? Optional.of(cursor) : Optional.empty()));
+  }
+}

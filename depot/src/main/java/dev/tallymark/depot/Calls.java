@@ -1,0 +1,113 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The calls that this node's clients are waiting for. Each is tried again until it is answered or
+ * its time is up, so a lost message or a quick change of owner does not show.
+ */
+final class Calls {
+  interface Route {
+    /** Returns true if the answer will come without another try, unless the session changes. */
+    boolean attempt(long id, Request request);
+
+    String whyUnanswered();
+  }
+
+  private static final long DEADLINE_MILLIS = 4000;
+  private static final long SWEEP_MILLIS = 250;
+  private static final long MAX_WEIGHT = 32 << 20;
+  private static final int MAX_CALLS = 16_384;
+
+  /** A big request is given longer before it is sent again. */
+  private static final long WEIGHT_PER_MILLI = 10_000;
+
+  private static final class Call {
+    final Request request;
+    final Consumer<Response> done;
+    final long weight;
+    final long deadline;
+    long nextAttempt;
+
+    Call(Request request, Consumer<Response> done, long deadline) {
+      this.request = request;
+      this.done = done;
+      this.deadline = deadline;
+      weight = request.weight();
+    }
+  }
+
+  private final Clock clock;
+  private final Route route;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private long nextId;
+  private long weight;
+  private boolean sweeping;
+
+  Calls(Host host, Route route) {
+    this.route = route;
+    clock = host.clock();
+    nextId = host.random().nextLong(); // so that an answer to an earlier process matches nothing
+  }
+
+  /** Returns false, and does nothing, if too much is waiting already. */
+  boolean submit(Request request, Consumer<Response> done) {
+    var call = new Call(request, done, clock.steadyMillis() + DEADLINE_MILLIS);
+    if (calls.size() >= MAX_CALLS || (weight > 0 && weight + call.weight > MAX_WEIGHT)) {
+      return false;
+    }
+    long id = nextId++;
+    calls.put(id, call);
+    weight += call.weight;
+    attempt(id, call);
+    sweepLater();
+    return true;
+  }
+
+  void answer(long id, Response response) {
+    Call call = calls.remove(id);
+    if (call != null) {
+      weight -= call.weight;
+      call.done.accept(response);
+    }
+  }
+
+  void retryAll() {
+    new LinkedHashMap<>(calls).forEach(this::attempt);
+  }
+
+  private void attempt(long id, Call call) {
+    if (calls.containsKey(id)) {
+      call.nextAttempt =
+          route.attempt(id, call.request)
+              ? call.deadline
+              : clock.steadyMillis() + SWEEP_MILLIS + call.weight / WEIGHT_PER_MILLI;
+    }
+  }
+
+  private void sweepLater() {
+    if (!sweeping && !calls.isEmpty()) {
+      sweeping = true;
+      clock.after(SWEEP_MILLIS, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    sweeping = false;
+    long now = clock.steadyMillis();
+    new LinkedHashMap<>(calls)
+        .forEach(
+            (id, call) -> {
+              if (now >= call.deadline) {
+                answer(id, new Response.Replied(new Depot.Unavailable(route.whyUnanswered())));
+              } else if (now >= call.nextAttempt) {
+                attempt(id, call);
+              }
+            });
+    sweepLater();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.Clock;
+import dev.tallymark.seal.Time;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Closes all streams by the clock: on each second, through that second less the allowance.
+ *
+ * <p>The allowance is for scanners whose facts are being taken. So it does not close while facts
+ * cannot be, and afterwards waits for the backlog (I2).
+ */
+final class Closer {
+  private static final long SECOND = 1000;
+
+  /** A timer this late means that the process stood still. */
+  private static final long PAUSE_MILLIS = 200;
+
+  private static final long STALL_MILLIS = 750;
+  private static final long RECHECK_MILLIS = 100;
+
+  /**
+   * After a shorter outage no call has failed: the backlog is in the sockets, and comes at once.
+   */
+  private static final long SHORT_OUTAGE_MILLIS = 2000;
+
+  private static final long SHORT_GRACE_MILLIS = 100;
+
+  /** Long enough for a scanner that was told to try again in a second. */
+  private static final long RETRY_GRACE_MILLIS = 1200;
+
+  private static final long MAX_GRACE_MILLIS = 10_000;
+
+  /** While the backlog keeps coming, a grace stretches to this many times its length. */
+  private static final int MAX_STRETCH = 10;
+
+  private final Clock clock;
+  private final Lead lead;
+  private final long allowance;
+  private final LongConsumer close;
+
+  // Steady times.
+  private long due;
+  private long holdUntil;
+  private long holdLimit;
+
+  private long stretchMillis;
+  private long stalledMillis;
+
+  /** Facts up to this time are backlog: but for the grace they would be late. */
+  private long backlogThrough = Time.NEVER;
+
+  Closer(Clock clock, Lead lead, long allowance, LongConsumer close) {
+    this.clock = clock;
+    this.lead = lead;
+    this.allowance = allowance;
+    this.close = close;
+    holdUntil = holdLimit = clock.steadyMillis();
+  }
+
+  /** {@code lastClose} tells how long the depot has been out. */
+  void start(long lastClose) {
+    long overdue = lead.now() - allowance - SECOND;
+    long outage =
+        lastClose == Time.NEVER ? 0 : overdue - Math.clamp(lastClose, 0, Math.max(0, overdue));
+    hold(graceAfter(Math.max(outage, SHORT_OUTAGE_MILLIS)));
+    sleep(holdUntil - clock.steadyMillis());
+  }
+
+  /** A scanner has been told to try again. */
+  void turnedAway() {
+    hold(RETRY_GRACE_MILLIS);
+  }
+
+  /** Facts were taken, the oldest with this clock. */
+  void took(LongSupplier oldest) {
+    long steady = clock.steadyMillis();
+    if (steady < holdUntil && oldest.getAsLong() <= backlogThrough) {
+      holdUntil = Math.max(holdUntil, Math.min(steady + stretchMillis, holdLimit));
+    }
+  }
+
+  private void wake() {
+    long steady = clock.steadyMillis();
+    if (lead.stalledMillis() > STALL_MILLIS) {
+      stalledMillis = Math.max(stalledMillis, lead.stalledMillis());
+      sleep(RECHECK_MILLIS);
+      return;
+    }
+    long outage = Math.max(stalledMillis, steady - due);
+    stalledMillis = 0;
+    if (outage > PAUSE_MILLIS) {
+      hold(graceAfter(outage));
+    }
+    if (steady < holdUntil) {
+      sleep(holdUntil - steady);
+      return;
+    }
+    long now = lead.now();
+    close.accept(now - Math.floorMod(now, SECOND) - allowance);
+    sleep(SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
+  }
+
+  private static long graceAfter(long outage) {
+    return outage < SHORT_OUTAGE_MILLIS
+        ? SHORT_GRACE_MILLIS
+        : Math.clamp(outage / 2, RETRY_GRACE_MILLIS, MAX_GRACE_MILLIS);
+  }
+
+  private void hold(long grace) {
+    long steady = clock.steadyMillis();
+    holdUntil = Math.max(holdUntil, steady + grace);
+    holdLimit = Math.max(holdLimit, steady + MAX_STRETCH * grace);
+    stretchMillis = Math.max(SHORT_GRACE_MILLIS, grace / 4);
+    backlogThrough = lead.now() - allowance;
+  }
+
+  private void sleep(long millis) {
+    long delay = Math.max(0, millis);
+    due = clock.steadyMillis() + delay;
+    lead.later(delay, this::wake);
+  }
+}

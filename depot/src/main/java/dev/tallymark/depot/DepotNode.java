@@ -1,0 +1,234 @@
+package dev.tallymark.depot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.depot.pair.Member;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Any node of a depot's site: its owner, its replica or a spare. */
+public final class DepotNode implements Depot {
+  private static final String NOT_LISTED = "the catalog does not list this node in any site yet";
+
+  private final Host host;
+  private final Genesis genesis;
+  private final Catalog catalog;
+  private final Streams streams;
+  private final Log log;
+  private final Committed committed;
+  private final Calls calls;
+
+  /** Null until the catalog says which site this node belongs to. */
+  private @Nullable AtSite site;
+
+  /** Null unless this node leads a depot that has been admitted. */
+  private @Nullable Owner owner;
+
+  public DepotNode(Host host, Genesis genesis, Catalog catalog) {
+    this.host = host;
+    this.genesis = genesis;
+    this.catalog = catalog;
+    streams = new Streams(genesis.schema());
+    log = new Log(host.disk(), streams);
+    committed = new Committed(log, () -> owner != null);
+    calls = new Calls(host, new Routing());
+    host.network().listen(Topic.PAIR, this::receive);
+    catalog.watch(_ -> catalogChanged());
+    catalogChanged();
+  }
+
+  /** What this node knows to be committed. */
+  public CommittedLog log() {
+    return committed;
+  }
+
+  @Override
+  public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+    if (!exists(stream)) {
+      done.accept(new Refused("there is no stream number " + stream));
+    } else if (Streams.isCompanion(stream)) {
+      done.accept(new Refused("only the depot writes here: send late facts with ?late=keep"));
+    } else {
+      submit(new Request.Append(stream, rows, keepLate), replyTo(done));
+    }
+  }
+
+  @Override
+  public void close(long through, List<Integer> closing, Consumer<Reply> done) {
+    if (closing.stream().allMatch(this::exists)) {
+      submit(new Request.Close(through, closing), replyTo(done));
+    } else {
+      done.accept(new Refused("not all of these are streams: " + closing));
+    }
+  }
+
+  @Override
+  public void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
+    submit(
+        new Request.Audit(stream, from.orElse(new byte[0])),
+        response ->
+            done.accept(
+                response instanceof Response.Paged(Page page)
+                    ? Optional.of(page)
+                    : Optional.empty()));
+  }
+
+  @Override
+  public Health health() {
+    return trouble().<Health>map(Health.NotServing::new).orElseGet(Health.Serving::new);
+  }
+
+  private Optional<String> trouble() {
+    return site == null ? Optional.of(NOT_LISTED) : site.trouble();
+  }
+
+  private boolean exists(int stream) {
+    return stream >= 0 && stream < streams.count();
+  }
+
+  private static Consumer<Response> replyTo(Consumer<Reply> done) {
+    return response -> done.accept(((Response.Replied) response).reply());
+  }
+
+  private void submit(Request request, Consumer<Response> done) {
+    Reply refusal;
+    if (site == null || site.member.longOutOfStep()) {
+      refusal = new Unavailable(trouble().orElseThrow());
+    } else if (calls.submit(request, done)) {
+      return;
+    } else {
+      refusal = new Overloaded();
+    }
+    if (owner != null) {
+      owner.turnedAway();
+    }
+    done.accept(new Response.Replied(refusal));
+  }
+
+  private void receive(String from, byte[] body) {
+    if (site != null) {
+      site.member.receive(from, body);
+    }
+  }
+
+  private void catalogChanged() {
+    if (site != null) {
+      site.catalogChanged();
+      return;
+    }
+    for (Site listed : catalog.current().sites().values()) {
+      if (listed.nodes().contains(host.name())) {
+        site = new AtSite(listed);
+        site.member.start();
+        return;
+      }
+    }
+  }
+
+  /** The parts that need to know the site. */
+  private final class AtSite implements Member.Listener {
+    final String depot;
+    final Member member;
+    final Forwarded forwarded;
+
+    AtSite(Site listed) {
+      depot = listed.depot();
+      member = new Member(host, catalog, listed, log, this);
+      forwarded = new Forwarded(member);
+    }
+
+    Optional<String> trouble() {
+      return member
+          .trouble()
+          .or(
+              () ->
+                  admitted()
+                      ? Optional.empty()
+                      : Optional.of("waiting to be admitted to the roster"));
+    }
+
+    void catalogChanged() {
+      member.catalogChanged();
+      if (owner != null) {
+        owner.catalogChanged();
+      } else if (member.lead().isPresent()) {
+        changed();
+      }
+    }
+
+    @Override
+    public void changed() {
+      Lead lead = member.lead().filter(_ -> admitted()).orElse(null);
+      if (owner != null && lead != null && owner.uses(lead)) {
+        return;
+      }
+      boolean led = owner != null;
+      forwarded.sessionEnded();
+      owner = lead == null ? null : new Owner(host.clock(), genesis, catalog, listed(), log, lead);
+      if (owner != null) {
+        owner.start(listed().joinedAt().orElse(Time.NEVER));
+      }
+      if (led || owner != null) {
+        committed.changed();
+      }
+      calls.retryAll();
+    }
+
+    @Override
+    public void committed() {
+      committed.changed();
+    }
+
+    @Override
+    public void called(String from, long id, byte[] request) {
+      if (owner != null) {
+        forwarded.receive(owner, from, id, request);
+      }
+    }
+
+    @Override
+    public void answered(long id, byte[] result) {
+      calls.answer(id, Response.decode(result));
+    }
+
+    /** Only an admitted depot writes, so entries prove it to a node whose catalog is behind. */
+    private boolean admitted() {
+      return log.length() > 0 || listed().joinedAt().isPresent();
+    }
+
+    private Site listed() {
+      return requireNonNull(catalog.current().sites().get(depot));
+    }
+  }
+
+  private final class Routing implements Calls.Route {
+    @Override
+    public boolean attempt(long id, Request request) {
+      if (owner != null) {
+        owner.carryOut(request, response -> calls.answer(id, response));
+        return true;
+      }
+      if (site != null && !site.member.owner().equals(host.name())) {
+        site.member.call(id, request.encode());
+      }
+      return false;
+    }
+
+    @Override
+    public String whyUnanswered() {
+      return trouble().orElse("the depot's two members did not both answer in time");
+    }
+  }
+}

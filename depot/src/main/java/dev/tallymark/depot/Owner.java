@@ -1,0 +1,124 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the depot's calls, for as long as one session leads. */
+final class Owner {
+  private static final long MAX_WEIGHT_IN_FLIGHT = 16 << 20;
+  private static final int MAX_WAITERS = 16_384;
+
+  private final Log log;
+  private final Streams streams;
+  private final Lead lead;
+  private final Intake intake;
+  private final Sponsor sponsor;
+
+  /** Only with a wall clock. */
+  private final @Nullable Closer closer;
+
+  Owner(Clock clock, Genesis genesis, Catalog catalog, Site site, Log log, Lead lead) {
+    this.log = log;
+    this.lead = lead;
+    streams = new Streams(genesis.schema());
+    intake = new Intake(log, streams);
+    sponsor = new Sponsor(site.depot(), catalog, log, lead);
+    OptionalLong allowance = genesis.closeAllowanceMillis();
+    closer =
+        allowance.isEmpty() ? null : new Closer(clock, lead, allowance.getAsLong(), this::closeAll);
+  }
+
+  /** A depot that joined starts closed through that time, before any fact or news of its own. */
+  void start(long joinedAt) {
+    closeAll(joinedAt);
+    if (closer != null) {
+      closer.start(log.prefix(log.length()).horizon());
+    }
+    sponsor.lookForNewcomers();
+  }
+
+  boolean uses(Lead session) {
+    return lead == session;
+  }
+
+  void catalogChanged() {
+    sponsor.lookForNewcomers();
+  }
+
+  /** A scanner has been told to try again, so its facts are still to come. */
+  void turnedAway() {
+    if (closer != null) {
+      closer.turnedAway();
+    }
+  }
+
+  /** Calls back once, or never if the session ends first. */
+  void carryOut(Request request, Consumer<Response> done) {
+    long inFlight = lead.weightInFlight();
+    if (lead.waiters() >= MAX_WAITERS
+        || (inFlight > 0
+            && request.weight() > 0
+            && inFlight + request.weight() > MAX_WEIGHT_IN_FLIGHT
+            && inFlight > MAX_WEIGHT_IN_FLIGHT / 16)) {
+      turnedAway();
+      done.accept(new Response.Replied(new Depot.Overloaded()));
+      return;
+    }
+    switch (request) {
+      case Request.Append append -> replyWhenCommitted(take(append), done);
+      case Request.Close(long through, _) when inTheFuture(through) ->
+          done.accept(
+              new Response.Replied(
+                  new Depot.Refused(
+                      "%d is in the future: the depot's time is %d"
+                          .formatted(through, lead.now()))));
+      case Request.Close(long through, List<Integer> closing) ->
+          replyWhenCommitted(intake.close(through, closing), done);
+      case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
+    }
+  }
+
+  private Intake.Decision take(Request.Append append) {
+    if (closer == null) {
+      return intake.append(append, Time.NEVER);
+    }
+    Intake.Decision decision = intake.append(append, lead.now());
+    if (!decision.entries().isEmpty()
+        && decision.entries().getFirst() instanceof Entry.Facts(int stream, List<byte[]> rows)) {
+      closer.took(
+          () -> rows.stream().mapToLong(row -> streams.clock(stream, row)).min().orElseThrow());
+    }
+    return decision;
+  }
+
+  /** No clock shows the end of time by mistake, so a close for ever is always meant. */
+  private boolean inTheFuture(long through) {
+    return closer != null && through != Time.FOR_EVER && through > lead.now();
+  }
+
+  private void closeAll(long through) {
+    record(intake.close(through, streams.all()));
+  }
+
+  private void replyWhenCommitted(Intake.Decision decision, Consumer<Response> done) {
+    record(decision);
+    var response = new Response.Replied(decision.reply());
+    lead.whenCommitted(() -> done.accept(response));
+  }
+
+  private void record(Intake.Decision decision) {
+    if (!decision.entries().isEmpty()) {
+      lead.append(decision.entries());
+    }
+  }
+}

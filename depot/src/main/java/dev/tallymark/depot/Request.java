@@ -1,0 +1,42 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.log.Entries;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/** A client's call, in a form that can be forwarded. Carrying one out twice does no harm. */
+sealed interface Request {
+  record Append(int stream, List<byte[]> rows, boolean keepLate) implements Request {}
+
+  record Close(long through, List<Integer> streams) implements Request {}
+
+  /** {@code cursor} is empty for the first page. */
+  record Audit(int stream, byte[] cursor) implements Request {}
+
+  default long weight() {
+    return this instanceof Append append ? Entries.weight(append.rows()) : 0;
+  }
+
+  default byte[] encode() {
+    var out = new Out();
+    switch (this) {
+      case Append(int stream, List<byte[]> rows, boolean keepLate) ->
+          out.octet(0).natural(stream).list(rows, (row, o) -> o.bytes(row)).flag(keepLate);
+      case Close(long through, List<Integer> streams) ->
+          out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
+      case Audit(int stream, byte[] cursor) -> out.octet(2).natural(stream).bytes(cursor);
+    }
+    return out.toBytes();
+  }
+
+  static Request decode(byte[] bytes) {
+    var in = new In(bytes);
+    return switch (in.octet()) {
+      case 0 -> new Append(in.index(), in.list(In::bytes), in.flag());
+      case 1 -> new Close(in.signed(), in.list(In::index));
+      case 2 -> new Audit(in.index(), in.bytes());
+      default -> throw new In.Malformed("not a request");
+    };
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.Optional;
+
+/** What came of a {@link Request}, in a form that can be sent back. */
+sealed interface Response {
+  record Replied(Depot.Reply reply) implements Response {}
+
+  record Paged(Depot.Page page) implements Response {}
+
+  default byte[] encode() {
+    var out = new Out();
+    switch (this) {
+      case Replied(Depot.Acked(int count, List<Integer> late)) ->
+          out.octet(0).natural(count).list(late, (line, o) -> o.natural(line));
+      case Replied(Depot.Late(List<Integer> late)) ->
+          out.octet(1).list(late, (line, o) -> o.natural(line));
+      case Replied(Depot.Closed(long through)) -> out.octet(2).signed(through);
+      case Replied(Depot.Refused(String reason)) -> out.octet(3).text(reason);
+      case Replied(Depot.Overloaded()) -> out.octet(4);
+      case Replied(Depot.Unavailable(String reason)) -> out.octet(5).text(reason);
+      case Paged(Depot.Page(List<byte[]> rows, Optional<byte[]> next)) -> {
+        out.octet(6).list(rows, (row, o) -> o.bytes(row)).flag(next.isPresent());
+        next.ifPresent(out::bytes);
+      }
+    }
+    return out.toBytes();
+  }
+
+  static Response decode(byte[] bytes) {
+    var in = new In(bytes);
+    return switch (in.octet()) {
+      case 0 -> new Replied(new Depot.Acked(in.index(), in.list(In::index)));
+      case 1 -> new Replied(new Depot.Late(in.list(In::index)));
+      case 2 -> new Replied(new Depot.Closed(in.signed()));
+      case 3 -> new Replied(new Depot.Refused(in.text()));
+      case 4 -> new Replied(new Depot.Overloaded());
+      case 5 -> new Replied(new Depot.Unavailable(in.text()));
+      case 6 ->
+          new Paged(
+              new Depot.Page(
+                  in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
+      default -> throw new In.Malformed("not a response");
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tallymark.depot.log;
+
+import dev.tallymark.depot.Entry;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/** The one binary form of an entry: on disk, on the wire and under the digest. */
+public final class Entries {
+  private static final int FACTS = 0;
+  private static final int CLOSE = 1;
+  private static final int JOIN = 2;
+
+  /** What the heap spends on a small object. */
+  private static final int OVERHEAD = 24;
+
+  private Entries() {}
+
+  public static void write(Entry entry, Out out) {
+    switch (entry) {
+      case Entry.Facts(int stream, List<byte[]> rows) ->
+          out.octet(FACTS).natural(stream).list(rows, (row, o) -> o.bytes(row));
+      case Entry.Close(List<Mark> marks) -> out.octet(CLOSE).list(marks, Mark::write);
+      case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
+    }
+  }
+
+  public static Entry read(In in) {
+    return switch (in.octet()) {
+      case FACTS -> new Entry.Facts(in.index(), in.list(In::bytes));
+      case CLOSE -> new Entry.Close(in.list(Mark::read));
+      case JOIN -> new Entry.Join(in.text(), in.signed());
+      default -> throw new In.Malformed("not an entry");
+    };
+  }
+
+  /** About how many bytes the entry takes in memory, which is more than it takes elsewhere. */
+  public static long weight(Entry entry) {
+    return OVERHEAD
+        + switch (entry) {
+          case Entry.Facts facts -> weight(facts.rows());
+          case Entry.Close close -> (long) OVERHEAD * close.marks().size();
+          case Entry.Join join -> join.depot().length();
+        };
+  }
+
+  public static long weight(List<byte[]> rows) {
+    long weight = 0;
+    for (byte[] row : rows) {
+      weight += OVERHEAD + row.length;
+    }
+    return weight;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tallymark.depot.log;
+
+import dev.tallymark.depot.Entry;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Which facts the log holds, and how many lie between two times.
+ *
+ * <p>Only the log has the rows. Here a fact is a key of its stream, its clock and 80 bits of a
+ * salted hash, so new keys fall close together. Beside them is a count for each second, so that a
+ * close reads few keys however much it covers.
+ */
+public final class FactIndex {
+  private static final int HASH_BYTES = 10;
+  private static final int PREFIX_BYTES = 2 + Short.BYTES + Long.BYTES;
+  private static final int SCAN_ITEMS = 4096;
+  private static final long SECOND = 1000;
+  private static final byte[] NOTHING = {};
+
+  /** The second byte of a key. The order is part of the disk format. */
+  private enum Kind {
+    FACT,
+    /** A fact that is in the companion, under the stream and the clock that it came with. */
+    KEPT_LATE,
+    /** How many facts have a clock that rounds up to this second. */
+    SECOND
+  }
+
+  private final Disk disk;
+  private final Streams streams;
+  private final LongSupplier salt;
+  private final Hasher hasher = new Hasher();
+  private final long[] totals;
+
+  /** No fact of the stream has a later clock. Facts mostly come in order, so this saves reads. */
+  private final long[] newest;
+
+  FactIndex(Disk disk, Streams streams, LongSupplier salt) {
+    this.disk = disk;
+    this.streams = streams;
+    this.salt = salt;
+    totals = new long[streams.count()];
+    newest = new long[streams.count()];
+    Arrays.fill(newest, Time.NEVER);
+  }
+
+  public boolean holds(int stream, long clock, byte[] row) {
+    return clock <= newest[stream] && disk.get(key(Kind.FACT, stream, clock, row)) != null;
+  }
+
+  public boolean keptLate(int stream, long clock, byte[] row) {
+    return disk.get(key(Kind.KEPT_LATE, stream, clock, row)) != null;
+  }
+
+  /** The mark for closing a stream through a time later than its last close. */
+  public Mark advance(int stream, Mark last, long through) {
+    if (through >= newest[stream] || last.count() == totals[stream]) {
+      return new Mark(through, totals[stream]);
+    }
+    long after = last.through();
+    long first = Math.ceilDiv(after, SECOND);
+    long end = Math.floorDiv(through, SECOND);
+    long more =
+        first >= end
+            ? facts(stream, after, through)
+            : facts(stream, after, first * SECOND)
+                + sum(Kind.SECOND, stream, first, end, count -> new In(count).natural())
+                + facts(stream, end * SECOND, through);
+    return new Mark(through, last.count() + more);
+  }
+
+  void add(List<Entry> entries, Batch batch) {
+    change(entries, 1, batch);
+  }
+
+  void remove(Entry entry, Batch batch) {
+    change(List.of(entry), -1, batch);
+  }
+
+  void write(Out out) {
+    for (int stream = 0; stream < totals.length; stream++) {
+      out.natural(totals[stream]).signed(newest[stream]);
+    }
+  }
+
+  void read(In in) {
+    for (int stream = 0; stream < totals.length; stream++) {
+      totals[stream] = in.natural();
+      newest[stream] = in.signed();
+    }
+  }
+
+  private void change(List<Entry> entries, int sign, Batch batch) {
+    record Second(int stream, long second) {}
+    var seconds = new LinkedHashMap<Second, Long>();
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Facts(int stream, List<byte[]> rows)) {
+        totals[stream] += (long) sign * rows.size();
+        for (byte[] row : rows) {
+          long clock = streams.clock(stream, row);
+          newest[stream] = Math.max(newest[stream], clock);
+          seconds.merge(new Second(stream, Math.ceilDiv(clock, SECOND)), (long) sign, Long::sum);
+          edit(batch, sign, key(Kind.FACT, stream, clock, row));
+          if (Streams.isCompanion(stream)) {
+            byte[] late = streams.unstamped(stream, row);
+            int origin = stream - 1;
+            edit(batch, sign, key(Kind.KEPT_LATE, origin, streams.clock(origin, late), late));
+          }
+        }
+      }
+    }
+    seconds.forEach(
+        (at, change) -> {
+          byte[] key = prefix(Kind.SECOND, at.stream(), at.second(), 0).array();
+          byte[] before = disk.get(key);
+          long count = change + (before == null ? 0 : new In(before).natural());
+          batch.put(key, new Out().natural(count).toBytes());
+        });
+  }
+
+  private static void edit(Batch batch, int sign, byte[] key) {
+    if (sign > 0) {
+      batch.put(key, NOTHING);
+    } else {
+      batch.delete(key);
+    }
+  }
+
+  private long facts(int stream, long after, long through) {
+    return sum(Kind.FACT, stream, after, through, _ -> 1);
+  }
+
+  private long sum(Kind kind, int stream, long after, long through, ToLongFunction<byte[]> term) {
+    if (after == through) {
+      return 0;
+    }
+    byte[] from = Space.after(prefix(kind, stream, after, 0).array());
+    byte[] to = Space.after(prefix(kind, stream, through, 0).array());
+    long sum = 0;
+    while (true) {
+      List<Disk.Item> items = disk.scan(from, to, SCAN_ITEMS, Integer.MAX_VALUE);
+      for (Disk.Item item : items) {
+        sum += term.applyAsLong(item.value());
+      }
+      if (items.size() < SCAN_ITEMS) {
+        return sum;
+      }
+      from = Space.after(items.getLast().key());
+    }
+  }
+
+  private byte[] key(Kind kind, int stream, long clock, byte[] row) {
+    byte[] hash = hasher.hash(salt.getAsLong(), row);
+    return prefix(kind, stream, clock, HASH_BYTES).put(hash, 0, HASH_BYTES).array();
+  }
+
+  private static ByteBuffer prefix(Kind kind, int stream, long time, int more) {
+    return ByteBuffer.allocate(PREFIX_BYTES + more)
+        .put((byte) Space.FACTS.ordinal())
+        .put((byte) kind.ordinal())
+        .putShort((short) stream)
+        .putLong(time ^ Long.MIN_VALUE); // so that times before 1970 sort first
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tallymark.depot.log;
+
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The entries that were last written or read, within a fixed amount of memory. */
+final class Recent {
+  private static final int MAX_ENTRIES = 256;
+  private static final long MAX_WEIGHT = 4 << 20;
+
+  /** A big batch and the close before it are asked for in turn, so a few stay at any weight. */
+  private static final int MIN_ENTRIES = 2;
+
+  private final LinkedHashMap<Long, Stored> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private long weight;
+
+  @Nullable Stored get(long position) {
+    return entries.get(position);
+  }
+
+  void put(long position, Stored stored) {
+    entries.put(position, stored);
+    weight += Entries.weight(stored.entry());
+    while (entries.size() > MAX_ENTRIES || (weight > MAX_WEIGHT && entries.size() > MIN_ENTRIES)) {
+      remove(entries.firstEntry().getKey());
+    }
+  }
+
+  void remove(long position) {
+    Stored removed = entries.remove(position);
+    if (removed != null) {
+      weight -= Entries.weight(removed.entry());
+    }
+  }
+}

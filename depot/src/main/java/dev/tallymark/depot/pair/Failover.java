@@ -1,0 +1,156 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.node.fleet.Change;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Swaps a spare in for a partner that is gone.
+ *
+ * <p>Only a member that knows it has all that was committed may do it, and a disk cannot tell it
+ * so, for the disk may be an old copy: it must have been reconciled since it started. It copies its
+ * log to the spare, fences the old pair on its disk, and then asks the catalog. So the new pair
+ * starts with two whole copies, and the old one can commit nothing that they lack.
+ */
+final class Failover {
+  /** What it needs of the member's sessions. */
+  interface Sessions {
+    void recruit(String spare);
+
+    /** Ends the session, and lets the member go back to its partner unless it is fenced. */
+    void reset();
+
+    @Nullable Reconcile recruiting();
+  }
+
+  private static final long PARTNER_SILENCE_MILLIS = 1200;
+  private static final long SPARE_SILENCE_MILLIS = 3000;
+
+  /** For a partner that is heard but is not in step: it may be copying, or unable to hear. */
+  private static final long STEP_PATIENCE_MILLIS = 1800;
+
+  private static final int MAX_DOUBLINGS = 5;
+
+  /** A spare is told of new entries once a second, so it is warm though this far behind. */
+  private static final long WARM_ENTRIES = 2000;
+
+  private final Self self;
+  private final Peers peers;
+  private final Sessions sessions;
+
+  /** This process knows that its log has all that was committed. */
+  private boolean whole;
+
+  private int changesWithoutStep;
+  private boolean asking;
+
+  /** What it fenced the pair for. Forgotten in a restart, since the fence may be on an old disk. */
+  private Change.@Nullable ChangePair change;
+
+  private boolean fenceDurable = true;
+
+  Failover(Self self, Peers peers, Sessions sessions) {
+    this.self = self;
+    this.peers = peers;
+    this.sessions = sessions;
+  }
+
+  void reconciled() {
+    whole = self.isMember() && self.standing().registered();
+    changesWithoutStep = 0;
+  }
+
+  void pairChanged(Pair old, Pair next) {
+    whole &= next.epoch() == old.epoch() + 1 && next.has(self.name());
+    changesWithoutStep = Math.min(changesWithoutStep + 1, MAX_DOUBLINGS);
+    change = null;
+  }
+
+  void tick(LongSupplier outOfStepMillis) {
+    Reconcile recruiting = sessions.recruiting();
+    if (self.standing().fenced()) {
+      propose();
+    } else if (recruiting != null) {
+      if (!worthRecruiting(peers.get(recruiting.peer))) {
+        sessions.reset();
+      }
+    } else if (!asking && spareFor(outOfStepMillis.getAsLong()).isPresent()) {
+      // Without the catalog no pair can change, and the old one is then the best hope.
+      ifCatalogAnswers(
+          () -> spareFor(outOfStepMillis.getAsLong()).ifPresent(sessions::recruit), () -> {});
+    }
+  }
+
+  /** The spare has the whole log on its disk. */
+  void recruited(Reconcile session) {
+    // Only the catalog can lift a fence, and the copy may have taken long: so ask once more.
+    ifCatalogAnswers(
+        () -> {
+          if (!session.ended()) {
+            fence(session.peer);
+          }
+        },
+        () -> {
+          if (!session.ended()) {
+            sessions.reset();
+          }
+        });
+  }
+
+  private Optional<String> spareFor(long outOfStepMillis) {
+    if (!whole || self.standing().fenced()) {
+      return Optional.empty();
+    }
+    long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
+    boolean due = outOfStepMillis >= (partnerSilent() ? PARTNER_SILENCE_MILLIS : patience);
+    return peers.all().stream()
+        .filter(peer -> due && !self.pair().has(peer.name) && worthRecruiting(peer))
+        .max(Comparator.comparingLong(peer -> peer.length))
+        .map(peer -> peer.name);
+  }
+
+  private boolean worthRecruiting(Peers.Peer spare) {
+    return spare.silentMillis < SPARE_SILENCE_MILLIS
+        && (partnerSilent() || spare.length + WARM_ENTRIES >= peers.get(self.partner()).length);
+  }
+
+  private boolean partnerSilent() {
+    return peers.get(self.partner()).silentMillis >= PARTNER_SILENCE_MILLIS;
+  }
+
+  private void fence(String spare) {
+    self.note("fences the pair, to go on with " + spare);
+    change = new Change.ChangePair(self.depot, self.pair().epoch(), self.name(), spare);
+    self.save(self.standing().fence());
+    sessions.reset();
+    fenceDurable = false;
+    self.host
+        .disk()
+        .sync(
+            () -> {
+              fenceDurable = true;
+              propose();
+            });
+  }
+
+  /** After a restart it asks for the same two members, which voids the change that it forgot. */
+  private void propose() {
+    if (!asking && fenceDurable && self.standing().fenced()) {
+      Pair pair = self.pair();
+      var same = new Change.ChangePair(self.depot, pair.epoch(), pair.replica(), pair.owner());
+      asking = true;
+      self.catalog.propose(change == null ? same : change, _ -> asking = false);
+    }
+  }
+
+  private void ifCatalogAnswers(Runnable then, Runnable otherwise) {
+    asking = true;
+    self.catalog.refresh(
+        fresh -> {
+          asking = false;
+          (fresh ? then : otherwise).run();
+        });
+  }
+}

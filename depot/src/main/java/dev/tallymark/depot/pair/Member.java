@@ -1,0 +1,385 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Site;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's place in its site, as owner, replica or spare. It decides which session the node is
+ * in, and hands each message to the part that it is for. docs/depot.md has the protocol.
+ */
+public final class Member {
+  public interface Listener {
+    /** A session began to serve or ended, or the pair changed. */
+    void changed();
+
+    void committed();
+
+    void called(String from, long id, byte[] request);
+
+    void answered(long id, byte[] result);
+  }
+
+  private static final long FAST_TICK_MILLIS = 200;
+  private static final long SLOW_TICK_MILLIS = 1000;
+  private static final long IN_STEP_MILLIS = 3500;
+
+  private final Self self;
+  private final Peers peers;
+  private final Failover failover;
+  private final Listener listener;
+  private final Steps steps = new Steps();
+  private @Nullable Session session;
+  private @Nullable String lost;
+
+  /**
+   * An old disk has forgotten later pairs, and its old partner may not have heard of them. So a
+   * node takes part in nothing until the catalog, or every other node, has said which pair it is.
+   */
+  private boolean oriented;
+
+  private boolean askingCatalog;
+  private long outOfStepMillis;
+  private long sinceBeatMillis = SLOW_TICK_MILLIS;
+
+  public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
+    this.listener = listener;
+    self = new Self(host, catalog, site, log);
+    peers = new Peers(site, host.name());
+    failover = new Failover(self, peers, steps);
+  }
+
+  public void start() {
+    learn(Pair.of(self.site()));
+    tick(0);
+  }
+
+  public void catalogChanged() {
+    learn(Pair.of(self.site()));
+  }
+
+  public String owner() {
+    return self.pair().owner();
+  }
+
+  public Optional<Lead> lead() {
+    return session instanceof Lead lead ? Optional.of(lead) : Optional.empty();
+  }
+
+  public void call(long id, byte[] request) {
+    self.send(owner(), new Message.Call(id, request));
+  }
+
+  public void answer(String to, long id, byte[] result) {
+    self.send(to, new Message.Answer(id, result));
+  }
+
+  /** Why the depot cannot be served through this node, if it cannot. */
+  public Optional<String> trouble() {
+    if (foreign()) {
+      return Optional.of("this disk holds another log than the depot's; move it away");
+    } else if (!self.isMember()) {
+      return spareTrouble();
+    } else if (inStep()) {
+      return Optional.empty();
+    } else if (lost != null) {
+      return Optional.of(lost + "; every copy is lost unless a disk is brought back");
+    } else if (self.standing().fenced()) {
+      return Optional.of("waiting for the catalog to change the pair");
+    } else if (peers.get(self.partner()).silentMillis > IN_STEP_MILLIS) {
+      return Optional.of("waiting for its partner " + self.partner());
+    } else if (!oriented) {
+      return Optional.of("waiting for the catalog, or all nodes of the site, to confirm the pair");
+    } else if (!self.standing().registered() && self.standing().synced() > 0) {
+      return Optional.of("waiting for the catalog to register the depot's log");
+    }
+    return Optional.of("reconciling with " + self.partner());
+  }
+
+  /** Whether it has been unable to serve for so long that a call should not wait for it. */
+  public boolean longOutOfStep() {
+    return self.isMember() && outOfStepMillis > IN_STEP_MILLIS;
+  }
+
+  public void receive(String from, byte[] bytes) {
+    if (peers.has(from) && !foreign()) {
+      Wire.decode(bytes).ifPresent(message -> receive(peers.get(from), message));
+    }
+  }
+
+  private void receive(Peers.Peer from, Message message) {
+    from.silentMillis = 0;
+    switch (message) {
+      case Message.Beat beat -> onBeat(from, beat);
+      case Message.Hello hello -> onHello(from.name, hello);
+      case Message.State state -> {
+        if (session instanceof Reconcile opening && opening.peer.equals(from.name)) {
+          opening.receive(state);
+        }
+      }
+      case Message.Gone(long name) -> {
+        if (session != null && session.is(from.name, name)) {
+          steps.reset();
+        }
+      }
+      case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
+      case Message.Answer(long id, byte[] result) -> listener.answered(id, result);
+      case Message.Fetch fetch when fetch.session() == Message.NO_SESSION ->
+          CatchUp.serve(self, from.name, fetch, self.log.committed());
+      case Message.InSession inSession -> onSessionMessage(from.name, inSession);
+    }
+  }
+
+  private void onSessionMessage(String from, Message.InSession message) {
+    if (session != null && session.is(from, message.session())) {
+      boolean wasInStep = inStep();
+      session.receive(message);
+      if (streaming()) {
+        outOfStepMillis = 0;
+        if (!wasInStep) {
+          listener.changed();
+        }
+      }
+    } else if (message.session() != Message.NO_SESSION) {
+      self.send(from, new Message.Gone(message.session()));
+    }
+  }
+
+  private void onBeat(Peers.Peer from, Message.Beat beat) {
+    boolean strangers = beat.incarnation() != from.incarnation || beat.echo() != self.incarnation;
+    peers.heard(from, beat, self.incarnation);
+    learn(beat.pair());
+    if (strangers) {
+      beat(from);
+      if (session instanceof Lead lead && lead.peer.equals(from.name)) {
+        lead.probe(); // if the replica has restarted, this brings a Gone at once
+      }
+    }
+    oriented |= peers.allAnswered();
+    open();
+    if (beat.serving() && beat.pair().equals(self.pair())) {
+      warm(from.name, beat);
+    }
+  }
+
+  private void onHello(String from, Message.Hello hello) {
+    learn(hello.pair());
+    boolean mayInvite = self.isMember() ? from.equals(owner()) : self.pair().has(from);
+    boolean free = oriented && !self.standing().fenced() && steps.recruiting() == null;
+    if (!hello.pair().equals(self.pair()) || !mayInvite || !free) {
+      return;
+    }
+    if (session instanceof Follow follow) {
+      if (follow.invitation().incarnation() == hello.invitation().incarnation()
+          && follow.invitation().attempt() >= hello.invitation().attempt()) {
+        follow.greet();
+        return;
+      }
+      // Two survivors that took a spare from each other in turn would never finish.
+      if (!follow.peer.equals(from)
+          && !follow.adopted()
+          && peers.get(follow.peer).silentMillis < SLOW_TICK_MILLIS
+          && follow.peer.equals(owner())) {
+        return;
+      }
+    }
+    var follow = new Follow(self, from, hello.invitation(), steps::adopted);
+    enter(follow);
+    follow.greet();
+  }
+
+  /** The owner is serving, so whatever this spare was asked to adopt has been called off. */
+  private void warm(String owner, Message.Beat beat) {
+    boolean busy =
+        session instanceof Warm
+            || (session instanceof Follow follow
+                && !follow.adopted()
+                && !follow.peer.equals(owner)
+                && peers.get(follow.peer).silentMillis < SLOW_TICK_MILLIS);
+    if (oriented && !self.isMember() && !busy) {
+      self.belongTo(beat.log(), true);
+      var warm = new Warm(self, owner, beat.committed(), () -> enter(null));
+      enter(warm);
+      warm.start();
+    }
+  }
+
+  private void learn(Pair pair) {
+    Pair old = self.pair();
+    if (pair.epoch() > old.epoch()) {
+      self.save(self.standing().in(pair));
+      self.note("learns that the pair is " + pair.owner() + " and " + pair.replica());
+      failover.pairChanged(old, pair);
+      outOfStepMillis = 0;
+      peers.all().forEach(peer -> peer.serving = false);
+      steps.reset();
+    }
+  }
+
+  /** An owner with no session opens one. */
+  private void open() {
+    boolean may = oriented && !self.standing().fenced() && !foreign();
+    if (session == null && may && owner().equals(self.name())) {
+      reconcileWith(self.partner());
+    }
+  }
+
+  private void reconcileWith(String peer) {
+    var opening = new Reconcile(self, peer, peers::committed, steps);
+    enter(opening);
+    opening.start();
+  }
+
+  private void enter(@Nullable Session next) {
+    boolean served = streaming();
+    if (session != null) {
+      session.end();
+    }
+    session = next;
+    if (served || streaming()) {
+      listener.changed();
+    }
+  }
+
+  private void tick(long passedMillis) {
+    peers.passed(passedMillis);
+    outOfStepMillis += passedMillis;
+    sinceBeatMillis += passedMillis;
+    boolean everyone = sinceBeatMillis >= SLOW_TICK_MILLIS || !oriented;
+    sinceBeatMillis = everyone ? 0 : sinceBeatMillis;
+    for (Peers.Peer peer : peers.all()) {
+      boolean partner = self.isMember() && peer.name.equals(self.partner());
+      if (partner ? !inStep() : everyone) {
+        beat(peer);
+      }
+    }
+    if (session instanceof Lead lead) {
+      lead.heartbeat();
+    }
+    if (session instanceof Warm warm && peers.get(warm.peer).silentMillis > IN_STEP_MILLIS) {
+      enter(null);
+    }
+    orient();
+    open();
+    failover.tick(() -> outOfStepMillis);
+
+    // On the same instants as the closes, so that an idle process wakes once for both.
+    boolean watchful = !oriented || (self.isMember() && (peers.includeSpares() || !streaming()));
+    long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
+    long wall = self.host.clock().wallMillis();
+    long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
+    self.host.clock().after(delay, () -> tick(delay));
+  }
+
+  private void orient() {
+    if (!oriented && !askingCatalog && peers.includeSpares()) {
+      askingCatalog = true;
+      self.catalog.refresh(
+          fresh -> {
+            askingCatalog = false;
+            catalogChanged();
+            oriented |= fresh;
+            open();
+          });
+    }
+  }
+
+  private void beat(Peers.Peer to) {
+    Log log = self.log;
+    boolean serving = session instanceof Lead && inStep() && outOfStepMillis <= SLOW_TICK_MILLIS;
+    Point committed = log.point(log.committed());
+    if (!foreign()) {
+      self.send(
+          to.name,
+          new Message.Beat(
+              self.incarnation,
+              to.incarnation,
+              self.pair(),
+              serving,
+              log.name(),
+              log.length(),
+              committed));
+    }
+  }
+
+  private boolean streaming() {
+    return session instanceof Lead || (session instanceof Follow follow && follow.streaming());
+  }
+
+  private boolean inStep() {
+    return streaming() && outOfStepMillis <= IN_STEP_MILLIS;
+  }
+
+  private boolean foreign() {
+    long name = self.log.name();
+    return self.standing().registered() && self.site().log().orElse(name) != name;
+  }
+
+  private Optional<String> spareTrouble() {
+    Peers.Peer owner = peers.get(owner());
+    if (!owner.serving || owner.silentMillis > IN_STEP_MILLIS) {
+      return Optional.of("a spare, waiting for the owner " + owner.name);
+    }
+    boolean warm =
+        self.standing().registered() && self.log.committed() > 0 || peers.committed() == 0;
+    return warm ? Optional.empty() : Optional.of("a spare, catching up with " + owner.name);
+  }
+
+  /** Where sessions and the failover report back. */
+  private final class Steps implements Reconcile.Listener, Failover.Sessions {
+    @Override
+    public void reconciled(Reconcile opening) {
+      if (opening.recruits()) {
+        failover.recruited(opening);
+        return;
+      }
+      adopted();
+      self.note("leads, with " + opening.peer);
+      outOfStepMillis = 0;
+      var lead = new Lead(opening, listener::committed);
+      enter(lead);
+      lead.probe();
+      peers.all().stream().filter(peer -> !self.pair().has(peer.name)).forEach(Member.this::beat);
+    }
+
+    void adopted() {
+      lost = null;
+      failover.reconciled();
+    }
+
+    @Override
+    public void lost(String reason) {
+      if (!reason.equals(lost)) {
+        self.note("will not serve: " + reason);
+      }
+      lost = reason;
+      enter(null); // the next tick looks again, since a disk may be brought back
+    }
+
+    @Override
+    public void logRegistered() {
+      reset();
+    }
+
+    @Override
+    public void recruit(String spare) {
+      self.note("copies its log to the spare " + spare);
+      reconcileWith(spare);
+    }
+
+    @Override
+    public void reset() {
+      enter(null);
+      open();
+    }
+
+    @Override
+    public @Nullable Reconcile recruiting() {
+      return session instanceof Reconcile opening && opening.recruits() ? opening : null;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Point;
+import java.util.List;
+
+/** What the nodes of a site say to each other. Any of it may be lost, repeated or very old. */
+sealed interface Message {
+  /** The name of no session. */
+  long NO_SESSION = 0;
+
+  /**
+   * Says that the sender is there, and what it knows.
+   *
+   * @param echo the receiver's incarnation, which shows that this was sent since it started
+   * @param serving the sender owns a pair that is in step
+   */
+  record Beat(
+      long incarnation,
+      long echo,
+      Pair pair,
+      boolean serving,
+      long log,
+      long length,
+      Point committed)
+      implements Message {}
+
+  /** Opens a session: from an owner to its replica, or from a survivor to a spare. */
+  record Hello(Invitation invitation, Pair pair) implements Message {}
+
+  /** Attempts are numbered, so that a slow one cannot break up the session of a later one. */
+  record Invitation(long incarnation, long attempt) {}
+
+  /** Answers a hello and names the session. The sender's log stands still until an adopt. */
+  record State(Invitation invitation, long session, long term, Claim claim) implements Message {}
+
+  /** The receiver of a message is not in its session, or no longer. */
+  record Gone(long session) implements Message {}
+
+  /** A client's call, forwarded to the owner. */
+  record Call(long id, byte[] request) implements Message {}
+
+  record Answer(long id, byte[] result) implements Message {}
+
+  /** Means nothing outside its session. */
+  sealed interface InSession extends Message {
+    long session();
+  }
+
+  /** Make your log the same as mine, and your claim this one. */
+  record Adopt(long session, Claim claim) implements InSession {}
+
+  /** Asks for entries. With no session it is from a spare, for committed ones. */
+  record Fetch(long session, long from, long to) implements InSession {}
+
+  record Chunk(long session, Point from, List<Entry> entries) implements InSession {}
+
+  /** More entries, or with none a question: are you still there? */
+  record Append(
+      long session, Point from, List<Entry> entries, long committed, long probe, long wallMillis)
+      implements InSession {}
+
+  /** How much the sender holds, how much of that is durable, and the newest probe that it saw. */
+  record Ack(long session, long held, long durable, long probe, long wallMillis)
+      implements InSession {}
+}

@@ -1,0 +1,34 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
+/** The two members of one epoch. The catalog decided it, whoever passed the news on. */
+record Pair(long epoch, String owner, String replica) {
+
+  static Pair of(Site site) {
+    return new Pair(site.epoch(), site.owner(), site.replica());
+  }
+
+  boolean has(String node) {
+    return owner.equals(node) || replica.equals(node);
+  }
+
+  String partnerOf(String member) {
+    return owner.equals(member) ? replica : owner;
+  }
+
+  /** Below every term of this epoch, and above every term of earlier ones. */
+  long termZero() {
+    return epoch << Integer.SIZE;
+  }
+
+  void write(Out out) {
+    out.natural(epoch).text(owner).text(replica);
+  }
+
+  static Pair read(In in) {
+    return new Pair(in.natural(), in.text(), in.text());
+  }
+}

@@ -1,0 +1,151 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.seal.Invariant;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The opening of a session, which ends with two equal and durable logs.
+ *
+ * <p>An owner learns its replica's claim, takes the stronger log for its own, and has the replica
+ * adopt that under a new term. A survivor that recruits a spare has it adopt log and claim as they
+ * are.
+ */
+final class Reconcile extends Session {
+  interface Listener {
+    void reconciled(Reconcile session);
+
+    /** Neither disk has all that was committed. */
+    void lost(String reason);
+
+    /** The catalog has said which log is the depot's, so the two claims are to be weighed again. */
+    void logRegistered();
+  }
+
+  private enum Phase {
+    GREETING,
+    PREPARING,
+    OFFERING,
+    FINISHING
+  }
+
+  private final Message.Invitation invitation;
+  private final LongSupplier knownCommitted;
+  private final Listener listener;
+  private Phase phase = Phase.GREETING;
+  private long term;
+  private @Nullable CatchUp catchUp;
+
+  Reconcile(Self self, String peer, LongSupplier knownCommitted, Listener listener) {
+    super(self, peer, Message.NO_SESSION);
+    this.knownCommitted = knownCommitted;
+    this.listener = listener;
+    invitation = self.nextInvitation();
+  }
+
+  boolean recruits() {
+    return !self.pair().has(peer);
+  }
+
+  void start() {
+    repeat(Phase.GREETING, new Message.Hello(invitation, self.pair()));
+  }
+
+  void receive(Message.State state) {
+    if (phase != Phase.GREETING || !state.invitation().equals(invitation)) {
+      return;
+    }
+    name = state.session();
+    phase = Phase.PREPARING;
+    if (recruits()) {
+      term = self.standing().synced();
+      offer();
+    } else {
+      weigh(state);
+    }
+  }
+
+  @Override
+  void receive(Message.InSession message) {
+    switch (message) {
+      case Message.Chunk chunk when catchUp != null -> catchUp.receive(chunk);
+      case Message.Fetch fetch -> CatchUp.serve(self, peer, fetch, self.log.length());
+      case Message.Ack ack when phase == Phase.OFFERING -> adopted(ack);
+      default -> {}
+    }
+  }
+
+  private void weigh(Message.State state) {
+    OptionalLong registered = self.site().log();
+    Claim mine = self.claim().given(registered);
+    Claim theirs = state.claim().given(registered);
+    Claim best = Claim.STRENGTH.compare(theirs, mine) > 0 ? theirs : mine;
+    if (registered.isPresent() && best.log() != registered.getAsLong()) {
+      listener.lost("neither member has the depot's log");
+      return;
+    }
+    if ((best.registered() && best.synced() == 0)
+        || best.end().position() < knownCommitted.getAsLong()) {
+      listener.lost("neither member has all of the depot's log");
+      return;
+    }
+    boolean creating = best.log() == Log.UNNAMED;
+    self.belongTo(creating ? Self.freshName(self.host) : best.log(), best.registered());
+    Point target = creating ? self.log.end() : best.end();
+    term = 1 + Math.max(self.pair().termZero(), Math.max(self.standing().term(), state.term()));
+    self.save(self.standing().entering(term));
+    catchUp =
+        new CatchUp(
+            this,
+            target,
+            () -> {
+              self.log.truncate(target.position());
+              // The term is on this disk before the other claims it, so it is never drawn twice.
+              afterSync(this::offer);
+            });
+    catchUp.proceed();
+  }
+
+  private void offer() {
+    phase = Phase.OFFERING;
+    var claim = new Claim(self.log.name(), self.standing().registered(), term, self.log.end());
+    repeat(Phase.OFFERING, new Message.Adopt(name, claim));
+  }
+
+  private void adopted(Message.Ack ack) {
+    Invariant.check(ack.durable() == self.log.length(), "the peer has adopted the whole log");
+    phase = Phase.FINISHING;
+    if (recruits()) {
+      listener.reconciled(this);
+      return;
+    }
+    self.time.heard(ack.wallMillis());
+    self.save(self.standing().syncedIn(term));
+    afterSync(self.standing().registered() ? () -> listener.reconciled(this) : this::register);
+  }
+
+  /** Only now that it is on both disks: a log that the catalog knows must be findable. */
+  private void register() {
+    self.catalog.propose(
+        new Change.CreateLog(self.depot, self.log.name()),
+        outcome -> {
+          if (outcome == Catalog.Outcome.UNKNOWN) {
+            after(RESEND_MILLIS, this::register);
+          } else {
+            after(0, listener::logRegistered);
+          }
+        });
+  }
+
+  private void repeat(Phase during, Message message) {
+    if (phase == during) {
+      send(message);
+      after(RESEND_MILLIS, () -> repeat(during, message));
+    }
+  }
+}

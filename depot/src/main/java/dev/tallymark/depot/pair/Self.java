@@ -1,0 +1,98 @@
+package dev.tallymark.depot.pair;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Site;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all parts of one node share: its host, its log and its standing. */
+final class Self {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Member.class);
+
+  final Host host;
+  final Catalog catalog;
+  final String depot;
+  final Log log;
+  final SiteClock time;
+  final long incarnation;
+
+  private Standing standing;
+  private long attempts;
+
+  Self(Host host, Catalog catalog, Site site, Log log) {
+    this.host = host;
+    this.catalog = catalog;
+    this.log = log;
+    depot = site.depot();
+    time = new SiteClock(host.clock());
+    incarnation = freshName(host);
+    standing = Standing.load(host.disk(), Pair.of(site));
+  }
+
+  /** Never 0, and never drawn before: a counter on disk could come back old. */
+  static long freshName(Host host) {
+    return host.random().nextLong() | 1;
+  }
+
+  String name() {
+    return host.name();
+  }
+
+  Site site() {
+    return requireNonNull(catalog.current().sites().get(depot));
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  Pair pair() {
+    return standing.pair();
+  }
+
+  boolean isMember() {
+    return pair().has(name());
+  }
+
+  String partner() {
+    return pair().partnerOf(name());
+  }
+
+  Claim claim() {
+    return new Claim(log.name(), standing.registered(), standing.synced(), log.end());
+  }
+
+  Message.Invitation nextInvitation() {
+    return new Message.Invitation(incarnation, ++attempts);
+  }
+
+  /** Durable with the next sync. */
+  void save(Standing next) {
+    if (!next.equals(standing)) {
+      standing = next;
+      next.save(host.disk());
+    }
+  }
+
+  /** Makes this node's log a copy of the named one, though perhaps an empty copy. */
+  void belongTo(long logName, boolean registered) {
+    if (log.name() != logName) {
+      save(standing.registered(false).syncedIn(0));
+      log.rename(logName);
+    }
+    save(standing.registered(registered || standing.registered()));
+  }
+
+  void send(String to, Message message) {
+    host.network().send(to, Topic.PAIR, Wire.encode(message));
+  }
+
+  void note(String event) {
+    LOGGER.info("{} (epoch {}, {} entries) {}", name(), pair().epoch(), log.length(), event);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tallymark.depot.pair;
+
+/**
+ * One side of a conversation between two running processes, under a name that is never used again.
+ * A node is in at most one, and once that has ended nothing that it set going has any effect.
+ */
+abstract sealed class Session permits Reconcile, Lead, Follow, Warm {
+  /** How long to wait for an answer before asking again. */
+  static final long RESEND_MILLIS = 200;
+
+  final Self self;
+  final String peer;
+  long name;
+  private boolean ended;
+
+  Session(Self self, String peer, long name) {
+    this.self = self;
+    this.peer = peer;
+    this.name = name;
+  }
+
+  abstract void receive(Message.InSession message);
+
+  final boolean is(String from, long session) {
+    return peer.equals(from) && name == session;
+  }
+
+  final void end() {
+    ended = true;
+  }
+
+  final boolean ended() {
+    return ended;
+  }
+
+  final void send(Message message) {
+    self.send(peer, message);
+  }
+
+  final void after(long millis, Runnable task) {
+    self.host.clock().after(millis, unlessEnded(task));
+  }
+
+  final void afterSync(Runnable task) {
+    self.host.disk().sync(unlessEnded(task));
+  }
+
+  private Runnable unlessEnded(Runnable task) {
+    return () -> {
+      if (!ended) {
+        task.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
+/**
+ * What a node keeps on disk beside its log.
+ *
+ * @param fenced it has asked to change this pair, so it will commit nothing more in it
+ * @param registered the catalog knows its log as the depot's one log
+ * @param term no session that it took part in had a greater one
+ * @param synced its log has all that was committed before this term; 0 if it never had
+ */
+record Standing(Pair pair, boolean fenced, boolean registered, long term, long synced) {
+  private static final byte[] KEY = Space.PAIR.key().toBytes();
+
+  static Standing load(Disk disk, Pair first) {
+    byte[] bytes = disk.get(KEY);
+    if (bytes == null) {
+      return new Standing(first, false, false, 0, 0);
+    }
+    var in = new In(bytes);
+    return new Standing(Pair.read(in), in.flag(), in.flag(), in.natural(), in.natural());
+  }
+
+  void save(Disk disk) {
+    var out = new Out();
+    pair.write(out);
+    out.flag(fenced).flag(registered).natural(term).natural(synced);
+    disk.write(new Batch().put(KEY, out.toBytes()));
+  }
+
+  Standing in(Pair next) {
+    return new Standing(next, false, registered, term, synced);
+  }
+
+  Standing fence() {
+    return new Standing(pair, true, registered, term, synced);
+  }
+
+  Standing registered(boolean isRegistered) {
+    return new Standing(pair, fenced, isRegistered, term, synced);
+  }
+
+  Standing entering(long next) {
+    return new Standing(pair, fenced, registered, Math.max(term, next), synced);
+  }
+
+  Standing syncedIn(long next) {
+    return new Standing(pair, fenced, registered, Math.max(term, next), next);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tallymark.depot.pair;
+
+import dev.tallymark.depot.log.Entries;
+import dev.tallymark.depot.log.Point;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.Optional;
+
+/** The binary form of a {@link Message}. */
+final class Wire {
+  private Wire() {}
+
+  static byte[] encode(Message message) {
+    var out = new Out();
+    switch (message) {
+      case Message.Beat m -> {
+        m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
+        m.committed().write(out.flag(m.serving()).fixed(m.log()).natural(m.length()));
+      }
+      case Message.Hello m -> m.pair().write(invitation(m.invitation(), out.octet(1)));
+      case Message.State m -> {
+        invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
+        m.claim().write(out);
+      }
+      case Message.Gone m -> out.octet(3).fixed(m.session());
+      case Message.Call m -> out.octet(4).fixed(m.id()).raw(m.request());
+      case Message.Answer m -> out.octet(5).fixed(m.id()).raw(m.result());
+      case Message.Adopt m -> m.claim().write(out.octet(6).fixed(m.session()));
+      case Message.Fetch m -> out.octet(7).fixed(m.session()).natural(m.from()).natural(m.to());
+      case Message.Chunk m -> {
+        m.from().write(out.octet(8).fixed(m.session()));
+        out.list(m.entries(), Entries::write);
+      }
+      case Message.Append m -> {
+        m.from().write(out.octet(9).fixed(m.session()));
+        out.list(m.entries(), Entries::write);
+        out.natural(m.committed()).natural(m.probe()).signed(m.wallMillis());
+      }
+      case Message.Ack m -> {
+        out.octet(10).fixed(m.session()).natural(m.held()).natural(m.durable());
+        out.natural(m.probe()).signed(m.wallMillis());
+      }
+    }
+    return out.toBytes();
+  }
+
+  /** Empty if the bytes are not a message. */
+  static Optional<Message> decode(byte[] bytes) {
+    try {
+      return Optional.of(read(new In(bytes)));
+    } catch (In.Malformed _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Message read(In in) {
+    return switch (in.octet()) {
+      case 0 ->
+          new Message.Beat(
+              in.fixed(),
+              in.fixed(),
+              Pair.read(in),
+              in.flag(),
+              in.fixed(),
+              in.natural(),
+              Point.read(in));
+      case 1 -> new Message.Hello(invitation(in), Pair.read(in));
+      case 2 -> new Message.State(invitation(in), in.fixed(), in.natural(), Claim.read(in));
+      case 3 -> new Message.Gone(in.fixed());
+      case 4 -> new Message.Call(in.fixed(), in.rest());
+      case 5 -> new Message.Answer(in.fixed(), in.rest());
+      case 6 -> new Message.Adopt(in.fixed(), Claim.read(in));
+      case 7 -> new Message.Fetch(in.fixed(), in.natural(), in.natural());
+      case 8 -> new Message.Chunk(in.fixed(), Point.read(in), in.list(Entries::read));
+      case 9 ->
+          new Message.Append(
+              in.fixed(),
+              Point.read(in),
+              in.list(Entries::read),
+              in.natural(),
+              in.natural(),
+              in.signed());
+      case 10 -> new Message.Ack(in.fixed(), in.natural(), in.natural(), in.natural(), in.signed());
+      default -> throw new In.Malformed("not a message of the pair");
+    };
+  }
+
+  private static Out invitation(Message.Invitation invitation, Out out) {
+    return out.fixed(invitation.incarnation()).natural(invitation.attempt());
+  }
+
+  private static Message.Invitation invitation(In in) {
+    return new Message.Invitation(in.fixed(), in.natural());
+  }
+}

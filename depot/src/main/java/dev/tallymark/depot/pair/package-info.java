@@ -1,0 +1,2 @@
+/** How the nodes of a site keep one log on two disks. */
+package dev.tallymark.depot.pair;
