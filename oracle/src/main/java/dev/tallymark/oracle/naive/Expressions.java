@@ -1,0 +1,147 @@
+package dev.tallymark.oracle.naive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.syntax.Expr;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The values of expressions, comparisons and folds. */
+final class Expressions {
+  private Expressions() {}
+
+  /** Those outside any aggregate. */
+  static Set<String> variables(Expr expr) {
+    var variables = new LinkedHashSet<String>();
+    switch (expr) {
+      case Expr.Variable variable -> variables.add(variable.name());
+      case Expr.Cast cast -> variables.addAll(variables(cast.value()));
+      case Expr.Call call -> call.arguments().forEach(a -> variables.addAll(variables(a)));
+      default -> {}
+    }
+    return variables;
+  }
+
+  /** Null where there is none, as in division by zero. */
+  static @Nullable Object value(Expr expr, Map<String, Object> bindings) {
+    return switch (expr) {
+      case Expr.Variable variable -> requireNonNull(bindings.get(variable.name()));
+      case Expr.Text text -> text.value();
+      case Expr.Whole whole -> whole.value().longValueExact();
+      case Expr.Decimal decimal -> decimal.value();
+      case Expr.Duration duration -> duration.millis();
+      case Expr.Call call -> {
+        var arguments = new ArrayList<Object>();
+        for (Expr argument : call.arguments()) {
+          Object value = value(argument, bindings);
+          if (value == null) {
+            yield null;
+          }
+          arguments.add(value);
+        }
+        yield apply(call.functor(), arguments);
+      }
+      default -> throw new UnsupportedOperationException("the oracle lacks " + expr.span().text());
+    };
+  }
+
+  static boolean holds(Literal.Operator operator, Object left, Object right) {
+    return switch (operator) {
+      case EQUAL -> compare(left, right) == 0;
+      case NOT_EQUAL -> compare(left, right) != 0;
+      case LESS -> compare(left, right) < 0;
+      case LESS_OR_EQUAL -> compare(left, right) <= 0;
+      case GREATER -> compare(left, right) > 0;
+      case GREATER_OR_EQUAL -> compare(left, right) >= 0;
+      case MATCH -> ((String) right).matches((String) left);
+      case CONTAINS -> ((String) right).contains((String) left);
+      case NOT_MATCH, NOT_CONTAINS -> throw new IllegalArgumentException("never parsed");
+    };
+  }
+
+  static @Nullable Object fold(Literal.Fold fold, List<Object> values) {
+    return switch (fold) {
+      case COUNT, SUM -> sum(values);
+      case MIN -> values.stream().min(Expressions::compare).orElse(null);
+      case MAX -> values.stream().max(Expressions::compare).orElse(null);
+      case MEAN -> values.isEmpty() ? null : (Object) (real(sum(values)) / values.size());
+    };
+  }
+
+  private static Object sum(List<Object> values) {
+    if (values.stream().allMatch(Long.class::isInstance)) {
+      return values.stream().mapToLong(Long.class::cast).sum();
+    }
+    var exact = values.stream().map(value -> new BigDecimal(real(value)));
+    return exact.reduce(BigDecimal.ZERO, BigDecimal::add).doubleValue();
+  }
+
+  private static int compare(Object left, Object right) {
+    if (left instanceof String text) {
+      return Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
+    }
+    return left instanceof Long a && right instanceof Long b
+        ? a.compareTo(b)
+        : Double.compare(real(left), real(right));
+  }
+
+  private static @Nullable Object apply(Functor functor, List<Object> arguments) {
+    Object first = arguments.getFirst();
+    return switch (functor) {
+      case MIN -> fold(Literal.Fold.MIN, arguments);
+      case MAX -> fold(Literal.Fold.MAX, arguments);
+      case CAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
+      case STRLEN -> (long) ((String) first).getBytes(UTF_8).length;
+      case TO_FLOAT -> real(first);
+      case TO_NUMBER -> ((Number) first).longValue();
+      case TO_STRING -> first instanceof String ? first : Long.toString((Long) first);
+      default ->
+          first instanceof Long a && arguments.getLast() instanceof Long b
+              ? whole(functor, a, b)
+              : real(functor, real(first), real(arguments.getLast()));
+    };
+  }
+
+  private static @Nullable Object whole(Functor functor, long a, long b) {
+    return switch (functor) {
+      case NEGATE -> -a;
+      case ADD -> a + b;
+      case SUBTRACT -> a - b;
+      case MULTIPLY -> a * b;
+      case DIVIDE -> b == 0 ? null : (Object) (a / b);
+      case MODULO -> b == 0 ? null : (Object) (a % b);
+      case BUCKET -> b <= 0 ? null : (Object) (a - Math.floorMod(a, b));
+      case BIT_NOT -> ~a;
+      case BIT_AND -> a & b;
+      case BIT_OR -> a | b;
+      case BIT_XOR -> a ^ b;
+      default -> throw new UnsupportedOperationException("the oracle lacks " + functor);
+    };
+  }
+
+  private static @Nullable Object real(Functor functor, double a, double b) {
+    return switch (functor) {
+      case NEGATE -> real(-a);
+      case ADD -> real(a + b);
+      case SUBTRACT -> real(a - b);
+      case MULTIPLY -> real(a * b);
+      case DIVIDE -> b == 0 ? null : (Object) real(a / b);
+      default -> throw new UnsupportedOperationException("the oracle lacks float " + functor);
+    };
+  }
+
+  /** With one zero. */
+  static double real(Object number) {
+    return ((Number) number).doubleValue() + 0.0;
+  }
+}

@@ -1,0 +1,2 @@
+/** A naive evaluator of the syntax tree. */
+package dev.tallymark.oracle.naive;

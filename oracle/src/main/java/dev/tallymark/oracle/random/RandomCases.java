@@ -1,0 +1,78 @@
+package dev.tallymark.oracle.random;
+
+import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.Event;
+import dev.tallymark.oracle.Fact;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * Cases from a seed. All have the same schema and depots; clocks are a few milliseconds, and other
+ * domains as small. Most of the programs are accepted. The others are refused for a reason that
+ * LANGUAGE.md gives, such as an unbounded need or a private value that would leave.
+ */
+public final class RandomCases {
+  /** Every private value starts with this. */
+  public static final String PRIVATE = "SIGNER-";
+
+  public static final String SCHEMA = World.SCHEMA;
+
+  private RandomCases() {}
+
+  public static Case of(long seed) {
+    return generate(seed, World.ALL_STREAMS);
+  }
+
+  /** For a real depot, which stamps the facts of a late stream itself. */
+  public static Case withoutLateStreams(long seed) {
+    return generate(seed, World.STREAMS);
+  }
+
+  /** Random data for a given program over {@link #SCHEMA}. */
+  public static Case around(String program, long seed) {
+    return around(program, new Chance(seed));
+  }
+
+  /**
+   * Facts that could still follow, most of them at the first millisecond that is open.
+   *
+   * @param closed how far a stream (first) is closed at a depot (second)
+   */
+  public static List<Fact> continuation(
+      Case subject, long seed, ToLongBiFunction<String, String> closed) {
+    var chance = new Chance(seed);
+    var facts = new ArrayList<Fact>();
+    int most = chance.among(List.of(1, 2, 4));
+    for (Shape stream : read(subject.program())) {
+      for (String depot : subject.depots()) {
+        long through = closed.applyAsLong(stream.name(), depot);
+        for (int i = chance.between(0, most); i > 0 && through != Event.FOR_EVER; i--) {
+          long clock =
+              through < 0
+                  ? chance.between(0, World.LAST)
+                  : through + (chance.percent(70) ? 1 : chance.between(2, 6));
+          facts.add(World.fact(chance, stream, depot, clock));
+        }
+      }
+    }
+    return facts;
+  }
+
+  private static Case generate(long seed, List<Shape> streams) {
+    var chance = new Chance(seed);
+    return around(new Programs(chance, streams).text(), chance);
+  }
+
+  private static Case around(String program, Chance chance) {
+    long since = chance.percent(25) ? chance.between(1, 6) : 0;
+    List<Event> history = Histories.of(chance, read(program));
+    return new Case(SCHEMA, World.statics(chance), World.DEPOTS, program, since, history);
+  }
+
+  private static List<Shape> read(String program) {
+    return World.ALL_STREAMS.stream()
+        .filter(s -> program.contains(s.name() + "(") || program.contains(s.name() + "{"))
+        .toList();
+  }
+}

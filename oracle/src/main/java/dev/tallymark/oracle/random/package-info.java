@@ -1,0 +1,2 @@
+/** Random programs, facts and closes, from a seed. */
+package dev.tallymark.oracle.random;
