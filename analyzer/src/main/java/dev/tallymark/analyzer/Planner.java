@@ -1,0 +1,89 @@
+package dev.tallymark.analyzer;
+
+import java.util.ArrayList;
+import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.analyzer.rewrite.Draft;
+import dev.tallymark.analyzer.rewrite.DropUnused;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.privacy.LeakCheck;
+import java.util.List;
+import java.util.Map;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.place.Placement;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.privacy.Privacy;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.analyzer.rewrite.SplitAtPoints;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.analyzer.rewrite.StreamThresholds;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+
+/** Turns an analyzed program into a plan, by a row of rewrites and then placement. */
+public final class Planner {
+  private Planner() {}
+
+  public static Result<Plan> plan(Analysis analysis, Layout layout) {
+    Program program = analysis.program();
+    var names = new Namespace(program);
+    List<Clause> clauses =
+        program.rules().stream()
+            .map(rule -> new Clause(rule, rule, analysis.strata().order(rule)))
+            .map(UnifyEqualVariables::apply)
+            .toList();
+    var written = new Draft(clauses, List.of(), Map.of());
+    return Result.of(written, files(program, layout))
+        .then(draft -> Privacy.enforce(draft, names))
+        .then(
+            confined -> {
+              // One process has no depot to leave, so it is spared the work of confining.
+              Draft draft = layout instanceof Layout.OneProcess ? written : confined;
+              return LeakCheck.check(plan(draft, analysis, layout, names));
+            });
+  }
+
+  private static Plan plan(Draft draft, Analysis analysis, Layout layout, Namespace names) {
+    Program program = analysis.program();
+    Draft monotone = StreamThresholds.apply(draft, analysis, names);
+    var steps = new ArrayList<>(SplitAtPoints.apply(monotone, analysis.needs(), names));
+    var answers = new ArrayList<String>();
+    for (String output : program.outputs()) {
+      if (program.relation(output).kind() instanceof Relation.Derived) {
+        answers.add(output);
+      } else {
+        answers.add(names.declareLike(output + "/output", output));
+        steps.add(Steps.copy(answers.getLast(), output, names));
+      }
+    }
+    List<Stage> stages = Placement.stages(DropUnused.apply(steps, answers), answers, layout, names);
+    List<Relation> held =
+        stages.stream().flatMap(stage -> stage.tables().stream()).map(Table::relation).toList();
+    return new Plan(
+        program.schema(),
+        stages,
+        program.outputs().stream().map(program::relation).toList(),
+        program.schema().streams().stream().filter(held::contains).map(Relation::name).toList(),
+        held.stream().anyMatch(relation -> relation.kind() instanceof Relation.Tick));
+  }
+
+  /** A fleet has no files to read. */
+  private static List<Diagnostic> files(Program program, Layout layout) {
+    return program.relations().values().stream()
+        .filter(r -> layout instanceof Layout.Fleet && r.kind() instanceof Relation.Input)
+        .map(
+            relation ->
+                Diagnostic.error(
+                        "input-in-fleet",
+                        "`.input` works only in `eval`",
+                        relation.span(),
+                        "`" + relation.name() + "` would be read from a file")
+                    .help(
+                        "write its tuples as facts in the program, or have the operator add it to"
+                            + " the schema as `.static`"))
+        .toList();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tallymark.analyzer.place;
+
+import java.util.ArrayList;
+import java.util.List;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Homes;
+import dev.tallymark.analyzer.rewrite.Namespace;
+
+/**
+ * A program's steps, by who runs them.
+ *
+ * @param ambient those that no stream feeds: every stage that reads them runs them for itself
+ * @param atDepots those that one depot can decide, needs included
+ */
+record Division(List<Step> ambient, List<Step> atDepots, List<Step> onShards, Homes homes) {
+
+  static Division of(List<Step> steps, NeedLiterals needLiterals, Namespace names) {
+    List<Rule> rules = steps.stream().map(needLiterals::withNeed).toList();
+    Homes homes = Homes.of(names.program(rules));
+    var division = new Division(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), homes);
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      if (homes.feeds().feed(step.head().relation()) != Feeds.Feed.STREAMS) {
+        division.ambient.add(step);
+      } else if (homes.local(rules.get(i).body())) {
+        division.atDepots.add(step);
+      } else {
+        division.onShards.add(step);
+      }
+    }
+    return division;
+  }
+
+  Feeds feeds() {
+    return homes.feeds();
+  }
+
+  /** Whether depots derive some or all of a relation. */
+  boolean begunAtDepots(String relation) {
+    return atDepots.stream().anyMatch(step -> step.head().relation().equals(relation));
+  }
+}

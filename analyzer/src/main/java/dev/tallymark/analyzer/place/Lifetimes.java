@@ -1,0 +1,101 @@
+package dev.tallymark.analyzer.place;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term.Variable;
+
+/**
+ * Says when a tuple is complete and when it is spent, by the analysis that gives answers their
+ * needs. A tuple is spent in a step when all that it could meet there is complete. Whatever of that
+ * arrives afterwards is a repeat and is dropped, so nothing can miss the forgotten tuple.
+ */
+final class Lifetimes {
+  /** An atom of a step, and what has to be settled before the step is done with a tuple of it. */
+  private record Use(Atom atom, List<Literal> others) {}
+
+  private final Namespace names;
+  private final NeedLiterals needLiterals;
+  private final Needs needs;
+
+  /** {@code steps} are those of every stage, since a tuple is complete when its senders are. */
+  Lifetimes(List<Step> steps, NeedLiterals needLiterals, Namespace names) {
+    this.names = names;
+    this.needLiterals = needLiterals;
+    this.needs = Needs.of(names.program(steps.stream().map(needLiterals::timing).toList()));
+  }
+
+  /** The table of a relation in a stage where these steps read it. */
+  Table table(String relation, boolean received, List<Step> readers) {
+    List<Variable> row = names.row(relation);
+    if (needs.timeless(relation)) {
+      return new Table(names.relation(relation), received, row, List.of(), List.of());
+    }
+    List<Wait> complete = needs.settle(List.of(names.whole(relation)), new LinkedHashSet<>(row));
+    List<Wait> spent =
+        readers.stream()
+            .flatMap(step -> uses(step).stream())
+            .filter(use -> use.atom().relation().equals(relation))
+            .flatMap(use -> spent(use, row).stream())
+            .distinct()
+            .toList();
+    return new Table(names.relation(relation), received, row, complete, spent);
+  }
+
+  private List<Wait> spent(Use use, List<Variable> row) {
+    var overRow =
+        Substitution.by(
+            variable -> {
+              int column = use.atom().arguments().indexOf(variable);
+              return column >= 0
+                  ? row.get(column)
+                  : new Variable(variable.name() + "'", variable.type());
+            });
+    return needs.settle(overRow.body(use.others()), new LinkedHashSet<>(row));
+  }
+
+  private List<Use> uses(Step step) {
+    var uses = new ArrayList<Use>();
+    switch (step) {
+      case Step.Join join -> addUses(join.body(), List.of(), uses);
+      case Step.Rank rank -> uses.add(new Use(rank.members(), Steps.count(rank).body()));
+      // The engine holds pending candidates apart, so the candidate atom is no use at all. A
+      // witness that cancels at once has done its work as soon as the candidates have arrived.
+      case Step.Decide decide ->
+          addUses(
+              decide.point().body(),
+              decide.cancelsAtOnce() ? List.of(decide.candidate()) : needLiterals.decided(decide),
+              uses);
+    }
+    return uses;
+  }
+
+  /** Points are left out of {@code others}: they are static, or a need already waits for them. */
+  private static void addUses(List<Literal> body, List<Literal> around, List<Use> uses) {
+    for (int i = 0; i < body.size(); i++) {
+      Literal literal = body.get(i);
+      if (literal instanceof Atom || literal instanceof Literal.Point) {
+        var others = new ArrayList<>(around);
+        for (int j = 0; j < body.size(); j++) {
+          if (j != i && !(body.get(j) instanceof Literal.Point)) {
+            others.add(body.get(j));
+          }
+        }
+        if (literal instanceof Literal.Point point) {
+          addUses(point.body(), others, uses);
+        } else {
+          uses.add(new Use((Atom) literal, others));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tallymark.analyzer.place;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+
+/**
+ * Gives each base case of a recursion a relation of its own, unless depots derive it. It can then
+ * be worked out by whatever key suits it, and only its results go where the recursion is.
+ */
+final class LiftBaseCases {
+  private LiftBaseCases() {}
+
+  static List<Step> apply(Division division, Namespace names) {
+    Feeds feeds = division.feeds();
+    Set<String> recursive =
+        feeds.dependencies().components().stream()
+            .filter(feeds.dependencies()::recursive)
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    var steps = new ArrayList<>(division.ambient());
+    steps.addAll(division.atDepots());
+    for (Step step : division.onShards()) {
+      String relation = step.head().relation();
+      List<Literal.Atom> atoms = Steps.atoms(step);
+      if (recursive.contains(relation)
+          && atoms.stream().noneMatch(atom -> feeds.recurses(relation, atom))
+          && feeds.feed(atoms).compareTo(Feeds.Feed.TICKS) >= 0) {
+        String base = names.declareLike(relation + "/base", relation);
+        steps.add(Steps.withHead(step, Steps.renamed(step.head(), base)));
+        steps.add(Steps.copy(relation, base, names));
+      } else {
+        steps.add(step);
+      }
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tallymark.analyzer.place;
+
+import java.util.ArrayList;
+import dev.tallymark.language.core.Column;
+import java.util.HashMap;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import java.util.Set;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term.Variable;
+
+/**
+ * Writes a need as negations that wait for just that: {@code !{ scan{at: u}, u <= t + 24h }}. An
+ * analysis of rules then sees what a {@code Decide} really waits for, whatever has become of its
+ * point since the need was derived.
+ */
+final class NeedLiterals {
+  private final Namespace names;
+  private final String everyMoment;
+
+  NeedLiterals(Namespace names) {
+    this.names = names;
+    this.everyMoment =
+        names.declare(
+            "tick/any",
+            List.of(new Column("at", Type.TIME, Column.Role.PLAIN)),
+            new Relation.Tick(1),
+            Span.NOWHERE);
+  }
+
+  /** All that the step reads and all that it waits for. */
+  Rule withNeed(Step step) {
+    Rule rule = Steps.asRule(step);
+    if (!(step instanceof Step.Decide decide)) {
+      return rule;
+    }
+    var body = new ArrayList<>(rule.body());
+    body.addAll(of(decide));
+    return new Rule(rule.head(), body, rule.span());
+  }
+
+  /** A rule that is settled when the step has derived all that it will. */
+  Rule timing(Step step) {
+    return step instanceof Step.Decide decide
+        ? new Rule(decide.head(), decided(decide), decide.head().span())
+        : Steps.asRule(step);
+  }
+
+  /** A body that is settled when its candidates are all there and all decided. */
+  List<Literal> decided(Step.Decide decide) {
+    var body = new ArrayList<Literal>(List.of(decide.candidate()));
+    body.addAll(of(decide));
+    return body;
+  }
+
+  private List<Literal> of(Step.Decide decide) {
+    Set<Variable> given = Variables.of(decide.candidate());
+    return decide.need().stream().map(wait -> negation(wait, given)).toList();
+  }
+
+  private Literal negation(Wait wait, Set<Variable> given) {
+    Variable clock = names.fresh("clock", Type.TIME);
+    var body = new ArrayList<Literal>();
+    switch (wait) {
+      case Wait.Ticks _ -> body.add(new Atom(everyMoment, List.of(clock), Span.NOWHERE));
+      case Wait.Close close ->
+          body.addFirst(fact(close.stream(), owner(close.owners(), given, body), clock));
+    }
+    for (Term through : wait.through()) {
+      body.add(
+          new Literal.Comparison(Literal.Operator.LESS_OR_EQUAL, clock, through, Span.NOWHERE));
+    }
+    List<Variable> outer = Variables.of(body).stream().filter(given::contains).toList();
+    return new Literal.Negation(outer, body, Span.NOWHERE);
+  }
+
+  /** The term for the owner column. Adds what binds it to the body. */
+  private Term owner(Wait.Owners owners, Set<Variable> given, List<Literal> body) {
+    return switch (owners) {
+      case Wait.Every _ -> names.fresh("depot", Type.SYMBOL);
+      case Wait.One one -> one.depot();
+      case Wait.Group group -> {
+        var own = new HashMap<Variable, Variable>();
+        var apart =
+            Substitution.by(
+                v ->
+                    given.contains(v)
+                        ? v
+                        : own.computeIfAbsent(v, _ -> names.fresh(v.name(), v.type())));
+        body.addAll(apart.body(group.body()));
+        yield apart.apply(group.depot());
+      }
+    };
+  }
+
+  private Atom fact(String stream, Term owner, Variable clock) {
+    List<Term> arguments =
+        names.relation(stream).columns().stream()
+            .map(
+                column ->
+                    switch (column.role()) {
+                      case OWNER -> owner;
+                      case CLOCK -> clock;
+                      default -> names.fresh(column.name(), column.type());
+                    })
+            .toList();
+    return new Atom(stream, arguments, Span.NOWHERE);
+  }
+}

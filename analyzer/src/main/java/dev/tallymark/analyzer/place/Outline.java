@@ -1,0 +1,15 @@
+package dev.tallymark.analyzer.place;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.tallymark.analyzer.plan.Send;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Step;
+
+/** The work that placement has given to one stage so far. */
+final class Outline {
+  final List<Step> steps = new ArrayList<>();
+  final Set<String> received = new LinkedHashSet<>();
+  final Set<Send> sends = new LinkedHashSet<>();
+}

@@ -1,0 +1,59 @@
+package dev.tallymark.analyzer.privacy;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Diagnostic;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.Draft;
+import dev.tallymark.analyzer.rewrite.Homes;
+import dev.tallymark.analyzer.rewrite.Namespace;
+
+/** Refuses a program that could let a private value out, or rewrites it so that none has to. */
+public final class Privacy {
+  private Privacy() {}
+
+  public static Result<Draft> enforce(Draft draft, Namespace names) {
+    Program program = draft.program(names);
+    var columns = new PrivateColumns(program);
+    var refusals = new LinkedHashSet<Diagnostic>();
+    for (String output : program.outputs()) {
+      Relation relation = program.relation(output);
+      int column = relation.indexOf(Column.Role.PRIVATE);
+      if (column >= 0) {
+        String name = relation.columns().get(column).name();
+        refusals.add(Refusals.output(output + "." + name, output, name, relation.span()));
+      }
+    }
+    program.rules().forEach(rule -> refusals.addAll(PrivateUses.check(rule, columns, program)));
+    if (!refusals.isEmpty()) {
+      return Result.refused(List.copyOf(refusals));
+    }
+    Homes homes = Homes.of(program);
+    for (Clause clause : draft.clauses()) {
+      carried(clause.rule(), columns, homes).ifPresent(refusals::add);
+    }
+    return refusals.isEmpty()
+        ? ConfinePrivateValues.apply(draft, columns, homes, names)
+        : Result.refused(List.copyOf(refusals));
+  }
+
+  /** A relation with a private column exists only at depots, so they must run all its rules. */
+  private static Optional<Diagnostic> carried(Rule rule, PrivateColumns columns, Homes homes) {
+    String relation = rule.head().relation();
+    if (homes.local(rule.body())) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, rule.head().arguments().size())
+        .mapToObj(column -> columns.source(relation, column))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .map(source -> Refusals.carried(source, relation, rule.span()));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tallymark.analyzer.rewrite;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Set;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Term.Variable;
+
+/** What a rewrite must know to replace the body of a point. */
+public final class Points {
+  private Points() {}
+
+  /** The variables whose distinct bindings change the result. None do for a minimum or maximum. */
+  public static List<Variable> counted(Literal.Point point) {
+    return point instanceof Aggregate aggregate
+            && aggregate.fold() != Literal.Fold.MIN
+            && aggregate.fold() != Literal.Fold.MAX
+        ? aggregate.over()
+        : List.of();
+  }
+
+  /** The variables that the point takes from outside, and those of its target. */
+  public static Set<Variable> read(Literal.Point point) {
+    var read = new LinkedHashSet<>(point.outer());
+    if (point instanceof Aggregate aggregate) {
+      aggregate.target().ifPresent(target -> read.addAll(Variables.of(target)));
+    }
+    return read;
+  }
+
+  /** The same point over another body. It stops ranging over variables that are gone. */
+  public static Literal.Point with(Literal.Point point, List<Literal> body) {
+    return with(point, body, point instanceof Aggregate aggregate ? aggregate.over() : List.of());
+  }
+
+  public static Literal.Point with(
+      Literal.Point point, List<Literal> body, Collection<Variable> over) {
+    Set<Variable> own = Variables.of(body);
+    point.outer().forEach(own::remove);
+    return switch (point) {
+      case Literal.Negation(var outer, _, var span) ->
+          new Literal.Negation(outer, List.copyOf(body), span);
+      case Aggregate(var result, var fold, var target, _, var outer, _, var span) ->
+          new Aggregate(
+              result,
+              fold,
+              target,
+              over.stream().filter(own::contains).toList(),
+              outer,
+              List.copyOf(body),
+              span);
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package dev.tallymark.analyzer.rewrite;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Comparator;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Optional;
+import dev.tallymark.language.core.Relation;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Term.Variable;
+
+/**
+ * Turns each rule into a join that finds candidates and one {@code Decide} for each point that must
+ * wait. A candidate keeps only the variables that are still to be used. It passes the points one
+ * after another, each when its own need is met, so the answer waits for their union and no more.
+ */
+public final class SplitAtPoints {
+  /** A point that does not read its own cycle may be decided ahead of all that do. */
+  private static final Term AT_ONCE = new Term.Numeric(Long.MIN_VALUE, Type.TIME);
+
+  private final Draft draft;
+  private final Needs needs;
+  private final Namespace names;
+  private final Feeds feeds;
+  private final List<Step> steps = new ArrayList<>();
+
+  private SplitAtPoints(Draft draft, Needs needs, Namespace names) {
+    this.draft = draft;
+    this.needs = needs;
+    this.names = names;
+    this.feeds = Feeds.of(draft.program(names));
+  }
+
+  /** {@code needs} is that of the program as it was written. */
+  public static List<Step> apply(Draft draft, Needs needs, Namespace names) {
+    var pass = new SplitAtPoints(draft, needs, names);
+    draft.clauses().forEach(pass::split);
+    pass.steps.addAll(draft.ranks());
+    return List.copyOf(pass.steps);
+  }
+
+  private void split(Clause clause) {
+    Atom head = clause.rule().head();
+    if (clause.rule().body().stream().noneMatch(this::waits)) {
+      steps.add(new Step.Join(head, clause.rule().body()));
+      return;
+    }
+    Set<Variable> kept = Variables.of(head);
+    clause.order().ifPresent(order -> kept.addAll(Variables.of(order)));
+    var schedule = new Schedule(clause.rule().body());
+    List<Literal> found = advance(clause, schedule);
+    while (schedule.rest().stream().anyMatch(this::waits)) {
+      Atom candidate = candidates(clause, found, schedule.live(kept));
+      Point point = next(head.relation(), schedule);
+      schedule.take(point);
+      List<Literal> then = schedule.takeAll(Literal.Comparison.class::isInstance);
+      boolean last = schedule.rest().isEmpty();
+      List<Variable> needed = schedule.live(kept);
+      Atom passed =
+          last
+              ? head
+              : names.declare(clause.name("passed"), needed, clause.rule().body(), clause.span());
+      List<Wait> need = needs.need(draft.written().getOrDefault(point, point));
+      steps.add(
+          new Step.Decide(passed, candidate, point, List.copyOf(then), need, order(clause, point)));
+      if (last) {
+        return;
+      }
+      found = advance(clause, schedule);
+      found.addFirst(passed);
+    }
+    steps.add(new Step.Join(head, List.copyOf(found)));
+  }
+
+  /**
+   * Takes all that need not wait. An atom that is joined on an aggregate's result stays behind if
+   * the next point can do without it: it would only multiply the candidates.
+   */
+  private List<Literal> advance(Clause clause, Schedule schedule) {
+    Set<Variable> awaited = awaited(schedule.rest());
+    List<Literal> found =
+        schedule.takeAll(
+            literal ->
+                !waits(literal)
+                    && !(literal instanceof Atom
+                        && !Collections.disjoint(Variables.of(literal), awaited)));
+    boolean enough =
+        schedule.rest().stream().anyMatch(literal -> waits(literal) && schedule.ready(literal))
+            && schedule.bound().containsAll(Variables.ofTerms(clause.order().stream().toList()));
+    if (!enough) {
+      found.addAll(schedule.takeAll(literal -> !waits(literal)));
+    }
+    return found;
+  }
+
+  /** The variables that are equated to the results of waiting aggregates. */
+  private Set<Variable> awaited(List<Literal> body) {
+    var awaited = new HashSet<Variable>();
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Aggregate aggregate && waits(aggregate)) {
+        for (Literal other : body) {
+          if (other instanceof Literal.Comparison(var operator, Variable x, Variable y, _)
+              && operator == Literal.Operator.EQUAL
+              && List.of(x, y).contains(aggregate.result())) {
+            awaited.addAll(List.of(x, y));
+          }
+        }
+      }
+    }
+    return awaited;
+  }
+
+  private boolean waits(Literal literal) {
+    return literal instanceof Point && !feeds.fixed(literal);
+  }
+
+  private Atom candidates(Clause clause, List<Literal> body, List<Variable> live) {
+    if (body.size() == 1
+        && body.getFirst() instanceof Atom atom
+        && names.relation(atom.relation()).kind() instanceof Relation.Derived
+        && atom.arguments().size() == live.size()
+        && atom.arguments().containsAll(live)) {
+      return atom;
+    }
+    Atom candidate = names.declare(clause.name("candidates"), live, body, clause.span());
+    steps.add(new Step.Join(candidate, List.copyOf(body)));
+    return candidate;
+  }
+
+  /** Points on a cycle come last, to keep it short. Negations come first, to thin out the rest. */
+  private Point next(String head, Schedule schedule) {
+    return schedule.rest().stream()
+        .filter(literal -> waits(literal) && schedule.ready(literal))
+        .map(Point.class::cast)
+        .min(
+            Comparator.comparing((Point point) -> feeds.recurses(head, point))
+                .thenComparing(point -> point instanceof Literal.Aggregate))
+        .orElseThrow();
+  }
+
+  private Optional<Term> order(Clause clause, Point point) {
+    String head = clause.rule().head().relation();
+    if (feeds.recurses(head, point)) {
+      return Optional.of(clause.order().orElseThrow());
+    }
+    return feeds.temporal(head) ? Optional.of(AT_ONCE) : Optional.empty();
+  }
+}

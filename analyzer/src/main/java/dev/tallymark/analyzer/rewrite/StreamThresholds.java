@@ -1,0 +1,156 @@
+package dev.tallymark.analyzer.rewrite;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Threshold;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term.Variable;
+
+/**
+ * Removes the aggregates that need no close. A test that more input cannot undo holds of the final
+ * result exactly when it holds of some result on the way there. So the result is made to range over
+ * those: each target value for a maximum or minimum, and each number from 0 up for a count.
+ */
+public final class StreamThresholds {
+  private final Namespace names;
+  private final Analysis analysis;
+  private final Deque<Clause> open;
+  private final List<Step.Rank> ranks;
+
+  private StreamThresholds(Draft draft, Analysis analysis, Namespace names) {
+    this.names = names;
+    this.analysis = analysis;
+    this.open = new ArrayDeque<>(draft.clauses());
+    this.ranks = new ArrayList<>(draft.ranks());
+  }
+
+  public static Draft apply(Draft draft, Analysis analysis, Namespace names) {
+    var pass = new StreamThresholds(draft, analysis, names);
+    var done = new ArrayList<Clause>();
+    while (!pass.open.isEmpty()) {
+      Clause clause = pass.open.remove();
+      pass.streaming(clause)
+          .ifPresentOrElse(aggregate -> pass.rewrite(clause, aggregate), () -> done.add(clause));
+    }
+    return new Draft(done, pass.ranks, draft.written());
+  }
+
+  /** Earlier rewrites change an aggregate's body and variables, but not its place. */
+  private Optional<Aggregate> streaming(Clause clause) {
+    for (Literal literal : clause.rule().body()) {
+      if (literal instanceof Aggregate aggregate
+          && analysis.thresholds(clause.source()).stream()
+              .map(Threshold::aggregate)
+              .anyMatch(
+                  a -> a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()))) {
+        return Optional.of(aggregate);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void rewrite(Clause clause, Aggregate aggregate) {
+    if (aggregate.fold() != Literal.Fold.COUNT) {
+      var binding = new ArrayList<>(aggregate.body());
+      binding.add(Literals.equal(aggregate.result(), aggregate.target().orElseThrow()));
+      replace(clause, List.of(aggregate), binding);
+      return;
+    }
+    Optional<Threshold> threshold = Threshold.of(aggregate, clause.rule());
+    OptionalLong least = threshold.map(StreamThresholds::leastCount).orElse(OptionalLong.empty());
+    if (least.isEmpty()) {
+      replace(clause, List.of(aggregate), List.of(Literals.equal(aggregate.result(), number(0))));
+      replace(clause, List.of(aggregate), List.of(rank(clause, aggregate)));
+      return;
+    }
+    var written = new ArrayList<Literal>(List.of(aggregate));
+    threshold.orElseThrow().tests().forEach(test -> written.add(test.written()));
+    if (least.getAsLong() <= 0) {
+      replace(clause, written, List.of());
+      return;
+    }
+    Atom rank = rank(clause, aggregate);
+    var arguments = new ArrayList<>(rank.arguments());
+    arguments.set(arguments.size() - 1, number(least.getAsLong()));
+    replace(clause, written, List.of(new Atom(rank.relation(), arguments, rank.span())));
+  }
+
+  /** The least count that passes, if every limit is a constant. */
+  private static OptionalLong leastCount(Threshold threshold) {
+    long least = 0;
+    for (Threshold.Test test : threshold.tests()) {
+      if (!(test.limit() instanceof Term.Numeric(long limit, Type type))
+          || (type != Type.NUMBER && type != Type.TIME)
+          || limit == Long.MAX_VALUE) {
+        return OptionalLong.empty();
+      }
+      least = Math.max(least, test.operator() == Literal.Operator.GREATER ? limit + 1 : limit);
+    }
+    return OptionalLong.of(least);
+  }
+
+  private void replace(Clause clause, List<Literal> old, List<Literal> with) {
+    var body = new ArrayList<>(clause.rule().body());
+    body.removeAll(old);
+    body.addAll(with);
+    open.add(clause.part(clause.rule().head(), body));
+  }
+
+  /** Lists what is counted, and returns the atom that holds for each count from 1 up. */
+  private Atom rank(Clause clause, Aggregate count) {
+    var body = new ArrayList<>(count.body());
+    var alone = new Schedule(body);
+    alone.takeAll(_ -> true);
+    if (!alone.rest().isEmpty() || !alone.bound().containsAll(count.outer())) {
+      body.addFirst(context(clause, count));
+    }
+    var member = new LinkedHashSet<>(count.outer());
+    member.addAll(count.over());
+    Atom members = names.declare(clause.name("members"), member, body, clause.span());
+    open.add(clause.part(members, body));
+
+    var row = new ArrayList<>(count.outer());
+    row.add(names.fresh("count", count.result().type()));
+    Atom head = names.declare(clause.name("reached"), row, body, clause.span());
+    ranks.add(new Step.Rank(head, members));
+    row.set(row.size() - 1, count.result());
+    return new Atom(head.relation(), List.copyOf(row), head.span());
+  }
+
+  /** The values for which the rule asks a count whose body cannot find them by itself. */
+  private Atom context(Clause clause, Aggregate count) {
+    var schedule = new Schedule(clause.rule().body());
+    List<Literal> body = schedule.takeAll(literal -> !(literal instanceof Literal.Point));
+    if (!schedule.bound().containsAll(count.outer())) {
+      Set<Variable> missing = Variables.of(count);
+      missing.remove(count.result());
+      body.addAll(
+          schedule.takeAll(
+              literal ->
+                  !(literal instanceof Literal.Negation)
+                      && !literal.equals(count)
+                      && !schedule.bound().containsAll(missing)));
+    }
+    Atom context = names.declare(clause.name("asked"), count.outer(), body, clause.span());
+    open.add(clause.part(context, body));
+    return context;
+  }
+
+  private static Term number(long value) {
+    return new Term.Numeric(value, Type.NUMBER);
+  }
+}
