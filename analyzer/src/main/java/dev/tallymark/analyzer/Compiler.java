@@ -2,10 +2,10 @@ package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.language.Language;
 
 /** The row of passes from source text to plan. */
 public final class Compiler {

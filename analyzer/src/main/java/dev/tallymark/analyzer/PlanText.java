@@ -1,17 +1,17 @@
 package dev.tallymark.analyzer;
 
-import java.util.stream.Collectors;
-import java.util.List;
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
-import java.util.stream.Stream;
 import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Term;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A plan in full, for those who work on the planner. Analysts get {@code explain}. */
 public final class PlanText {

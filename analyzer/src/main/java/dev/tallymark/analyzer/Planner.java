@@ -1,27 +1,27 @@
 package dev.tallymark.analyzer;
 
-import java.util.ArrayList;
+import dev.tallymark.analyzer.place.Placement;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.privacy.LeakCheck;
+import dev.tallymark.analyzer.privacy.Privacy;
 import dev.tallymark.analyzer.rewrite.Clause;
-import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.DropUnused;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.privacy.LeakCheck;
-import java.util.List;
-import java.util.Map;
 import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.analyzer.place.Placement;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.privacy.Privacy;
+import dev.tallymark.analyzer.rewrite.SplitAtPoints;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.analyzer.rewrite.StreamThresholds;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
-import dev.tallymark.analyzer.rewrite.SplitAtPoints;
-import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.analyzer.rewrite.StreamThresholds;
-import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /** Turns an analyzed program into a plan, by a row of rewrites and then placement. */
 public final class Planner {

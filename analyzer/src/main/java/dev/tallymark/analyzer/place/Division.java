@@ -1,12 +1,12 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.tallymark.language.core.Rule;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.core.Rule;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A program's steps, by who runs them.

@@ -1,18 +1,19 @@
 package dev.tallymark.analyzer.place;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.analyzer.plan.Step;
 import java.util.TreeMap;
-import dev.tallymark.analyzer.rewrite.Feeds;
-import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.analyzer.rewrite.Steps;
+import java.util.stream.Collectors;
 
 /**
  * Lays the shards' steps out in stages, and adds the sends between them. A step joins the stage of

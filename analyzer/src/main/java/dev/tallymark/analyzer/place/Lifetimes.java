@@ -1,18 +1,18 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.ir.Substitution;
-import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 
 /**
  * Says when a tuple is complete and when it is spent, by the analysis that gives answers their

@@ -1,14 +1,14 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Set;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Gives each base case of a recursion a relation of its own, unless depots derive it. It can then

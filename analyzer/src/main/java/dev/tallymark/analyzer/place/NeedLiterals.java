@@ -1,24 +1,24 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.ArrayList;
-import dev.tallymark.language.core.Column;
-import java.util.HashMap;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Rule;
-import java.util.Set;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Writes a need as negations that wait for just that: {@code !{ scan{at: u}, u <= t + 24h }}. An

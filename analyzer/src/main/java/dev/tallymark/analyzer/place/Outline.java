@@ -1,11 +1,11 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.analyzer.plan.Send;
 import java.util.Set;
-import dev.tallymark.analyzer.plan.Step;
 
 /** The work that placement has given to one stage so far. */
 final class Outline {

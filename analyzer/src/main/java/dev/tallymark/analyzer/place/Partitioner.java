@@ -1,25 +1,26 @@
 package dev.tallymark.analyzer.place;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Feeds.Feed;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.analyzer.rewrite.Feeds;
-import dev.tallymark.analyzer.rewrite.Feeds.Feed;
-import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.language.core.Literal.Atom;
-import dev.tallymark.language.core.Term.Variable;
 
 /**
  * Chooses the keys by which shards share the work. A join may find a binding on any shard, but a

@@ -1,20 +1,20 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.analyzer.plan.Step;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.language.core.Literal.Atom;
 
 /**
  * Looks for one column of each relation in a recursive component such that every step has the same

@@ -1,16 +1,16 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import dev.tallymark.analyzer.plan.Layout;
-import java.util.LinkedHashSet;
-import java.util.List;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decides where each step runs, and what travels between those places. */
 public final class Placement {

@@ -1,23 +1,23 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Map;
 import java.util.Set;
-import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.analyzer.ir.Dependencies;
-import dev.tallymark.analyzer.rewrite.Feeds;
-import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.analyzer.rewrite.Steps;
+import java.util.stream.Collectors;
 
 /** Fills in outlines: the tables, the steps that each stage repeats for itself, and the strata. */
 final class StageBuilder {
@@ -88,7 +88,9 @@ final class StageBuilder {
     var fixed = new ArrayList<List<Step>>();
     for (List<String> component : Dependencies.of(Steps.program(steps, names)).components()) {
       List<Step> stratum =
-          component.stream().flatMap(name -> byHead.getOrDefault(name, List.of()).stream()).toList();
+          component.stream()
+              .flatMap(name -> byHead.getOrDefault(name, List.of()).stream())
+              .toList();
       if (!stratum.isEmpty()) {
         // Static relations go first, since any wait may ask them which depots it is for.
         (feeds.feed(component.getFirst()) == Feeds.Feed.NOTHING ? fixed : strata).add(stratum);

@@ -1,36 +1,37 @@
 package dev.tallymark.analyzer.privacy;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import dev.tallymark.language.core.Diagnostic;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.Predicate;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.language.core.Rule;
-import java.util.Set;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
+
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.analyzer.rewrite.Schedule;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Moves the literals that private variables connect into a relation that a depot derives alone, and

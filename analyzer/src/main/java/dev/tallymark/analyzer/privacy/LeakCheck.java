@@ -1,28 +1,28 @@
 package dev.tallymark.analyzer.privacy;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.Diagnostic;
-import java.util.HashSet;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.language.core.Schema;
-import java.util.Set;
-import dev.tallymark.language.core.Span;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * The last line of defence for residency: follows private values through a finished plan, and

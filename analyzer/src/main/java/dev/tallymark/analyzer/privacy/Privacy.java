@@ -1,19 +1,19 @@
 package dev.tallymark.analyzer.privacy;
 
-import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.Diagnostic;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Optional;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.language.core.Rule;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Rule;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Refuses a program that could let a private value out, or rewrites it so that none has to. */
 public final class Privacy {

@@ -1,19 +1,19 @@
 package dev.tallymark.analyzer.privacy;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Column;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.Optional;
+import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Which columns hold private values: those that the schema names, and those that rules copy. */
 final class PrivateColumns {

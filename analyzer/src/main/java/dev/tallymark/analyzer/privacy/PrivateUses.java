@@ -1,19 +1,19 @@
 package dev.tallymark.analyzer.privacy;
 
-import java.util.ArrayList;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Diagnostic;
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.Optional;
+import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
-import java.util.Set;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Checks what one rule does with private values, wherever it runs. They may be copied to private

@@ -42,14 +42,19 @@ final class Refusals {
             span,
             "a private value meets a public one here",
             source)
-        .note("the public value may leave the depot, and a match would then spell the private one out")
+        .note(
+            "the public value may leave the depot, and a match would then spell the private one out")
         .help(SELECT);
   }
 
   static Diagnostic carried(String source, String relation, Span span) {
     return error(
             "private-sent",
-            "`" + relation + "` holds the private column `" + source + "`, but no depot can derive it alone",
+            "`"
+                + relation
+                + "` holds the private column `"
+                + source
+                + "`, but no depot can derive it alone",
             span,
             "this rule needs more than the facts of one depot",
             source)
@@ -84,7 +89,9 @@ final class Refusals {
   static Diagnostic counted(String source, Span span) {
     return error(
             "private-sent",
-            "telling values of the private column `" + source + "` apart would compare them across depots",
+            "telling values of the private column `"
+                + source
+                + "` apart would compare them across depots",
             span,
             "this ranges over the private values of several depots",
             source)

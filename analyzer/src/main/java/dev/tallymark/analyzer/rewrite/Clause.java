@@ -1,11 +1,11 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Optional;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A rule on its way to becoming steps.

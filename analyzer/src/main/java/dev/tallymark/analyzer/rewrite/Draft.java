@@ -1,10 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import dev.tallymark.language.core.Program;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**

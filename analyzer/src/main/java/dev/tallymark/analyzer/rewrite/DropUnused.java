@@ -1,12 +1,12 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.plan.Step;
 import java.util.ArrayDeque;
-import java.util.stream.Collectors;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import dev.tallymark.analyzer.plan.Step;
+import java.util.stream.Collectors;
 
 /** Drops the steps that no output depends on, so that their facts never leave a depot. */
 public final class DropUnused {

@@ -1,20 +1,21 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Map;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Rule;
 import java.util.Set;
-import dev.tallymark.analyzer.ir.Dependencies;
-import dev.tallymark.analyzer.ir.Literals;
 
 /** What makes each relation grow. That decides who can compute it, and when it may be negated. */
 public final class Feeds {

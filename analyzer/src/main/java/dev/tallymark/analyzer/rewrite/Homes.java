@@ -1,20 +1,21 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Column;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Map;
+import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
-import java.util.stream.Stream;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.analyzer.ir.Dependencies;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.language.core.Literal.Atom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds what one depot can decide alone. A relation is <em>local</em> if it is the union of what

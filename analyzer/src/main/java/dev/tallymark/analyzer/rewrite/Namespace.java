@@ -1,23 +1,24 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.Collection;
+
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Column;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Map;
+import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
-import java.util.Set;
 import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** A program's relations, and names for those that the planner makes up. It only grows. */
 public final class Namespace {

@@ -1,13 +1,13 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Set;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Literal.Aggregate;
-import dev.tallymark.language.core.Term.Variable;
 
 /** What a rewrite must know to replace the body of a point. */
 public final class Points {

@@ -1,25 +1,25 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
-import java.util.function.BiPredicate;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import dev.tallymark.language.core.Column;
-import java.util.HashMap;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.Set;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Filters an atom, joins it with static relations and cuts it to the columns that its step uses, in
@@ -136,7 +136,9 @@ public final class ProjectInputs {
     return head.relation();
   }
 
-  /** A text that two projections share only if they differ in nothing but their variables' names. */
+  /**
+   * A text that two projections share only if they differ in nothing but their variables' names.
+   */
   private static String shape(List<Literal> group, List<Variable> row) {
     var numbers = new HashMap<Variable, Integer>();
     var numbered =

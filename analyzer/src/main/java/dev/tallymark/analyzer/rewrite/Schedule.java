@@ -1,15 +1,15 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.function.Predicate;
 import java.util.Set;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Term.Variable;
+import java.util.function.Predicate;
 
 /** Takes literals out of a body, each only once those taken before bind what it reads. */
 public final class Schedule {

@@ -1,23 +1,23 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Comparator;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Optional;
-import dev.tallymark.language.core.Relation;
-import java.util.Set;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Turns each rule into a join that finds candidates and one {@code Decide} for each point that must

@@ -1,20 +1,20 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Optional;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Rule;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
-import java.util.function.UnaryOperator;
-import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Steps seen as rules, so that one set of analyses serves for both. */
 public final class Steps {

@@ -1,24 +1,24 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Threshold;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.Threshold;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Literal.Aggregate;
-import dev.tallymark.language.core.Literal.Atom;
-import dev.tallymark.language.core.Term.Variable;
 
 /**
  * Removes the aggregates that need no close. A test that more input cannot undo holds of the final
@@ -56,7 +56,8 @@ public final class StreamThresholds {
           && analysis.thresholds(clause.source()).stream()
               .map(Threshold::aggregate)
               .anyMatch(
-                  a -> a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()))) {
+                  a ->
+                      a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()))) {
         return Optional.of(aggregate);
       }
     }

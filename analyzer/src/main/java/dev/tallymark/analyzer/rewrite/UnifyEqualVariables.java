@@ -1,15 +1,15 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
-import java.util.List;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.Optional;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Turns {@code x = y} into one variable, so that later passes see a shared owner or key by its name
