@@ -88,8 +88,66 @@ public final class Values {
   }
 
   public static void writeSymbol(Out out, byte[] utf8) {
-    head(out, SYMBOL, utf8.length);
-    out.raw(utf8);
+    writeSymbol(out, utf8, 0, utf8.length);
+  }
+
+  public static void writeSymbol(Out out, byte[] utf8, int from, int length) {
+    head(out, SYMBOL, length);
+    out.raw(utf8, from, length);
+  }
+
+  /** Reads one value after another in place, without making objects. */
+  public static final class Reader {
+    private byte[] bytes = {};
+    private int position;
+    private long number;
+
+    public void open(byte[] values) {
+      bytes = values;
+      position = 0;
+    }
+
+    public boolean hasMore() {
+      return position < bytes.length;
+    }
+
+    /** Moves to the next value, and tells whether it is a symbol. */
+    public boolean next() {
+      int first = octet();
+      number = first & LOW;
+      for (int shift = LOW_BITS, last = first; (last & MORE) != 0; shift += 7) {
+        last = octet();
+        number |= (long) (last & ~MORE) << shift;
+      }
+      if ((first & SYMBOL) == 0) {
+        return false;
+      }
+      if (number < 0 || number > bytes.length - position) {
+        throw new In.Malformed("ends early");
+      }
+      position += (int) number;
+      return true;
+    }
+
+    public long number() {
+      return (number >>> 1) ^ -(number & 1);
+    }
+
+    /** Where the symbol's UTF-8 starts. */
+    public int start() {
+      return position - length();
+    }
+
+    public int length() {
+      return (int) number;
+    }
+
+    private int octet() {
+      if (!hasMore()) {
+        throw new In.Malformed("ends early");
+      }
+      return bytes[position++] & 0xFF;
+    }
   }
 
   /** The shard that a tuple belongs to. With no key it is the first, which gathers. */

@@ -1,0 +1,26 @@
+package dev.tallymark.engine;
+
+import dev.tallymark.engine.run.StageEngine;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Makes engines. */
+public final class Engines {
+  private Engines() {}
+
+  /** What follows from the static relations alone is computed and sent by the first runs. */
+  public static Engine create(Engine.Setup setup, Engine.Sink sink) {
+    return StageEngine.create(setup, sink);
+  }
+
+  /**
+   * An engine that goes on where one with the same setup was saved. It sends nothing again, and
+   * reads exactly what {@link Engine#save} wrote.
+   *
+   * @throws IOException also if the bytes are damaged, or from another stage or version
+   */
+  public static Engine restore(Engine.Setup setup, Engine.Sink sink, InputStream saved)
+      throws IOException {
+    return StageEngine.restore(setup, sink, saved);
+  }
+}

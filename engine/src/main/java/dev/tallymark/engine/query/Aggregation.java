@@ -1,0 +1,108 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collections;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Binds an aggregate's result. A costly one is remembered for others with equal outer values. */
+final class Aggregation extends Level {
+  private static final int WORTH_REMEMBERING = 4;
+  private static final int MOST_REMEMBERED = 1 << 20;
+
+  private final Machine machine;
+  private final Query body;
+  private final Accumulator accumulator;
+  private final Type resultType;
+  private final int[] outer;
+  private final int result;
+  private final @Nullable Store seen;
+  private final Map<LongArrayList, OptionalLong> memo;
+  private final LongArrayList group = new LongArrayList();
+  private @Nullable OptionalLong remembered;
+  private long work;
+
+  /** The body's results are the variables that tell bindings apart, and then the target. */
+  Aggregation(Machine machine, Literal.Aggregate aggregate, Query body, int[] outer, int result) {
+    this.machine = machine;
+    this.body = body;
+    this.outer = outer;
+    this.result = result;
+    resultType = aggregate.result().type();
+    Type termType = aggregate.target().map(Term::type).orElse(Type.NUMBER);
+    accumulator = new Accumulator(machine, aggregate.fold(), termType);
+    memo = machine.memo();
+    if (body.mayRepeat() && !accumulator.ignoresRepeats()) {
+      seen = new Store(Collections.nCopies(body.results().length, Type.NUMBER));
+      seen.makeSet();
+    } else {
+      seen = null;
+    }
+  }
+
+  int result() {
+    return result;
+  }
+
+  @Override
+  void open(long[] registers) {
+    group.clear();
+    for (int register : outer) {
+      group.add(registers[register]);
+    }
+    remembered = memo.get(group);
+    if (remembered == null) {
+      accumulator.reset();
+      work = 0;
+      body.start();
+    }
+  }
+
+  @Override
+  Outcome next(long[] registers) {
+    OptionalLong value = remembered;
+    if (value == null) {
+      if (!fold()) {
+        return Outcome.PAUSED;
+      }
+      value = accumulator.result(resultType);
+      remember(value);
+    }
+    finished = true;
+    registers[result] = value.orElse(0);
+    return value.isPresent() ? Outcome.FOUND : Outcome.DONE;
+  }
+
+  private boolean fold() {
+    long fuel = machine.fuel();
+    Outcome outcome;
+    while ((outcome = body.next()) == Outcome.FOUND) {
+      long[] binding = body.results();
+      if (seen == null || seen.add(binding, Time.NEVER, Need.NOTHING) != Rows.NONE) {
+        accumulator.add(binding[binding.length - 1]);
+      }
+    }
+    work += fuel - machine.fuel();
+    if (outcome == Outcome.DONE && seen != null) {
+      seen.clear();
+    }
+    return outcome == Outcome.DONE;
+  }
+
+  private void remember(OptionalLong value) {
+    if (work > WORTH_REMEMBERING) {
+      if (memo.size() == MOST_REMEMBERED) {
+        memo.clear();
+      }
+      memo.put(group.clone(), value);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tallymark.engine.query;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.function.LongBinaryOperator;
+
+/** Compiles comparisons. Equality is that of tuples, so the one NaN equals itself. */
+final class Comparisons {
+  private static final int MOST_PATTERNS = 256;
+
+  private Comparisons() {}
+
+  static Check of(Machine machine, Operator operator, Type type, int a, int b) {
+    return switch (operator) {
+      case EQUAL -> r -> r[a] == r[b];
+      case NOT_EQUAL -> r -> r[a] != r[b];
+      case LESS -> less(machine, type, a, b);
+      case GREATER -> less(machine, type, b, a);
+      case LESS_OR_EQUAL -> atMost(machine, type, a, b);
+      case GREATER_OR_EQUAL -> atMost(machine, type, b, a);
+      case MATCH -> match(machine, a, b, true);
+      case NOT_MATCH -> match(machine, a, b, false);
+      case CONTAINS -> r -> contains(machine, r[a], r[b]);
+      case NOT_CONTAINS -> r -> !contains(machine, r[a], r[b]);
+    };
+  }
+
+  /** The greater or the lesser of two values. A NaN wins, so that their order does not matter. */
+  static LongBinaryOperator extreme(Machine machine, Type type, boolean greater) {
+    return switch (type) {
+      case NUMBER, TIME -> greater ? Math::max : Math::min;
+      case UNSIGNED -> (x, y) -> Long.compareUnsigned(x, y) > 0 == greater ? x : y;
+      case SYMBOL -> (x, y) -> machine.symbols().compare(x, y) > 0 == greater ? x : y;
+      case FLOAT ->
+          (x, y) -> Values.bits(greater ? Math.max(real(x), real(y)) : Math.min(real(x), real(y)));
+    };
+  }
+
+  private static Check less(Machine machine, Type type, int a, int b) {
+    return switch (type) {
+      case NUMBER, TIME -> r -> r[a] < r[b];
+      case UNSIGNED -> r -> Long.compareUnsigned(r[a], r[b]) < 0;
+      case FLOAT -> r -> real(r[a]) < real(r[b]);
+      case SYMBOL -> r -> machine.symbols().compare(r[a], r[b]) < 0;
+    };
+  }
+
+  private static Check atMost(Machine machine, Type type, int a, int b) {
+    return switch (type) {
+      case NUMBER, TIME -> r -> r[a] <= r[b];
+      case UNSIGNED -> r -> Long.compareUnsigned(r[a], r[b]) <= 0;
+      case FLOAT -> r -> real(r[a]) <= real(r[b]);
+      case SYMBOL -> r -> machine.symbols().compare(r[a], r[b]) <= 0;
+    };
+  }
+
+  private static double real(long bits) {
+    return Double.longBitsToDouble(bits);
+  }
+
+  // Latin-1 gives a character for each byte, which is what C++ searches.
+  private static boolean contains(Machine machine, long part, long whole) {
+    byte[] text = machine.symbols().utf8(whole);
+    machine.spend(text.length / Texts.BYTES_PER_FUEL);
+    return new String(text, StandardCharsets.ISO_8859_1)
+        .contains(new String(machine.symbols().utf8(part), StandardCharsets.ISO_8859_1));
+  }
+
+  // A pattern that is malformed neither matches nor fails to.
+  private static Check match(Machine machine, int pattern, int subject, boolean wanted) {
+    var compiled = new HashMap<String, Optional<Pattern>>();
+    return r -> {
+      if (compiled.size() > MOST_PATTERNS) {
+        compiled.clear();
+      }
+      String text = machine.symbols().text(r[subject]);
+      machine.spend(text.length());
+      return compiled
+          .computeIfAbsent(machine.symbols().text(r[pattern]), Comparisons::compile)
+          .map(regex -> regex.matches(text) == wanted)
+          .orElseGet(machine::noValue);
+    };
+  }
+
+  private static Optional<Pattern> compile(String pattern) {
+    try {
+      return Optional.of(Pattern.compile(pattern));
+    } catch (PatternSyntaxException malformed) {
+      return Optional.empty();
+    }
+  }
+}

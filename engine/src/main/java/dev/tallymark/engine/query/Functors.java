@@ -1,0 +1,149 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Time;
+import java.util.OptionalLong;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+
+/** Compiles one call of a functor, with Soufflé's meaning. */
+final class Functors {
+  private final Machine machine;
+  private final Term.Call call;
+  private final Type type;
+  private final int[] arguments;
+  private final int a;
+  private final int b;
+  private final int result;
+
+  Functors(Machine machine, Term.Call call, int[] arguments, int result) {
+    this.machine = machine;
+    this.call = call;
+    this.arguments = arguments;
+    this.result = result;
+    type = arguments.length == 0 ? Type.SYMBOL : call.arguments().getFirst().type();
+    a = arguments.length == 0 ? result : arguments[0];
+    b = arguments.length < 2 ? a : arguments[1];
+  }
+
+  Check wrapping() {
+    boolean unsigned = type == Type.UNSIGNED;
+    boolean real = type == Type.FLOAT;
+    var texts = new Texts(machine);
+    return switch (call.functor()) {
+      case NEGATE -> real ? floats((x, _) -> -x) : unary(x -> -x);
+      case ADD ->
+          type == Type.SYMBOL
+              ? texts.cat(arguments, result)
+              : real ? floats(Double::sum) : r -> put(r, r[a] + r[b]);
+      case SUBTRACT -> real ? floats((x, y) -> x - y) : r -> put(r, r[a] - r[b]);
+      case MULTIPLY -> real ? floats((x, y) -> x * y) : r -> put(r, r[a] * r[b]);
+      case DIVIDE ->
+          unlessByZero(
+              real
+                  ? floats((x, y) -> x / y)
+                  : binary(unsigned ? Long::divideUnsigned : (x, y) -> x / y));
+      case MODULO ->
+          unlessByZero(
+              real
+                  ? floats((x, y) -> x % y)
+                  : binary(unsigned ? Long::remainderUnsigned : (x, y) -> x % y));
+      case POWER ->
+          binary(
+              (x, y) ->
+                  Numbers.fromDouble(
+                      StrictMath.pow(Numbers.toDouble(x, type), Numbers.toDouble(y, type)), type));
+      case BIT_NOT -> unary(x -> ~x);
+      case BIT_AND -> binary((x, y) -> x & y);
+      case BIT_OR -> binary((x, y) -> x | y);
+      case BIT_XOR -> binary((x, y) -> x ^ y);
+      case SHIFT_LEFT -> binary((x, y) -> x << y);
+      case SHIFT_RIGHT -> binary(unsigned ? (x, y) -> x >>> y : (x, y) -> x >> y);
+      case SHIFT_RIGHT_UNSIGNED -> binary((x, y) -> x >>> y);
+      case LOGICAL_NOT -> unary(x -> x == 0 ? 1 : 0);
+      case LOGICAL_AND -> binary((x, y) -> x != 0 && y != 0 ? 1 : 0);
+      case LOGICAL_OR -> binary((x, y) -> x != 0 || y != 0 ? 1 : 0);
+      case LOGICAL_XOR -> binary((x, y) -> (x != 0) != (y != 0) ? 1 : 0);
+      case MIN -> fold(Comparisons.extreme(machine, type, false));
+      case MAX -> fold(Comparisons.extreme(machine, type, true));
+      case CAT -> texts.cat(arguments, result);
+      case STRLEN -> unary(machine.symbols()::length);
+      case SUBSTR -> r -> put(r, texts.substr(r[a], r[b], r[arguments[2]]));
+      case TO_NUMBER -> convert(Type.NUMBER);
+      case TO_UNSIGNED -> convert(Type.UNSIGNED);
+      case TO_FLOAT -> convert(Type.FLOAT);
+      case TO_STRING -> unary(x -> type == Type.SYMBOL ? x : texts.of(Numbers.toText(x, type)));
+      case BUCKET -> r -> r[b] > 0 ? put(r, r[a] - Math.floorMod(r[a], r[b])) : machine.noValue();
+    };
+  }
+
+  /** A time that has reached for ever stays there, so that a wait is never too short. */
+  Check saturating() {
+    if (type != Type.NUMBER && type != Type.TIME) {
+      return wrapping();
+    }
+    long ever = Time.FOR_EVER;
+    return switch (call.functor()) {
+      case NEGATE -> unary(x -> Saturating.subtract(0, x));
+      case ADD -> r -> put(r, r[a] == ever || r[b] == ever ? ever : Saturating.add(r[a], r[b]));
+      case SUBTRACT -> r -> put(r, r[a] == ever ? ever : Saturating.subtract(r[a], r[b]));
+      case MULTIPLY -> binary(Saturating::multiply);
+      case BUCKET ->
+          r ->
+              r[b] > 0
+                  && put(
+                      r,
+                      r[a] == ever ? ever : Saturating.subtract(r[a], Math.floorMod(r[a], r[b])));
+      default -> wrapping();
+    };
+  }
+
+  private Check convert(Type to) {
+    if (type == Type.SYMBOL) {
+      return r -> {
+        OptionalLong value = Numbers.parsePrefix(machine.symbols().text(r[a]), to);
+        return value.isPresent() ? put(r, value.getAsLong()) : machine.noValue();
+      };
+    }
+    boolean sameBits = (type == Type.FLOAT) == (to == Type.FLOAT);
+    return unary(x -> sameBits ? x : Numbers.fromDouble(Numbers.toDouble(x, type), to));
+  }
+
+  // There is one zero among the floats too, and its bits are 0.
+  private Check unlessByZero(Check division) {
+    return r -> r[b] == 0 ? machine.noValue() : division.holds(r);
+  }
+
+  private Check unary(LongUnaryOperator operator) {
+    return r -> put(r, operator.applyAsLong(r[a]));
+  }
+
+  private Check binary(LongBinaryOperator operator) {
+    return r -> put(r, operator.applyAsLong(r[a], r[b]));
+  }
+
+  private Check floats(DoubleBinaryOperator operator) {
+    return binary(
+        (x, y) ->
+            Values.bits(
+                operator.applyAsDouble(Double.longBitsToDouble(x), Double.longBitsToDouble(y))));
+  }
+
+  private Check fold(LongBinaryOperator operator) {
+    return r -> {
+      long value = r[a];
+      for (int i = 1; i < arguments.length; i++) {
+        value = operator.applyAsLong(value, r[arguments[i]]);
+      }
+      return put(r, value);
+    };
+  }
+
+  private boolean put(long[] registers, long value) {
+    registers[result] = value;
+    return true;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the comparisons that limit an unknown variable by what is known. */
+final class Limits {
+  private static final Term ZERO = new Term.Numeric(0, Type.NUMBER);
+  private static final int DEEPEST_DEFINITION = 3;
+
+  /** A {@link Limit} before it has registers. */
+  record Found(Limit.Shape shape, Operator operator, Term operand, Term value) {
+    Limit compile(Scope scope) {
+      var checks = new ArrayList<Check>();
+      int operandRegister = scope.compile(operand, checks);
+      int valueRegister = scope.compile(value, checks);
+      return new Limit(
+          checks.toArray(Check[]::new), shape, operator, operandRegister, valueRegister);
+    }
+  }
+
+  private record Side(Limit.Shape shape, Term operand) {}
+
+  private final Scope scope;
+  private final List<Comparison> comparisons;
+
+  Limits(Scope scope, List<Literal> literals) {
+    this.scope = scope;
+    comparisons =
+        literals.stream()
+            .filter(literal -> literal instanceof Comparison c && isSigned(c.left()))
+            .map(Comparison.class::cast)
+            .filter(comparison -> comparison.operator() != Operator.NOT_EQUAL)
+            .toList();
+  }
+
+  List<Found> on(Term argument) {
+    var found = new ArrayList<Found>();
+    if (argument instanceof Variable column && isSigned(column) && !scope.knows(column)) {
+      for (Comparison c : comparisons) {
+        limit(column, c.left(), c.operator(), c.right()).ifPresent(found::add);
+        limit(column, c.right(), flip(c.operator()), c.left()).ifPresent(found::add);
+      }
+    }
+    return found;
+  }
+
+  private Optional<Found> limit(Variable column, Term unknown, Operator operator, Term value) {
+    return scope.knows(value)
+        ? side(column, unknown, DEEPEST_DEFINITION)
+            .map(side -> new Found(side.shape, operator, side.operand, value))
+        : Optional.empty();
+  }
+
+  private Optional<Side> side(Variable column, Term term, int depth) {
+    if (term instanceof Variable variable) {
+      return variable.name().equals(column.name())
+          ? Optional.of(new Side(Limit.Shape.SHIFTED, ZERO))
+          : defined(column, variable, depth);
+    }
+    if (!(term instanceof Term.Call(Functor functor, List<Term> arguments, Type _))
+        || arguments.size() != 2) {
+      return Optional.empty();
+    }
+    boolean onLeft = scope.knows(arguments.get(1));
+    Term other = arguments.get(onLeft ? 1 : 0);
+    return scope.knows(other)
+        ? side(column, arguments.get(onLeft ? 0 : 1), depth)
+            .flatMap(inner -> around(inner, functor, onLeft, other))
+        : Optional.empty();
+  }
+
+  // Sums wrap around in the same way however they are grouped, so their known parts can be merged.
+  private static Optional<Side> around(Side inner, Functor functor, boolean onLeft, Term other) {
+    boolean shifted = inner.shape == Limit.Shape.SHIFTED;
+    if (functor == Functor.BUCKET && onLeft && shifted && inner.operand.equals(ZERO)) {
+      return Optional.of(new Side(Limit.Shape.BUCKETED, other));
+    }
+    if (inner.shape == Limit.Shape.BUCKETED
+        || (functor != Functor.ADD && functor != Functor.SUBTRACT)) {
+      return Optional.empty();
+    }
+    if (functor == Functor.ADD && inner.operand.equals(ZERO)) {
+      return Optional.of(new Side(inner.shape, other));
+    }
+    List<Term> parts = onLeft ? List.of(inner.operand, other) : List.of(other, inner.operand);
+    boolean negated = functor == Functor.SUBTRACT && !onLeft;
+    return Optional.of(
+        new Side(
+            shifted != negated ? Limit.Shape.SHIFTED : Limit.Shape.MIRRORED,
+            new Term.Call(functor, parts, Type.NUMBER)));
+  }
+
+  // Looks through v in "v = t + 1h, u <= v".
+  private Optional<Side> defined(Variable column, Variable variable, int depth) {
+    if (depth == 0 || scope.knows(variable)) {
+      return Optional.empty();
+    }
+    return comparisons.stream()
+        .filter(c -> c.operator() == Operator.EQUAL)
+        .filter(c -> c.left().equals(variable) || c.right().equals(variable))
+        .map(c -> c.left().equals(variable) ? c.right() : c.left())
+        .flatMap(definition -> side(column, definition, depth - 1).stream())
+        .findFirst();
+  }
+
+  private static boolean isSigned(Term term) {
+    return term.type() == Type.NUMBER || term.type() == Type.TIME;
+  }
+
+  private static Operator flip(Operator operator) {
+    return switch (operator) {
+      case LESS -> Operator.GREATER;
+      case LESS_OR_EQUAL -> Operator.GREATER_OR_EQUAL;
+      case GREATER -> Operator.LESS;
+      case GREATER_OR_EQUAL -> Operator.LESS_OR_EQUAL;
+      default -> operator;
+    };
+  }
+}

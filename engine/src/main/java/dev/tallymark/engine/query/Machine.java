@@ -1,0 +1,65 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.engine.store.Symbols;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What all the queries of one engine share: symbols, fuel and counters. */
+public final class Machine {
+  private final Symbols symbols = new Symbols();
+  private final List<Map<?, ?>> memos = new ArrayList<>();
+  private long fuel;
+  private long undefined;
+
+  public Symbols symbols() {
+    return symbols;
+  }
+
+  public void refuel(long amount) {
+    fuel = amount;
+  }
+
+  public long fuel() {
+    return fuel;
+  }
+
+  /** Ask before a step and spend after it, so that any fuel at all makes progress. */
+  public boolean exhausted() {
+    return fuel <= 0;
+  }
+
+  public void spend(long amount) {
+    fuel -= amount;
+  }
+
+  public long undefined() {
+    return undefined;
+  }
+
+  public void setUndefined(long count) {
+    undefined = count;
+  }
+
+  /** Counts a functor without a value, and fails its check. */
+  boolean noValue() {
+    undefined++;
+    return false;
+  }
+
+  /** A map of results that hold only until {@link #forgetMemos}. */
+  <K, V> Map<K, V> memo() {
+    var memo = new HashMap<K, V>();
+    memos.add(memo);
+    return memo;
+  }
+
+  public void forgetMemos() {
+    for (Map<?, ?> memo : memos) {
+      if (!memo.isEmpty()) {
+        memo.clear();
+      }
+    }
+  }
+}

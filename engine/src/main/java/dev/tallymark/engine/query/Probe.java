@@ -1,0 +1,88 @@
+package dev.tallymark.engine.query;
+
+import static dev.tallymark.engine.store.Rows.NONE;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.store.Index;
+import dev.tallymark.engine.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** The published rows that match an atom: by its whole tuple, through an index, or all of them. */
+final class Probe extends Level {
+  private final Machine machine;
+  private final Store store;
+  private final Match match;
+  private final int[] key;
+  private final int[] keyRegisters;
+  private final @Nullable Index index;
+  private final int rangeColumn;
+  private final Limit[] limits;
+  private final long[] tuple;
+  private final long[] interval = new long[2];
+  private boolean started;
+  private int row;
+
+  Probe(
+      Machine machine,
+      Match match,
+      int[] key,
+      int[] keyRegisters,
+      @Nullable Index index,
+      int rangeColumn,
+      Limit[] limits) {
+    this.machine = machine;
+    this.match = match;
+    this.key = key;
+    this.keyRegisters = keyRegisters;
+    this.index = index;
+    this.rangeColumn = rangeColumn;
+    this.limits = limits;
+    store = match.store();
+    tuple = new long[store.types().size()];
+  }
+
+  @Override
+  void open(long[] registers) {
+    for (int i = 0; i < key.length; i++) {
+      tuple[key[i]] = registers[keyRegisters[i]];
+    }
+    started = false;
+    row = NONE;
+    interval[0] = Long.MIN_VALUE;
+    interval[1] = Long.MAX_VALUE;
+    for (Limit limit : limits) {
+      if (Check.all(limit.compute(), registers)) {
+        limit.narrow(registers, requireNonNull(index), interval);
+      } else {
+        finished = true;
+      }
+    }
+  }
+
+  @Override
+  Outcome next(long[] registers) {
+    while (!machine.exhausted()) {
+      row = following();
+      started = true;
+      if (row == NONE) {
+        return Outcome.DONE;
+      }
+      if (store.isPublished(row) && match.take(row, registers)) {
+        return Outcome.FOUND;
+      }
+      machine.spend(1);
+    }
+    return Outcome.PAUSED;
+  }
+
+  private int following() {
+    if (index != null) {
+      int found = started ? index.next(tuple) : index.first(tuple, interval[0]);
+      return rangeColumn >= 0 && tuple[rangeColumn] > interval[1] ? NONE : found;
+    }
+    if (key.length == tuple.length) {
+      return started ? NONE : store.find(tuple);
+    }
+    return store.rows().after(row);
+  }
+}

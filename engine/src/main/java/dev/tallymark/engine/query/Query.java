@@ -1,0 +1,132 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import org.jspecify.annotations.Nullable;
+
+/** A body, compiled to nested loops that can stop at any binding and go on later. */
+public final class Query {
+  private final Machine machine;
+  private final Scope scope;
+  private final @Nullable Match delta;
+  private final Check[] entry;
+  private final Level[] levels;
+  private final Match[] matches;
+  private final int[] resultRegisters;
+  private final long[] results;
+
+  // The deepest level that the results depend on: those below it need only one binding.
+  private final int deepestWanted;
+  private final boolean mayRepeat;
+  private int depth = -1;
+
+  Query(
+      Scope scope,
+      @Nullable Match delta,
+      Check[] entry,
+      Level[] levels,
+      Match[] matches,
+      int[] resultRegisters,
+      int deepestWanted,
+      boolean mayRepeat) {
+    this.scope = scope;
+    this.delta = delta;
+    this.entry = entry;
+    this.levels = levels;
+    this.matches = matches;
+    this.resultRegisters = resultRegisters;
+    this.deepestWanted = deepestWanted;
+    this.mayRepeat = mayRepeat;
+    machine = scope.machine();
+    results = new long[resultRegisters.length];
+  }
+
+  public void start() {
+    start(Rows.NONE);
+  }
+
+  /** Starts with this row for the atom that the query was planned from, if there is one. */
+  public void start(int row) {
+    long[] registers = scope.registers();
+    depth = -1;
+    if ((delta == null || delta.take(row, registers)) && Check.all(entry, registers)) {
+      descend(registers);
+    }
+  }
+
+  public Outcome next() {
+    long[] registers = scope.registers();
+    while (depth >= 0) {
+      if (depth == levels.length) {
+        depth = deepestWanted;
+        for (int i = 0; i < results.length; i++) {
+          results[i] = registers[resultRegisters[i]];
+        }
+        return Outcome.FOUND;
+      }
+      Level level = levels[depth];
+      if (level.finished) {
+        depth--;
+        continue;
+      }
+      Outcome outcome = machine.exhausted() ? Outcome.PAUSED : level.next(registers);
+      if (outcome == Outcome.PAUSED) {
+        return outcome;
+      }
+      machine.spend(1);
+      if (outcome == Outcome.DONE) {
+        depth--;
+      } else if (Check.all(level.checks, registers)) {
+        level.finished |= level.once;
+        descend(registers);
+      }
+    }
+    return Outcome.DONE;
+  }
+
+  /** The values of the result terms for the last binding. The array is used again. */
+  public long[] results() {
+    return results;
+  }
+
+  /** The latest stamp among the rows of the last binding. */
+  public long stamp() {
+    long stamp = Time.NEVER;
+    for (Match match : matches) {
+      stamp = Math.max(stamp, match.store().stamp(match.row()));
+    }
+    return stamp;
+  }
+
+  public Need need() {
+    Need need = Need.NOTHING;
+    for (Match match : matches) {
+      need = need.and(match.store().need(match.row()));
+    }
+    return need;
+  }
+
+  /** The row of this store in the last binding. */
+  public int rowOf(Store store) {
+    for (Match match : matches) {
+      if (match.store() == store) {
+        return match.row();
+      }
+    }
+    throw new IllegalArgumentException("the query does not read that store");
+  }
+
+  /** Whether two bindings can agree on all the variables of the result terms. */
+  boolean mayRepeat() {
+    return mayRepeat;
+  }
+
+  private void descend(long[] registers) {
+    if (++depth < levels.length) {
+      levels[depth].finished = false;
+      levels[depth].open(registers);
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.engine.store.Index;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Invariant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the order of a body, greedily: whatever can be checked is checked at once, and the next
+ * loop is over the atom about which most is known. It asks the stores for the indexes that it uses.
+ */
+public final class QueryBuilder {
+  /** The relations that a body may name. */
+  public interface Sources {
+    Store store(String relation);
+
+    /** Whether it is done before any query of a changing relation starts, and loses no row. */
+    boolean isFixed(String relation);
+  }
+
+  private static final int WHOLE_TUPLE = 1000;
+  private static final int JOINED_COLUMN = 8;
+  private static final int LIMIT = 3;
+
+  private final Sources sources;
+  private final Scope scope;
+  private final List<Literal> remaining;
+  private final List<? extends Term> results;
+  private final Set<String> wanted;
+  private final Map<String, Long> occurrences;
+  private final List<Level> levels = new ArrayList<>();
+  private final List<Match> matches = new ArrayList<>();
+  private final List<Check> checks = new ArrayList<>();
+  private Check[] entry = {};
+  private int deepestWanted = -1;
+  private boolean mayRepeat;
+
+  private QueryBuilder(
+      Sources sources, Scope scope, List<Literal> body, List<? extends Term> results) {
+    this.sources = sources;
+    this.scope = scope;
+    this.results = results;
+    remaining = new ArrayList<>(body);
+    wanted = Variables.of(results).collect(Collectors.toSet());
+    occurrences =
+        body.stream()
+            .flatMap(Variables::of)
+            .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+  }
+
+  /** All the bindings of a body, given what the scope knows. */
+  public static Query whole(
+      Sources sources, Scope scope, List<Literal> body, List<? extends Term> results) {
+    return new QueryBuilder(sources, scope, body, results).build(null);
+  }
+
+  /** The bindings in which the atom at a position of the body is one given row. */
+  public static Query delta(
+      Sources sources, Scope scope, List<Literal> body, int at, List<? extends Term> results) {
+    var builder = new QueryBuilder(sources, scope, body, results);
+    return builder.build(builder.match((Atom) builder.remaining.remove(at), new int[0]));
+  }
+
+  private Query build(@Nullable Match delta) {
+    addChecks();
+    while (!remaining.isEmpty()) {
+      addLevel(remaining.stream().max(Comparator.comparingInt(this::merit)).orElseThrow());
+    }
+    int[] registers = results.stream().mapToInt(term -> scope.compile(term, checks)).toArray();
+    attachChecks();
+    return new Query(
+        scope,
+        delta,
+        entry,
+        levels.toArray(Level[]::new),
+        matches.toArray(Match[]::new),
+        registers,
+        deepestWanted,
+        mayRepeat);
+  }
+
+  private void addLevel(Literal literal) {
+    Invariant.check(merit(literal) >= 0, "a body is grounded");
+    remaining.remove(literal);
+    int before = scope.names().size();
+    Level level =
+        switch (literal) {
+          case Atom atom -> probe(atom);
+          case Literal.Range range -> sequence(range);
+          case Literal.Negation negation ->
+              new Absence(whole(sources, inner(negation), negation.body(), List.of()));
+          case Literal.Aggregate aggregate -> aggregation(aggregate);
+          case Comparison _ -> throw new IllegalStateException("a comparison is no loop");
+        };
+    List<String> chosen = namesFrom(before);
+    attachChecks();
+    levels.add(level);
+    if (literal instanceof Literal.Range range) {
+      yields(range.value(), ((Sequence) level).result());
+    } else if (literal instanceof Literal.Aggregate aggregate) {
+      yields(aggregate.result(), ((Aggregation) level).result());
+    }
+    addChecks();
+    List<String> bound = namesFrom(before);
+    boolean givesResults = bound.stream().anyMatch(wanted::contains);
+    deepestWanted = givesResults ? levels.size() - 1 : deepestWanted;
+    level.once =
+        !givesResults && remaining.stream().flatMap(Variables::of).noneMatch(bound::contains);
+    List<String> free = literal instanceof Literal.Range ? bound : chosen;
+    mayRepeat |= !level.once && !wanted.containsAll(free);
+  }
+
+  private List<String> namesFrom(int position) {
+    List<String> names = scope.names();
+    return names.subList(position, names.size());
+  }
+
+  // Negative for what cannot run yet.
+  private int merit(Literal literal) {
+    return switch (literal) {
+      case Comparison _ -> -1;
+      case Literal.Point point -> point.outer().stream().allMatch(scope::knows) ? WHOLE_TUPLE : -1;
+      case Literal.Range range ->
+          Variables.arguments(range).stream().allMatch(scope::knows)
+              ? (scope.knows(range.value()) ? WHOLE_TUPLE : 0)
+              : -1;
+      case Atom atom -> {
+        if (atom.arguments().stream().allMatch(scope::knows)) {
+          yield WHOLE_TUPLE + 1;
+        }
+        var limits = new Limits(scope, remaining);
+        int merit = 1;
+        for (Term argument : atom.arguments()) {
+          merit += scope.knows(argument) ? (argument instanceof Variable ? JOINED_COLUMN : 1) : 0;
+          merit += LIMIT * Math.min(2, limits.on(argument).size());
+        }
+        yield merit;
+      }
+    };
+  }
+
+  private Probe probe(Atom atom) {
+    Store store = sources.store(atom.relation());
+    store.markProbed();
+    List<Term> arguments = atom.arguments();
+    int[] key =
+        IntStream.range(0, arguments.size()).filter(c -> scope.knows(arguments.get(c))).toArray();
+    int[] keyRegisters =
+        Arrays.stream(key).map(column -> Match.operand(arguments.get(column), scope)).toArray();
+    var limits = new Limits(scope, remaining);
+    List<Limits.Found> best = List.of();
+    int rangeColumn = -1;
+    for (int column = 0; column < arguments.size(); column++) {
+      List<Limits.Found> found = limits.on(arguments.get(column));
+      if (found.size() > best.size()) {
+        best = found;
+        rangeColumn = column;
+      }
+    }
+    Limit[] compiled = best.stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
+    boolean everyRow = key.length == 0 && rangeColumn < 0 && sources.isFixed(atom.relation());
+    Index index = everyRow || key.length == arguments.size() ? null : store.index(key, rangeColumn);
+    return new Probe(
+        scope.machine(), match(atom, key), key, keyRegisters, index, rangeColumn, compiled);
+  }
+
+  private Match match(Atom atom, int[] key) {
+    Predicate<String> used =
+        name -> wanted.contains(name) || occurrences.getOrDefault(name, 0L) > 1;
+    var match = new Match(sources.store(atom.relation()), atom, key, scope, used);
+    if (!sources.isFixed(atom.relation())) {
+      matches.add(match);
+    }
+    return match;
+  }
+
+  private Sequence sequence(Literal.Range range) {
+    int[] arguments =
+        Variables.arguments(range).stream().mapToInt(term -> scope.compile(term, checks)).toArray();
+    return new Sequence(range.value().type(), arguments, scope.fresh());
+  }
+
+  private Aggregation aggregation(Literal.Aggregate aggregate) {
+    var terms = new ArrayList<Term>(aggregate.over());
+    terms.add(aggregate.target().orElse(new Term.Numeric(1, Type.NUMBER)));
+    Query body = whole(sources, inner(aggregate), aggregate.body(), terms);
+    int[] outer = Variables.of(aggregate.outer()).mapToInt(scope::register).toArray();
+    return new Aggregation(scope.machine(), aggregate, body, outer, scope.fresh());
+  }
+
+  private Scope inner(Literal.Point point) {
+    return scope.inner(Variables.of(point.outer()).toList());
+  }
+
+  private void yields(Variable variable, int register) {
+    if (scope.knows(variable)) {
+      int known = scope.register(variable.name());
+      checks.add(r -> r[known] == r[register]);
+    } else {
+      scope.bind(variable.name(), register);
+    }
+  }
+
+  // Tests go before definitions, so that "y != 0" guards "z = x / y".
+  private void addChecks() {
+    for (boolean progress = true; progress; ) {
+      remaining.removeIf(literal -> literal instanceof Comparison c && isPlain(c) && test(c));
+      remaining.removeIf(literal -> literal instanceof Comparison c && test(c));
+      progress = false;
+      for (int i = 0; i < remaining.size() && !progress; i++) {
+        if (remaining.get(i) instanceof Comparison(Operator operator, Term a, Term b, Span _)
+            && operator == Operator.EQUAL
+            && (define(a, b) || define(b, a))) {
+          remaining.remove(i);
+          progress = true;
+        }
+      }
+    }
+  }
+
+  private static boolean isPlain(Comparison comparison) {
+    return !(comparison.left() instanceof Term.Call || comparison.right() instanceof Term.Call);
+  }
+
+  private boolean test(Comparison comparison) {
+    if (!scope.knows(comparison.left()) || !scope.knows(comparison.right())) {
+      return false;
+    }
+    int left = scope.compile(comparison.left(), checks);
+    int right = scope.compile(comparison.right(), checks);
+    Type type = comparison.left().type();
+    checks.add(Comparisons.of(scope.machine(), comparison.operator(), type, left, right));
+    return true;
+  }
+
+  private boolean define(Term target, Term value) {
+    if (target instanceof Variable variable && scope.knows(value)) {
+      scope.bind(variable.name(), scope.compile(value, checks));
+      return true;
+    }
+    return false;
+  }
+
+  private void attachChecks() {
+    if (levels.isEmpty()) {
+      entry = checks.toArray(Check[]::new);
+    } else {
+      levels.getLast().checks = checks.toArray(Check[]::new);
+    }
+    checks.clear();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.tallymark.engine.query;
+
+/** Signed arithmetic that stops at the ends of the range instead of wrapping around. */
+final class Saturating {
+  private Saturating() {}
+
+  static long add(long a, long b) {
+    long sum = a + b;
+    return ((a ^ sum) & (b ^ sum)) < 0 ? end(a >= 0) : sum;
+  }
+
+  static long subtract(long a, long b) {
+    long difference = a - b;
+    return ((a ^ b) & (a ^ difference)) < 0 ? end(a >= 0) : difference;
+  }
+
+  static long multiply(long a, long b) {
+    long product = a * b;
+    return Math.multiplyHigh(a, b) != product >> 63 ? end((a ^ b) >= 0) : product;
+  }
+
+  private static long end(boolean upper) {
+    return upper ? Long.MAX_VALUE : Long.MIN_VALUE;
+  }
+}

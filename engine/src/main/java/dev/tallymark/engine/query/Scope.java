@@ -1,0 +1,112 @@
+package dev.tallymark.engine.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Which variables are known, and in which registers. Terms compile to checks that fill more. */
+public final class Scope {
+  // Shared with inner scopes. The array is final once compiling is over.
+  private static final class Frame {
+    private long[] registers = new long[8];
+    private int used;
+  }
+
+  private final Machine machine;
+  private final Frame frame;
+  private final Map<String, Integer> known = new LinkedHashMap<>();
+
+  public Scope(Machine machine) {
+    this(machine, new Frame());
+  }
+
+  private Scope(Machine machine, Frame frame) {
+    this.machine = machine;
+    this.frame = frame;
+  }
+
+  /** A scope on the same registers that knows only these variables. */
+  public Scope inner(Collection<String> names) {
+    var inner = new Scope(machine, frame);
+    names.forEach(name -> inner.known.put(name, register(name)));
+    return inner;
+  }
+
+  public long[] registers() {
+    return frame.registers;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  List<String> names() {
+    return List.copyOf(known.keySet());
+  }
+
+  public boolean knows(String name) {
+    return known.containsKey(name);
+  }
+
+  boolean knows(Term term) {
+    return Variables.of(term).allMatch(known::containsKey);
+  }
+
+  public int register(String name) {
+    return requireNonNull(known.get(name), name);
+  }
+
+  /** Registers are numbered from 0, in the order that they are asked for. */
+  public int fresh() {
+    if (frame.used == frame.registers.length) {
+      frame.registers = Arrays.copyOf(frame.registers, 2 * frame.used);
+    }
+    return frame.used++;
+  }
+
+  public int bind(String name, int register) {
+    known.put(name, register);
+    return register;
+  }
+
+  /** The register that holds the term's value once the checks that this appends have held. */
+  public int compile(Term term, List<Check> checks) {
+    return compile(term, checks, false);
+  }
+
+  /** The same for the time of a wait, whose arithmetic stops at the ends of time. */
+  public int compileTime(Term term, List<Check> checks) {
+    return compile(term, checks, true);
+  }
+
+  private int compile(Term term, List<Check> checks, boolean saturating) {
+    return switch (term) {
+      case Variable variable -> register(variable.name());
+      case Term.Symbol(var text) -> constant(machine.symbols().constant(text));
+      case Term.Numeric(long bits, Type type) ->
+          constant(type == Type.FLOAT ? Values.bits(Double.longBitsToDouble(bits)) : bits);
+      case Term.Call call -> {
+        int[] arguments =
+            call.arguments().stream().mapToInt(a -> compile(a, checks, saturating)).toArray();
+        int result = fresh();
+        var functors = new Functors(machine, call, arguments, result);
+        checks.add(saturating ? functors.saturating() : functors.wrapping());
+        yield result;
+      }
+    };
+  }
+
+  private int constant(long value) {
+    int register = fresh();
+    frame.registers[register] = value;
+    return register;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tallymark.engine.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.engine.Runaway;
+import dev.tallymark.engine.store.Symbols;
+import dev.tallymark.seal.Out;
+
+/** The functors that make symbols. They burn fuel by the length of what they make. */
+final class Texts {
+  static final int BYTES_PER_FUEL = 32;
+  private static final int LONGEST = 16 << 20;
+
+  private final Machine machine;
+  private final Symbols symbols;
+
+  Texts(Machine machine) {
+    this.machine = machine;
+    symbols = machine.symbols();
+  }
+
+  Check cat(int[] parts, int result) {
+    return r -> {
+      var joined = new Out();
+      for (int part : parts) {
+        if ((long) joined.size() + symbols.length(r[part]) > LONGEST) {
+          throw new Runaway("cat made a symbol of more than 16 MiB");
+        }
+        joined.raw(symbols.utf8(r[part]));
+      }
+      machine.spend(joined.size() / BYTES_PER_FUEL);
+      r[result] = symbols.intern(joined.toBytes());
+      return true;
+    };
+  }
+
+  /** As in C++: positions count bytes, a bad start gives "", and a negative length the rest. */
+  long substr(long symbol, long start, long length) {
+    byte[] text = symbols.utf8(symbol);
+    machine.spend(text.length / BYTES_PER_FUEL);
+    if (start < 0 || start > text.length) {
+      return of("");
+    }
+    long rest = text.length - start;
+    return symbols.intern(text, (int) start, (int) (length < 0 ? rest : Math.min(length, rest)));
+  }
+
+  long of(String text) {
+    return symbols.intern(text.getBytes(UTF_8));
+  }
+}

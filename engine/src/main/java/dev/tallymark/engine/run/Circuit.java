@@ -1,0 +1,234 @@
+package dev.tallymark.engine.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.query.QueryBuilder;
+import dev.tallymark.engine.query.Scope;
+import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.wait.Waiting;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Invariant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stage, wired up. On its agenda the fixed relations come first, stratum by stratum; then what
+ * they alone give to the changing ones; then the changing strata, each with its decisions last.
+ */
+final class Circuit implements QueryBuilder.Sources {
+  // Names no relation: the candidates of the step that is being wired.
+  private static final String PENDING = "";
+
+  private record Seed(String head, Trigger trigger) {}
+
+  final Machine machine = new Machine();
+  final Agenda agenda = new Agenda();
+  final Cuts cuts = new Cuts();
+  final Shape shape;
+  final Map<String, LiveTable> tables = new LinkedHashMap<>();
+  final List<Decision> decisions = new ArrayList<>();
+  final List<Decider> deciders = new ArrayList<>();
+  final List<Expiry> expiries = new ArrayList<>();
+
+  /** All the state, and the part of it that does not follow from the static relations. */
+  final List<Holder> holders = new ArrayList<>();
+
+  final List<Holder> changing = new ArrayList<>();
+
+  /** How many tasks at the start of the agenda compute fixed relations. */
+  final int fixedTasks;
+
+  private final Waiting.Context context;
+  private final List<Seed> seeds = new ArrayList<>();
+  private final Map<Integer, List<Decision>> decisionsByStratum = new HashMap<>();
+  private Store pending = new Store(List.of());
+
+  Circuit(Schema schema, Stage stage) {
+    shape = new Shape(stage);
+    context = new Waiting.Context(machine, schema, this);
+    for (Table table : stage.tables()) {
+      var live = new LiveTable(table, machine, agenda);
+      tables.put(table.relation().name(), live);
+      hold(table.relation().name(), live);
+    }
+    for (Step step : shape.steps()) {
+      switch (step) {
+        case Step.Join join -> wire(join);
+        case Step.Rank rank -> wire(rank);
+        case Step.Decide decide -> wire(decide);
+      }
+    }
+    keepSets(stage.stateless());
+    for (int stratum = -1; stratum < stage.strata().size(); stratum++) {
+      int current = stratum;
+      schedule(head -> isFixed(head) && shape.stratum(head) == current, stratum, true);
+    }
+    fixedTasks = agenda.size();
+    for (int stratum = -1; stratum < stage.strata().size(); stratum++) {
+      boolean first = stratum < 0;
+      schedule(head -> first && !isFixed(head), stratum, false);
+    }
+  }
+
+  LiveTable table(String relation) {
+    return requireNonNull(tables.get(relation), relation);
+  }
+
+  @Override
+  public Store store(String relation) {
+    return relation.equals(PENDING) ? pending : table(relation).store();
+  }
+
+  @Override
+  public boolean isFixed(String relation) {
+    return !relation.equals(PENDING) && shape.isFixed(relation);
+  }
+
+  private void wire(Step.Join join) {
+    List<Literal> points = join.body().stream().filter(Literal.Point.class::isInstance).toList();
+    Invariant.check(shape.readsOnlyFixed(points), "a join's points read only fixed relations");
+    String head = join.head().relation();
+    react(head, join.body(), join.head().arguments(), table(head)::derive);
+  }
+
+  private void wire(Step.Rank rank) {
+    String name = rank.head().relation();
+    LiveTable head = table(name);
+    var ranking = new Ranking(head, groups -> expiry(groups, head.table(), List.of()));
+    hold(name, ranking);
+    var results = new ArrayList<>(rank.head().arguments());
+    results.removeLast();
+    results.addAll(rank.members().arguments());
+    react(name, List.of(rank.members()), results, ranking::count);
+  }
+
+  private void wire(Step.Decide step) {
+    String head = step.head().relation();
+    List<Term> columns = step.candidate().arguments();
+    pending = new Store(store(step.candidate().relation()).types());
+    var candidate = new Atom(PENDING, columns, step.candidate().span());
+    // A candidate that no witness has cancelled has passed its point already.
+    boolean atOnce = step.cancelsAtOnce();
+    List<Literal> test = atOnce ? List.of(candidate) : List.of(candidate, step.point());
+    var decision =
+        new Decision(
+            machine,
+            cuts,
+            table(head),
+            pending,
+            new Waiting(context, pending, columns, step.need(), atOnce),
+            delta(concat(test, step.then()), 0, step.head().arguments()),
+            step.order().map(time -> delta(List.of(candidate), 0, List.of(time))).orElse(null));
+    decisions.add(decision);
+    decisionsByStratum.computeIfAbsent(shape.stratum(head), _ -> new ArrayList<>()).add(decision);
+    hold(head, decision);
+    if (atOnce) {
+      react(head, List.of(step.candidate(), step.point()), columns, decision::arrive);
+      onChange(head, concat(List.of(candidate), step.point().body()), columns, decision::cancel);
+      pending.makeSet();
+    } else {
+      react(head, List.of(step.candidate()), columns, decision::arrive);
+    }
+  }
+
+  /** Acts on each binding of the body: as its atoms grow, or once at the start if none can. */
+  private void react(String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
+    if (!onChange(head, body, results, action)) {
+      Query query = QueryBuilder.whole(this, new Scope(machine), body, results);
+      seeds.add(new Seed(head, new Trigger(query, action)));
+    }
+  }
+
+  private boolean onChange(
+      String head, List<Literal> body, List<Term> results, Consumer<Query> action) {
+    boolean any = false;
+    for (int at = 0; at < body.size(); at++) {
+      if (body.get(at) instanceof Atom(String relation, var _, var _)
+          && !relation.equals(PENDING)
+          && shape.growsDuring(relation, head)) {
+        table(relation).onNew(new Trigger(delta(body, at, results), action));
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private Query delta(List<Literal> body, int at, List<Term> results) {
+    return QueryBuilder.delta(this, new Scope(machine), body, at, results);
+  }
+
+  // Fixed tables come last, since the waits of the others may ask them for indexes.
+  private void keepSets(boolean stateless) {
+    Set<String> sets = stateless ? Set.of() : shape.mustBeSets();
+    tables.forEach(
+        (name, live) -> {
+          boolean probed = live.store().isProbed();
+          if (!isFixed(name) && (probed || sets.contains(name))) {
+            Invariant.check(!stateless, "a stateless stage looks nothing up but fixed relations");
+            // Where no query looks, a tuple is held only to tell its repeats.
+            List<Wait> spent = probed ? live.table().spent() : List.of();
+            live.keep(expiry(live.store(), live.table(), spent));
+          }
+        });
+    tables.keySet().stream().filter(this::isFixed).forEach(name -> table(name).keep(null));
+  }
+
+  private @Nullable Expiry expiry(Store store, Table table, List<Wait> spent) {
+    if (isFixed(table.relation().name())) {
+      return null;
+    }
+    Expiry expiry = Expiry.of(context, cuts, store, table.row(), table.complete(), spent);
+    if (expiry != null) {
+      expiries.add(expiry);
+    }
+    return expiry;
+  }
+
+  private void schedule(Predicate<String> seeded, int stratum, boolean fixed) {
+    for (Seed seed : seeds) {
+      if (seeded.test(seed.head)) {
+        agenda.wake(agenda.add(() -> seed.trigger.fire(Rows.NONE)));
+      }
+    }
+    tables.forEach(
+        (name, live) -> {
+          if (isFixed(name) == fixed && shape.stratum(name) == stratum) {
+            live.schedule();
+          }
+        });
+    List<Decision> here = decisionsByStratum.get(stratum);
+    if (!fixed && here != null) {
+      deciders.add(new Decider(machine, agenda, cuts, here));
+      agenda.add(deciders.getLast());
+    }
+  }
+
+  private void hold(String relation, Holder holder) {
+    holders.add(holder);
+    if (!isFixed(relation)) {
+      changing.add(holder);
+    }
+  }
+
+  private static List<Literal> concat(List<Literal> first, List<Literal> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

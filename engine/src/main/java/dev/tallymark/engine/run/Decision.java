@@ -1,0 +1,143 @@
+package dev.tallymark.engine.run;
+
+import static dev.tallymark.engine.store.Rows.NONE;
+
+import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.query.Outcome;
+import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.wait.Covered;
+import dev.tallymark.engine.wait.Waiting;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Step.Decide} at work: its pending candidates, and the verdict on each. */
+final class Decision implements Holder {
+  private final Machine machine;
+  private final Cuts cuts;
+  private final LiveTable head;
+  private final Store pending;
+  private final Waiting waiting;
+  private final Query verdict;
+  private final @Nullable Query order;
+  private final IntConsumer makeReady = this::makeReady;
+  private Runnable onReady = () -> {};
+  private @Nullable Covered open;
+
+  /** The queries start from a row of {@code pending}. */
+  Decision(
+      Machine machine,
+      Cuts cuts,
+      LiveTable head,
+      Store pending,
+      Waiting waiting,
+      Query verdict,
+      @Nullable Query order) {
+    this.machine = machine;
+    this.cuts = cuts;
+    this.head = head;
+    this.pending = pending;
+    this.waiting = waiting;
+    this.verdict = verdict;
+    this.order = order;
+  }
+
+  void onReady(Runnable listener) {
+    onReady = listener;
+  }
+
+  void arrive(Query candidate) {
+    int row = pending.add(candidate.results(), candidate.stamp(), candidate.need());
+    if (row != NONE) {
+      pending.publish(row);
+      if (waiting.watch(row, cuts.deciding, Waiting.MET) == Waiting.MET) {
+        makeReady(row);
+        onReady.run();
+      }
+    }
+  }
+
+  void cancel(Query witness) {
+    int row = witness.rowOf(pending);
+    waiting.leave(row);
+    pending.remove(row);
+  }
+
+  /** Moves the candidates that the cut covers among the ready ones. False if the fuel ran out. */
+  boolean wake(Cut cut) {
+    return waiting.wake(cut, makeReady);
+  }
+
+  boolean hasReady() {
+    return waiting.ready().size() > 0;
+  }
+
+  /** The order of the first ready candidate. A step that has no order goes before all others. */
+  long earliest() {
+    return waiting.ready().earliest();
+  }
+
+  /** Decides the ready candidates of one order. False if the fuel ran out. */
+  boolean decideAll(long turn, Cut cut) {
+    while (open != null || (hasReady() && earliest() == turn)) {
+      if (open == null) {
+        if (machine.exhausted()) {
+          return false;
+        }
+        open = waiting.takeReady(cut);
+        verdict.start(open.row());
+        machine.spend(1);
+      }
+      if (!decide(open)) {
+        return false;
+      }
+      open = null;
+    }
+    return true;
+  }
+
+  private boolean decide(Covered candidate) {
+    Outcome outcome;
+    while ((outcome = verdict.next()) == Outcome.FOUND) {
+      head.add(
+          verdict.results(),
+          Math.max(verdict.stamp(), candidate.stamp()),
+          verdict.need().and(candidate.need()));
+    }
+    if (outcome == Outcome.DONE) {
+      pending.remove(candidate.row());
+    }
+    return outcome == Outcome.DONE;
+  }
+
+  private void makeReady(int row) {
+    long turn = Time.NEVER;
+    if (order != null) {
+      order.start(row);
+      turn = order.next() == Outcome.FOUND ? order.results()[0] : Time.NEVER;
+    }
+    waiting.ready().add(turn, row);
+  }
+
+  @Override
+  public Store store() {
+    return pending;
+  }
+
+  @Override
+  public Waiting waiting() {
+    return waiting;
+  }
+
+  @Override
+  public void restore(long[] tuple, long stamp, Need need) {
+    int row = pending.add(tuple, stamp, need);
+    Invariant.check(row != NONE, "a candidate is saved once");
+    pending.publish(row);
+    waiting.watch(row, null, Waiting.MET);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tallymark.engine.run;
+
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.wait.Waiting;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.seal.Cut;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Forgets the rows of a store once they are complete and spent, and turns their repeats away. */
+final class Expiry {
+  private final Store store;
+  private final Cuts cuts;
+  private final Waiting waiting;
+  private final int completeWaits;
+  private final IntConsumer forget;
+
+  private Expiry(Store store, Cuts cuts, Waiting waiting, int completeWaits) {
+    this.store = store;
+    this.cuts = cuts;
+    this.waiting = waiting;
+    this.completeWaits = completeWaits;
+    forget = store::remove;
+  }
+
+  /** Null if the rows are kept for ever. */
+  static @Nullable Expiry of(
+      Waiting.Context context,
+      Cuts cuts,
+      Store store,
+      List<Variable> row,
+      List<Wait> complete,
+      List<Wait> spent) {
+    List<Wait> waits = Stream.concat(complete.stream(), spent.stream()).toList();
+    if (complete.isEmpty() || waits.stream().anyMatch(wait -> wait.through().isEmpty())) {
+      return null;
+    }
+    return new Expiry(store, cuts, new Waiting(context, store, row, waits, false), complete.size());
+  }
+
+  /**
+   * Schedules a row that the store did not have. If it is complete already it must be the repeat of
+   * one that was forgotten (I5): then it is removed, and the result is false.
+   */
+  boolean admit(int row) {
+    if (waiting.watch(row, cuts.chain, completeWaits) < completeWaits) {
+      return true;
+    }
+    store.remove(row);
+    return false;
+  }
+
+  void restore(int row) {
+    waiting.watch(row, null, Waiting.MET);
+  }
+
+  /** False if the fuel ran out. */
+  boolean sweep(Cut chain) {
+    return waiting.wake(chain, forget);
+  }
+
+  Waiting waiting() {
+    return waiting;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.tallymark.engine.run;
+
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.wait.Waiting;
+import dev.tallymark.seal.Need;
+import org.jspecify.annotations.Nullable;
+
+/** State that lasts: a store, and the index of what its rows wait for. */
+interface Holder {
+  Store store();
+
+  @Nullable Waiting waiting();
+
+  /** Takes back a saved row, without deriving anything from it. */
+  void restore(long[] tuple, long stamp, Need need);
+}

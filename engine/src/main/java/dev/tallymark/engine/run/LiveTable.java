@@ -1,0 +1,132 @@
+package dev.tallymark.engine.run;
+
+import static dev.tallymark.engine.store.Rows.NONE;
+
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.wait.Waiting;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table at work. New tuples queue here; one at a time, each is published, sent, and joined with
+ * what was published before it. A table that nothing looks at again lets the tuple go then.
+ */
+final class LiveTable implements Agenda.Task, Holder {
+  private final Table table;
+  private final Machine machine;
+  private final Agenda agenda;
+  private final Store store;
+  private final IntArrayFIFOQueue fresh = new IntArrayFIFOQueue();
+  private Trigger[] triggers = {};
+  private @Nullable IntConsumer sender;
+  private @Nullable Expiry expiry;
+  private boolean kept;
+  private int task;
+  private int row = NONE;
+  private int nextTrigger;
+
+  LiveTable(Table table, Machine machine, Agenda agenda) {
+    this.table = table;
+    this.machine = machine;
+    this.agenda = agenda;
+    store = new Store(table.relation().columns().stream().map(Column::type).toList());
+  }
+
+  Table table() {
+    return table;
+  }
+
+  void schedule() {
+    task = agenda.add(this);
+  }
+
+  void onNew(Trigger trigger) {
+    triggers = Arrays.copyOf(triggers, triggers.length + 1);
+    triggers[triggers.length - 1] = trigger;
+  }
+
+  void sendWith(IntConsumer sender) {
+    this.sender = sender;
+  }
+
+  /** Makes this a set, which holds its tuples until they expire, if they ever do. */
+  void keep(@Nullable Expiry until) {
+    kept = true;
+    expiry = until;
+    store.makeSet();
+  }
+
+  void add(long[] tuple, long stamp, Need need) {
+    int added = store.add(tuple, stamp, need);
+    if (added != NONE && (expiry == null || expiry.admit(added))) {
+      if (fresh.isEmpty()) {
+        agenda.wake(task);
+      }
+      fresh.enqueue(added);
+    }
+  }
+
+  void derive(Query query) {
+    add(query.results(), query.stamp(), query.need());
+  }
+
+  @Override
+  public boolean work() {
+    while (row != NONE || !fresh.isEmpty()) {
+      if (row == NONE) {
+        if (machine.exhausted()) {
+          return false;
+        }
+        takeNext();
+      }
+      for (; nextTrigger < triggers.length; nextTrigger++) {
+        if (!triggers[nextTrigger].fire(row)) {
+          return false;
+        }
+      }
+      if (!kept) {
+        store.remove(row);
+      }
+      row = NONE;
+    }
+    return true;
+  }
+
+  private void takeNext() {
+    row = fresh.dequeueInt();
+    nextTrigger = 0;
+    store.publish(row);
+    if (sender != null) {
+      sender.accept(row);
+    }
+    machine.spend(1);
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public @Nullable Waiting waiting() {
+    return expiry == null ? null : expiry.waiting();
+  }
+
+  @Override
+  public void restore(long[] tuple, long stamp, Need need) {
+    int added = store.add(tuple, stamp, need);
+    Invariant.check(added != NONE && kept, "a saved table is a set");
+    store.publish(added);
+    if (expiry != null) {
+      expiry.restore(added);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tallymark.engine.run;
+
+import dev.tallymark.engine.store.Codec;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.seal.Need;
+
+/** Where tuples in the form of {@link Values} enter a table. */
+final class Port {
+  private final LiveTable table;
+  private final Codec codec;
+  private final boolean[] symbolic;
+  private final boolean[] used;
+  private final int clock;
+  private final long[] tuple;
+
+  Port(LiveTable table, Codec codec, boolean[] used) {
+    this.table = table;
+    this.codec = codec;
+    this.used = used;
+    symbolic = Codec.symbolic(table.store().types());
+    clock = table.table().relation().indexOf(Column.Role.CLOCK);
+    tuple = new long[used.length];
+  }
+
+  Port(LiveTable table, Codec codec) {
+    this(table, codec, Codec.all(table.store().types().size()));
+  }
+
+  void fact(byte[] values, long since) {
+    codec.decode(values, symbolic, used, tuple);
+    if (tuple[clock] >= since) {
+      table.add(tuple, tuple[clock], Need.NOTHING);
+    }
+  }
+
+  void tuple(byte[] values, long stamp, Need need) {
+    codec.decode(values, symbolic, used, tuple);
+    table.add(tuple, stamp, need);
+  }
+}

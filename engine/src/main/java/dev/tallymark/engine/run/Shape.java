@@ -1,0 +1,145 @@
+package dev.tallymark.engine.run;
+
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.engine.query.Variables;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What can be told about a stage's relations from its steps. */
+final class Shape {
+  private final Stage stage;
+  private final List<Step> steps;
+  private final Map<String, Integer> strata = new HashMap<>();
+  private final Set<String> changing = new HashSet<>();
+
+  Shape(Stage stage) {
+    this.stage = stage;
+    steps = stage.strata().stream().flatMap(List::stream).toList();
+    for (int stratum = 0; stratum < stage.strata().size(); stratum++) {
+      for (Step step : stage.strata().get(stratum)) {
+        strata.put(step.head().relation(), stratum);
+      }
+    }
+    for (Table table : stage.tables()) {
+      Relation.Kind kind = table.relation().kind();
+      if (table.received() || kind instanceof Relation.Stream || kind instanceof Relation.Tick) {
+        changing.add(table.relation().name());
+      }
+    }
+    for (int known = -1; known < changing.size(); ) {
+      known = changing.size();
+      for (Step step : steps) {
+        if (step instanceof Step.Decide || !readsOnlyFixed(body(step))) {
+          changing.add(step.head().relation());
+        }
+      }
+    }
+  }
+
+  List<Step> steps() {
+    return steps;
+  }
+
+  /** Whether all of it follows from the static relations. */
+  boolean isFixed(String relation) {
+    return !changing.contains(relation);
+  }
+
+  boolean readsOnlyFixed(List<Literal> body) {
+    return atoms(body).allMatch(atom -> isFixed(atom.relation()));
+  }
+
+  /** The last stratum that derives it, or -1. */
+  int stratum(String relation) {
+    return strata.getOrDefault(relation, -1);
+  }
+
+  /** Whether tuples of a relation can still come once the steps for a head have begun. */
+  boolean growsDuring(String relation, String head) {
+    return isFixed(head) ? stratum(relation) == stratum(head) : !isFixed(relation);
+  }
+
+  /** The relations whose repeats would be sent, counted, decided or recursed on again. */
+  Set<String> mustBeSets() {
+    var sets = new HashSet<String>();
+    stage.sends().forEach(send -> sets.add(send.relation()));
+    for (Step step : steps) {
+      String head = step.head().relation();
+      if (atoms(body(step)).anyMatch(atom -> stratum(atom.relation()) >= stratum(head))) {
+        sets.add(head);
+      }
+      switch (step) {
+        case Step.Decide decide -> sets.add(decide.candidate().relation());
+        case Step.Rank rank -> sets.add(rank.members().relation());
+        case Step.Join _ -> {}
+      }
+    }
+    return sets;
+  }
+
+  /** The columns of a stream that make a difference here. */
+  boolean[] usedColumns(Relation stream) {
+    boolean sent = stage.sends().stream().anyMatch(send -> send.relation().equals(stream.name()));
+    boolean[] used = new boolean[stream.columns().size()];
+    for (int column = 0; column < used.length; column++) {
+      Column.Role role = stream.columns().get(column).role();
+      used[column] = sent || role == Column.Role.OWNER || role == Column.Role.CLOCK;
+    }
+    for (Step step : steps) {
+      List<String> mentions = mentions(step);
+      for (Atom atom : atoms(body(step)).filter(a -> a.relation().equals(stream.name())).toList()) {
+        for (int column = 0; column < used.length; column++) {
+          used[column] |=
+              !(atom.arguments().get(column) instanceof Variable variable)
+                  || Collections.frequency(mentions, variable.name()) > 1;
+        }
+      }
+    }
+    return used;
+  }
+
+  // Every column of a candidate or a member counts, so those atoms are listed twice.
+  private static List<String> mentions(Step step) {
+    var literals = new ArrayList<>(body(step));
+    if (!(step instanceof Step.Join)) {
+      literals.add(literals.getFirst());
+    }
+    literals.add(step.head());
+    return literals.stream().flatMap(Variables::within).toList();
+  }
+
+  private static List<Literal> body(Step step) {
+    return switch (step) {
+      case Step.Join join -> join.body();
+      case Step.Rank rank -> List.of(rank.members());
+      case Step.Decide decide ->
+          Stream.concat(Stream.of(decide.candidate(), decide.point()), decide.then().stream())
+              .toList();
+    };
+  }
+
+  private static Stream<Atom> atoms(List<Literal> body) {
+    return body.stream()
+        .flatMap(
+            literal ->
+                switch (literal) {
+                  case Atom atom -> Stream.of(atom);
+                  case Literal.Point point -> atoms(point.body());
+                  case Comparison _, Literal.Range _ -> Stream.empty();
+                });
+  }
+}

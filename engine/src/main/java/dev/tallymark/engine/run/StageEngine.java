@@ -1,0 +1,363 @@
+package dev.tallymark.engine.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.store.Codec;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.store.Symbols;
+import dev.tallymark.engine.wait.Holdups;
+import dev.tallymark.engine.wait.Waiting;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes its inputs strictly in the order given. Facts and tuples go in small batches, each worked
+ * to the end. A cut goes through three phases: ticks, decisions, and forgetting.
+ */
+public final class StageEngine implements Engine {
+  private static final int BATCH = 256;
+  private static final int INPUT_BYTES = 48;
+
+  private sealed interface Input {}
+
+  private record Fact(Port port, byte[] values) implements Input {}
+
+  private record Received(Port port, Tuple tuple) implements Input {}
+
+  private record Advance(Cut cut) implements Input {}
+
+  private enum Phase {
+    TICK,
+    DECIDE,
+    FORGET
+  }
+
+  private final Circuit circuit;
+  private final Machine machine;
+  private final Cuts cuts;
+  private final CutOrder order;
+  private final Codec codec;
+  private final long since;
+  private final boolean stateless;
+  private final @Nullable Port[] streams;
+  private final Map<String, Port> received = new HashMap<>();
+  private final List<Ticker> tickers = new ArrayList<>();
+  private final ArrayDeque<Input> inbox = new ArrayDeque<>();
+  private long inboxBytes;
+  private Phase phase = Phase.TICK;
+  private boolean muted;
+  private @Nullable Cut finished;
+
+  // When twins have overtaken each other: a cut that the deciding one does not include. It gets a
+  // turn after new input too.
+  private @Nullable Cut rival;
+  private boolean rivalIsDue;
+
+  private StageEngine(Setup setup, Sink sink, boolean restoring) {
+    circuit = new Circuit(setup.schema(), setup.stage());
+    machine = circuit.machine;
+    cuts = circuit.cuts;
+    order = new CutOrder(setup.stage());
+    codec = new Codec(machine.symbols());
+    since = setup.since();
+    stateless = setup.stage().stateless();
+    streams = new Port[setup.schema().streams().size()];
+    circuit.tables.forEach(
+        (name, table) -> {
+          connectInput(setup, table);
+          connectSends(setup.stage().sends(), sink, table);
+          if (!restoring || circuit.isFixed(name)) {
+            load(table, setup.statics().getOrDefault(name, List.of()));
+          }
+        });
+  }
+
+  public static Engine create(Setup setup, Sink sink) {
+    return new StageEngine(setup, sink, false);
+  }
+
+  public static Engine restore(Setup setup, Sink sink, InputStream saved) throws IOException {
+    var engine = new StageEngine(setup, sink, true);
+    engine.restore(saved);
+    return engine;
+  }
+
+  private void connectInput(Setup setup, LiveTable table) {
+    Relation relation = table.table().relation();
+    if (table.table().received()) {
+      received.put(relation.name(), new Port(table, codec));
+    } else if (relation.kind() instanceof Relation.Stream) {
+      streams[setup.schema().streamNumber(relation.name())] =
+          new Port(table, codec, circuit.shape.usedColumns(relation));
+    } else if (relation.kind() instanceof Relation.Tick(long period)) {
+      tickers.add(new Ticker(table, period, since));
+    }
+  }
+
+  private void connectSends(List<Send> sends, Sink sink, LiveTable table) {
+    String name = table.table().relation().name();
+    int[] own =
+        IntStream.range(0, sends.size())
+            .filter(i -> sends.get(i).relation().equals(name))
+            .toArray();
+    if (own.length == 0) {
+      return;
+    }
+    Store store = table.store();
+    table.sendWith(
+        row -> {
+          if (!muted) {
+            var tuple = new Tuple(codec.encode(store, row), store.stamp(row), store.need(row));
+            for (int send : own) {
+              sink.accept(send, tuple);
+            }
+          }
+        });
+  }
+
+  private void load(LiveTable table, List<byte[]> tuples) {
+    var port = new Port(table, codec);
+    tuples.forEach(values -> port.tuple(values, Time.NEVER, Need.NOTHING));
+  }
+
+  @Override
+  public void fact(int stream, byte[] values) {
+    Port port = streams[stream];
+    if (port != null) {
+      inbox.add(new Fact(port, values));
+      inboxBytes += values.length;
+    }
+  }
+
+  @Override
+  public void receive(String relation, Tuple tuple) {
+    inbox.add(new Received(requireNonNull(received.get(relation), relation), tuple));
+    inboxBytes += tuple.values().length;
+  }
+
+  @Override
+  public void advance(Cut cut) {
+    inbox.add(new Advance(cut));
+  }
+
+  @Override
+  public boolean run(long fuel) {
+    machine.refuel(fuel);
+    while (circuit.agenda.drain(Integer.MAX_VALUE)) {
+      if (inbox.isEmpty() && !rivalIsDue) {
+        return true;
+      }
+      if (machine.exhausted()) {
+        return false;
+      }
+      switch (inbox.peek()) {
+        case null -> giveRivalATurn();
+        case Advance(Cut cut) -> workOn(cut);
+        case Fact _, Received _ -> admitBatch();
+      }
+    }
+    return false;
+  }
+
+  private void admitBatch() {
+    collectSymbols();
+    for (int i = 0; i < BATCH && !machine.exhausted(); i++) {
+      switch (inbox.peek()) {
+        case Fact(Port port, byte[] values) -> {
+          inbox.remove();
+          inboxBytes -= values.length;
+          port.fact(values, since);
+        }
+        case Received(Port port, Tuple tuple) -> {
+          inbox.remove();
+          inboxBytes -= tuple.values().length;
+          port.tuple(tuple.values(), tuple.stamp(), tuple.need());
+        }
+        case null, default -> {
+          return;
+        }
+      }
+      rivalIsDue = rival != null;
+      machine.spend(1);
+    }
+  }
+
+  // Each phase starts with the agenda empty.
+  private void workOn(Cut cut) {
+    switch (phase) {
+      case TICK -> {
+        if (stateless || cut == finished) {
+          finished = cut;
+          inbox.remove();
+        } else if (!tick(cut.horizon())) {
+          phase = Phase.DECIDE;
+          decideUnder(cut);
+        }
+      }
+      case DECIDE -> {
+        finished = cut;
+        extendChain(cut);
+        phase = Phase.FORGET;
+      }
+      case FORGET -> {
+        for (Expiry expiry : circuit.expiries) {
+          if (!expiry.sweep(requireNonNull(cuts.chain))) {
+            return;
+          }
+        }
+        collectSymbols();
+        inbox.remove();
+        phase = Phase.TICK;
+      }
+    }
+  }
+
+  private boolean tick(long horizon) {
+    int ticks = 0;
+    for (Ticker ticker : tickers) {
+      while (ticks < BATCH && ticker.tick(horizon)) {
+        ticks++;
+      }
+    }
+    machine.spend(ticks);
+    rivalIsDue |= ticks > 0 && rival != null;
+    return ticks > 0;
+  }
+
+  private void decideUnder(Cut cut) {
+    cuts.deciding = cut;
+    for (Decider decider : circuit.deciders) {
+      decider.rewind();
+    }
+  }
+
+  private void extendChain(Cut cut) {
+    Cut chain = cuts.chain;
+    if (chain == null || order.includes(cut, chain)) {
+      cuts.chain = cut;
+      if (rival != null && order.includes(cut, rival)) {
+        rival = null;
+      }
+      for (Expiry expiry : circuit.expiries) {
+        expiry.waiting().rewind();
+      }
+    } else {
+      rival = chain;
+    }
+    rivalIsDue = rival != null;
+  }
+
+  private void giveRivalATurn() {
+    Cut other = requireNonNull(rival);
+    Cut current = requireNonNull(cuts.deciding);
+    rival = order.includes(other, current) ? null : current;
+    rivalIsDue = false;
+    decideUnder(other);
+  }
+
+  // Only with the agenda empty, when no register holds a symbol but the constants.
+  private void collectSymbols() {
+    Symbols symbols = machine.symbols();
+    if (!symbols.worthCollecting(0) || !symbols.worthCollecting(heldBytes())) {
+      return;
+    }
+    machine.forgetMemos();
+    symbols.collect(mark -> circuit.holders.forEach(holder -> holder.store().markSymbols(mark)));
+    for (Holder holder : circuit.holders) {
+      Waiting waiting = holder.waiting();
+      if (waiting != null) {
+        waiting.forgetSymbols();
+      }
+    }
+  }
+
+  @Override
+  public Optional<Cut> finished() {
+    return Optional.ofNullable(finished);
+  }
+
+  @Override
+  public List<Holdup> holdups(Cut cut) {
+    var holdups = new Holdups(cut);
+    circuit.decisions.forEach(decision -> decision.waiting().holdups(holdups));
+    return holdups.list();
+  }
+
+  @Override
+  public void save(OutputStream out) throws IOException {
+    Invariant.check(inbox.isEmpty() && circuit.agenda.isIdle(), "an engine is saved at rest");
+    var header = new Out().natural(machine.undefined());
+    tickers.forEach(ticker -> header.signed(ticker.next()));
+    for (Cut cut : new Cut[] {finished, cuts.deciding, cuts.chain, rival}) {
+      header.flag(cut != null);
+      if (cut != null) {
+        cut.write(header);
+      }
+    }
+    Snapshot.write(out, header, circuit.changing, codec);
+  }
+
+  // The fixed relations are computed again. They have been sent, and have fed the others already.
+  private void restore(InputStream saved) throws IOException {
+    muted = true;
+    machine.refuel(Long.MAX_VALUE);
+    circuit.agenda.drain(circuit.fixedTasks);
+    circuit.agenda.cancelAll();
+    muted = false;
+    In header = Snapshot.read(saved, circuit.changing, codec);
+    machine.setUndefined(header.natural());
+    tickers.forEach(ticker -> ticker.resumeAt(header.signed()));
+    finished = readCut(header);
+    Cut deciding = readCut(header);
+    cuts.chain = readCut(header);
+    rival = readCut(header);
+    if (deciding != null) {
+      // Each row now watches its first wait; this moves it on to one that is not met.
+      decideUnder(deciding);
+      circuit.agenda.drain(Integer.MAX_VALUE);
+    }
+  }
+
+  private static @Nullable Cut readCut(In in) {
+    return in.flag() ? Cut.read(in) : null;
+  }
+
+  @Override
+  public long stateBytes() {
+    return heldBytes() + machine.symbols().bytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
+  }
+
+  private long heldBytes() {
+    long bytes = 0;
+    for (Holder holder : circuit.holders) {
+      Waiting waiting = holder.waiting();
+      bytes += holder.store().bytes() + (waiting == null ? 0 : waiting.bytes());
+    }
+    return bytes;
+  }
+
+  @Override
+  public long undefinedResults() {
+    return machine.undefined();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tallymark.engine.run;
+
+import dev.tallymark.engine.query.Outcome;
+import dev.tallymark.engine.query.Query;
+import java.util.function.Consumer;
+
+/** A query, and what to do with each of its bindings. */
+final class Trigger {
+  private final Query query;
+  private final Consumer<Query> action;
+  private boolean running;
+
+  Trigger(Query query, Consumer<Query> action) {
+    this.query = query;
+    this.action = action;
+  }
+
+  /** False if the fuel ran out; the next call then goes on with the same row. */
+  boolean fire(int row) {
+    if (!running) {
+      query.start(row);
+    }
+    Outcome outcome;
+    while ((outcome = query.next()) == Outcome.FOUND) {
+      action.accept(query);
+    }
+    running = outcome == Outcome.PAUSED;
+    return !running;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tallymark.engine.store;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns the form of {@link Values} into words and back. */
+public final class Codec {
+  private final Symbols symbols;
+  private final Values.Reader reader = new Values.Reader();
+  private final Out out = new Out();
+
+  public Codec(Symbols symbols) {
+    this.symbols = symbols;
+  }
+
+  /** Columns that are not wanted are left as they are, so their symbols cost no look-up. */
+  public void decode(byte[] values, boolean[] symbolic, boolean[] wanted, long[] tuple) {
+    reader.open(values);
+    for (int column = 0; column < symbolic.length; column++) {
+      if (reader.next() != symbolic[column]) {
+        throw new In.Malformed("column " + column + " has a value of another type");
+      }
+      if (wanted[column]) {
+        tuple[column] =
+            symbolic[column]
+                ? symbols.intern(values, reader.start(), reader.length())
+                : reader.number();
+      }
+    }
+    if (reader.hasMore()) {
+      throw new In.Malformed("more values than columns");
+    }
+  }
+
+  public byte[] encode(Store store, int row) {
+    out.clear();
+    List<Type> types = store.types();
+    for (int column = 0; column < types.size(); column++) {
+      long word = store.rows().get(row, column);
+      if (types.get(column) == Type.SYMBOL) {
+        symbols.write(word, out);
+      } else {
+        Values.writeNumber(out, word);
+      }
+    }
+    return out.toBytes();
+  }
+
+  public static boolean[] symbolic(List<Type> types) {
+    boolean[] symbolic = new boolean[types.size()];
+    for (int column = 0; column < symbolic.length; column++) {
+      symbolic[column] = types.get(column) == Type.SYMBOL;
+    }
+    return symbolic;
+  }
+
+  public static boolean[] all(int columns) {
+    boolean[] all = new boolean[columns];
+    Arrays.fill(all, true);
+    return all;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tallymark.engine.store;
+
+import dev.tallymark.engine.Runaway;
+import dev.tallymark.seal.Invariant;
+import java.util.Arrays;
+
+/** Rows of 64-bit words, in pages so that growth copies nothing. A freed row is used again. */
+public final class Rows {
+  /** No row has this number. */
+  public static final int NONE = 0;
+
+  static final int SHIFT = 12;
+  static final int PAGE = 1 << SHIFT;
+  private static final int MOST = 1 << 30;
+  private static final int WORTH_RELEASING = 1 << 17;
+
+  private int width;
+  private long[][] pages = {new long[0]};
+  private Bits live = new Bits();
+  private int capacity;
+  private int end = 1;
+  private int free = NONE;
+  private int size;
+
+  public Rows(int width) {
+    this.width = Math.max(1, width);
+  }
+
+  /** Gives every row one more word, and returns its position. */
+  public int widen() {
+    Invariant.check(capacity == 0, "rows are laid out before the first is made");
+    return width++;
+  }
+
+  public long get(int row, int word) {
+    return pages[row >>> SHIFT][(row & (PAGE - 1)) * width + word];
+  }
+
+  public void set(int row, int word, long value) {
+    pages[row >>> SHIFT][(row & (PAGE - 1)) * width + word] = value;
+  }
+
+  /** The array that holds the row, from {@link #offset} on. */
+  public long[] page(int row) {
+    return pages[row >>> SHIFT];
+  }
+
+  public int offset(int row) {
+    return (row & (PAGE - 1)) * width;
+  }
+
+  /** A row whose words hold anything. */
+  public int allocate() {
+    int row = free;
+    if (row != NONE) {
+      free = (int) get(row, 0);
+    } else {
+      if (end >= capacity) {
+        grow();
+      }
+      row = end++;
+    }
+    live.set(row);
+    size++;
+    return row;
+  }
+
+  public void free(int row) {
+    live.clear(row);
+    set(row, 0, free);
+    free = row;
+    if (--size == 0 && end > WORTH_RELEASING) {
+      clear();
+    }
+  }
+
+  void clear() {
+    pages = new long[][] {new long[0]};
+    live = new Bits();
+    capacity = 0;
+    end = 1;
+    free = NONE;
+    size = 0;
+  }
+
+  /** The next row in use, or {@link #NONE}. Start from {@link #NONE}. */
+  public int after(int row) {
+    for (int next = row + 1; next < end; next++) {
+      if (live.has(next)) {
+        return next;
+      }
+    }
+    return NONE;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  long bytes() {
+    return (long) size * width * Long.BYTES;
+  }
+
+  // The first page starts small, since a node runs thousands of programs that hold little.
+  private void grow() {
+    if (capacity < PAGE) {
+      capacity = Math.max(4, 2 * capacity);
+      pages[0] = Arrays.copyOf(pages[0], capacity * width);
+      return;
+    }
+    if (capacity >= MOST) {
+      throw new Runaway("a relation has more than " + MOST + " tuples");
+    }
+    int page = capacity >>> SHIFT;
+    if (page == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * page);
+    }
+    pages[page] = new long[PAGE * width];
+    capacity += PAGE;
+  }
+}

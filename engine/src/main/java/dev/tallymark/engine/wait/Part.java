@@ -1,0 +1,137 @@
+package dev.tallymark.engine.wait;
+
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.Runaway;
+import dev.tallymark.engine.query.Check;
+import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.query.Outcome;
+import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.query.QueryBuilder;
+import dev.tallymark.engine.query.Scope;
+import dev.tallymark.engine.query.Variables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Wait}, compiled: for the row in its scope's registers, a time and a gate. */
+final class Part {
+  private static final int MOST_CACHED = 1 << 16;
+  private static final long GROUP_FUEL = 100_000_000;
+
+  private final Machine machine;
+  private final Scope scope;
+  private final Gates gates;
+  private final int stream;
+  private final Check[] computeTimes;
+  private final int[] times;
+
+  // Null for every depot. Otherwise its one result is a depot, and depends on the inputs alone.
+  private final @Nullable Query depots;
+  private final int[] inputs;
+  private final Long2ObjectOpenHashMap<Optional<Gate>> byWord = new Long2ObjectOpenHashMap<>(2);
+  private final Map<LongArrayList, Optional<Gate>> byWords = new HashMap<>();
+  private @Nullable Gate every;
+
+  Part(Wait wait, Waiting.Context context, Scope scope, Gates gates) {
+    this.scope = scope;
+    this.gates = gates;
+    machine = context.machine();
+    var checks = new ArrayList<Check>();
+    times = wait.through().stream().mapToInt(term -> scope.compileTime(term, checks)).toArray();
+    computeTimes = checks.toArray(Check[]::new);
+    stream =
+        wait instanceof Wait.Close close
+            ? context.schema().streamNumber(close.stream())
+            : Gate.TICKS;
+    Wait.Owners owners = wait instanceof Wait.Close close ? close.owners() : new Wait.Every();
+    List<Literal> body = owners instanceof Wait.Group group ? group.body() : List.of();
+    List<Term> depot =
+        switch (owners) {
+          case Wait.Every _ -> List.of();
+          case Wait.One one -> List.of(one.depot());
+          case Wait.Group group -> List.of(group.depot());
+        };
+    List<String> given =
+        Stream.concat(Variables.of(depot), body.stream().flatMap(Variables::of))
+            .filter(scope::knows)
+            .distinct()
+            .toList();
+    inputs = given.stream().mapToInt(scope::register).toArray();
+    depots =
+        depot.isEmpty()
+            ? null
+            : QueryBuilder.whole(context.sources(), scope.inner(given), body, depot);
+  }
+
+  /** {@link Time#NEVER} if there is nothing to wait for. */
+  long time() {
+    long[] registers = scope.registers();
+    if (!Check.all(computeTimes, registers)) {
+      return Time.NEVER;
+    }
+    long least = Time.FOR_EVER;
+    for (int time : times) {
+      least = Math.min(least, registers[time]);
+    }
+    return least;
+  }
+
+  /** Null if the wait names no depot. */
+  @Nullable Gate gate() {
+    if (depots == null) {
+      return every != null ? every : (every = gates.of(stream, Depots.ALL));
+    }
+    long[] registers = scope.registers();
+    if (byWord.size() + byWords.size() > MOST_CACHED) {
+      forgetGates();
+    }
+    if (inputs.length <= 1) {
+      long word = inputs.length == 0 ? 0 : registers[inputs[0]];
+      Optional<Gate> gate = byWord.get(word);
+      if (gate == null) {
+        gate = find(depots);
+        byWord.put(word, gate);
+      }
+      return gate.orElse(null);
+    }
+    var words = new LongArrayList(inputs.length);
+    for (int input : inputs) {
+      words.add(registers[input]);
+    }
+    return byWords.computeIfAbsent(words, _ -> find(depots)).orElse(null);
+  }
+
+  void forgetGates() {
+    every = null;
+    byWord.clear();
+    byWords.clear();
+  }
+
+  // This cannot pause, so it has fuel of its own, up to a hard bound.
+  private Optional<Gate> find(Query query) {
+    long fuel = machine.fuel();
+    machine.refuel(GROUP_FUEL);
+    var names = new TreeSet<String>();
+    query.start();
+    Outcome outcome;
+    while ((outcome = query.next()) == Outcome.FOUND) {
+      names.add(machine.symbols().text(query.results()[0]));
+    }
+    if (outcome == Outcome.PAUSED) {
+      throw new Runaway("finding the depots of one need took " + GROUP_FUEL + " steps");
+    }
+    machine.refuel(fuel - (GROUP_FUEL - machine.fuel()));
+    return names.isEmpty() ? Optional.empty() : Optional.of(gates.of(stream, Depots.named(names)));
+  }
+}

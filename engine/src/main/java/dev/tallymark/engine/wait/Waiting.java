@@ -1,0 +1,186 @@
+package dev.tallymark.engine.wait;
+
+import static dev.tallymark.engine.store.Rows.NONE;
+
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.query.Machine;
+import dev.tallymark.engine.query.QueryBuilder;
+import dev.tallymark.engine.query.Scope;
+import dev.tallymark.engine.store.RowHeap;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a store, indexed by what they wait for. A row watches one wait that is not met. When
+ * a cut meets that one, all its waits are checked against the same cut (I3), and it either comes
+ * out or watches another. So a cut costs a look at each gate, and nothing for rows that stay.
+ */
+public final class Waiting {
+  /** What waits are compiled against. */
+  public record Context(Machine machine, Schema schema, QueryBuilder.Sources sources) {}
+
+  /** From {@link #watch}: the cut meets every wait. */
+  public static final int MET = Integer.MAX_VALUE;
+
+  private final Machine machine;
+  private final Store store;
+  private final Scope scope;
+  private final Gates gates;
+  private final Part[] parts;
+  private RowHeap ready;
+  private int nextGate;
+
+  /**
+   * @param row names the store's first columns
+   * @param leaveEarly whether {@link #leave} will be used, which costs a word in each row
+   */
+  public Waiting(
+      Context context,
+      Store store,
+      List<? extends Term> row,
+      List<Wait> waits,
+      boolean leaveEarly) {
+    this.store = store;
+    machine = context.machine();
+    scope = new Scope(machine);
+    // So that a row can be read straight into the registers.
+    store.types().forEach(_ -> scope.fresh());
+    for (int column = 0; column < row.size(); column++) {
+      if (row.get(column) instanceof Variable variable) {
+        scope.bind(variable.name(), column);
+      }
+    }
+    gates = new Gates(store.rows(), leaveEarly);
+    ready = gates.newHeap();
+    parts = waits.stream().map(wait -> new Part(wait, context, scope, gates)).toArray(Part[]::new);
+  }
+
+  /**
+   * Finds the first wait that the cut does not meet, and lets the row watch it if its position is
+   * below {@code limit}. With no cut yet, a row that waits for nothing watches for the first.
+   *
+   * @return the wait's position, or {@link #MET}
+   */
+  public int watch(int row, @Nullable Cut cut, int limit) {
+    store.read(row, scope.registers());
+    for (int i = 0; i < parts.length; i++) {
+      long time = parts[i].time();
+      Gate gate = time == Time.NEVER ? null : parts[i].gate();
+      if (gate != null && (cut == null || gate.through(cut) < time)) {
+        if (i < limit || cut == null) {
+          gate.heap.add(time, row);
+        }
+        return cut == null ? 0 : i;
+      }
+    }
+    if (cut == null) {
+      gates.of(Gate.TICKS, Depots.ALL).heap.add(Time.NEVER, row);
+      return 0;
+    }
+    return MET;
+  }
+
+  /** Starts a round of {@link #wake}. */
+  public void rewind() {
+    nextGate = 0;
+    if (ready.size() == 0 && gates.prune()) {
+      ready = gates.newHeap();
+      forgetSymbols();
+    }
+  }
+
+  /**
+   * Hands over each row whose waits the cut meets.
+   *
+   * @return false if the fuel ran out first
+   */
+  public boolean wake(Cut cut, IntConsumer met) {
+    for (List<Gate> all = gates.all(); nextGate < all.size(); nextGate++) {
+      Gate gate = all.get(nextGate);
+      while (gate.heap.size() > 0 && gate.heap.earliest() <= gate.through(cut)) {
+        if (machine.exhausted()) {
+          return false;
+        }
+        int row = gate.heap.takeThrough(gate.through(cut));
+        if (parts.length == 1 || watch(row, cut, MET) == MET) {
+          met.accept(row);
+        }
+        machine.spend(1);
+      }
+    }
+    return true;
+  }
+
+  /** For rows whose waits are met, in an order of the caller's. They too can {@link #leave}. */
+  public RowHeap ready() {
+    return ready;
+  }
+
+  public void leave(int row) {
+    gates.leave(row);
+  }
+
+  /** Takes the first of the {@link #ready} rows, and checks once more that the cut covers it. */
+  public Covered takeReady(Cut cut) {
+    int row = ready.take(0);
+    store.read(row, scope.registers());
+    long stamp = Time.NEVER;
+    var needed = new ArrayList<Need.Part>(parts.length);
+    for (Part part : parts) {
+      long time = part.time();
+      Gate gate = time == Time.NEVER ? null : part.gate();
+      if (gate != null) {
+        Invariant.check(gate.through(cut) >= time, "a candidate is decided under a covering cut");
+        stamp = Math.max(stamp, time);
+        if (gate.stream != Gate.TICKS) {
+          needed.add(new Need.Part(gate.stream, time, cut.resolve(gate.depots)));
+        }
+      }
+    }
+    return new Covered(
+        row, stamp, needed.size() == 1 ? new Need(List.copyOf(needed)) : Need.of(needed));
+  }
+
+  /** Reports what the rows watch, and all the other waits of the first row at each gate. */
+  public void holdups(Holdups holdups) {
+    for (Gate gate : List.copyOf(gates.all())) {
+      int row = gate.heap.size() == 0 ? NONE : gate.heap.first();
+      if (row == NONE) {
+        continue;
+      }
+      holdups.add(gate, gate.heap::earliestAfter);
+      store.read(row, scope.registers());
+      for (Part part : parts) {
+        long time = part.time();
+        Gate other = time == Time.NEVER ? null : part.gate();
+        if (other != null && other != gate) {
+          holdups.add(
+              other, closed -> closed < time ? OptionalLong.of(time) : OptionalLong.empty());
+        }
+      }
+    }
+  }
+
+  /** Drops what is cached by symbol, since the dictionary is about to use numbers again. */
+  public void forgetSymbols() {
+    for (Part part : parts) {
+      part.forgetGates();
+    }
+  }
+
+  public long bytes() {
+    return (long) store.rows().size() * RowHeap.ENTRY_BYTES;
+  }
+}
