@@ -2,6 +2,7 @@ package dev.tallymark.depot;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.depot.feed.Feed;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
@@ -131,6 +132,7 @@ public final class DepotNode implements Depot {
     for (Site listed : catalog.current().sites().values()) {
       if (listed.nodes().contains(host.name())) {
         site = new AtSite(listed);
+        new Feed(host, genesis, catalog, listed.depot(), committed);
         site.member.start();
         return;
       }

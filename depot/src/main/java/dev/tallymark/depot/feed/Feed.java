@@ -1,0 +1,157 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Link;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Reply;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that leaves a depot. While this member leads, it runs the depot's part of each plan over the
+ * committed log, and serves a flow to each twin of each shard.
+ */
+public final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  private record Twin(int shard, String node) {}
+
+  private final Host host;
+  private final Genesis genesis;
+  private final Catalog catalog;
+  private final String depot;
+  private final CommittedLog log;
+  private final Alarm turn;
+  private final Map<Long, Part> parts = new TreeMap<>();
+  private final Map<Twin, Outlink> links = new LinkedHashMap<>();
+
+  /** The version of the catalog that parts and links follow, or none while it does not lead. */
+  private OptionalLong following = OptionalLong.empty();
+
+  public Feed(Host host, Genesis genesis, Catalog catalog, String depot, CommittedLog log) {
+    this.host = host;
+    this.genesis = genesis;
+    this.catalog = catalog;
+    this.depot = depot;
+    this.log = log;
+    turn = new Alarm(host.clock(), this::turn);
+    host.network().listen(Topic.FLOW_REPLY, this::receive);
+    catalog.watch(_ -> turn.within(0));
+    log.watch(this::logChanged);
+    turn.within(0);
+  }
+
+  private void logChanged() {
+    if (!log.leads()) {
+      links.values().forEach(Outlink::stop);
+      links.clear();
+      parts.clear();
+      following = OptionalLong.empty();
+    }
+    turn.within(0);
+  }
+
+  private void receive(String from, byte[] body) {
+    var in = new In(body);
+    if (log.leads() && links.get(new Twin(Route.read(in).to(), from)) instanceof Outlink link) {
+      link.receive(Reply.read(in));
+    }
+  }
+
+  private void turn() {
+    if (!log.leads()) {
+      return;
+    }
+    Fleet fleet = catalog.current();
+    if (!following.equals(OptionalLong.of(fleet.version()))) {
+      following = OptionalLong.of(fleet.version());
+      followPrograms(fleet);
+      followTwins(fleet);
+    }
+    for (Part part : parts.values()) {
+      if (part.work()) {
+        turn.within(0);
+      }
+    }
+    links.values().forEach(Outlink::fill);
+  }
+
+  private void followPrograms(Fleet fleet) {
+    parts.keySet().removeIf(fleet::hasRemoved);
+    Space.dropRemoved(host.disk(), Space.FEED.key().toBytes(), fleet::hasRemoved);
+    for (Deployment program : fleet.programs().values()) {
+      parts.computeIfAbsent(program.id(), _ -> partOf(Planned.of(program, genesis)));
+    }
+  }
+
+  private Part partOf(Planned planned) {
+    return planned.plan().stages().getFirst().stateless()
+        ? new StatelessPart(planned, log)
+        : new StatefulPart(planned, log, host, depot);
+  }
+
+  private void followTwins(Fleet fleet) {
+    var twins = new ArrayList<Twin>();
+    for (int shard = 0; shard < fleet.shards().size(); shard++) {
+      for (String node : fleet.shards().get(shard)) {
+        twins.add(new Twin(shard, node));
+      }
+    }
+    Link.keepOnly(
+        links,
+        twins,
+        twin -> new Outlink(host, twin.node, new Route(Route.DEPOT, twin.shard), new Source(twin)));
+  }
+
+  private final class Source implements Outlink.Sender {
+    private final Twin twin;
+
+    Source(Twin twin) {
+      this.twin = twin;
+    }
+
+    @Override
+    public Optional<Outlink.Cursor> open(byte[] have) {
+      Order order = Order.decode(have);
+      if (!order.programs().stream().map(order.have()::of).distinct().allMatch(this::isOfThisLog)) {
+        LOG.warn(
+            "{} has more of {}'s log than this member, or another log: not serving it",
+            twin.node,
+            depot);
+        return Optional.empty();
+      }
+      return Optional.of(new LogReader(log, parts, twin.shard, order, () -> turn.within(0)));
+    }
+
+    @Override
+    public long rank() {
+      return catalog.current().sites().get(depot) instanceof Site site ? site.epoch() : 0;
+    }
+
+    private boolean isOfThisLog(Reach reach) {
+      return reach.position() == 0
+          || (reach.position() <= log.length()
+              && log.prefix(reach.position()).digest() == reach.digest());
+    }
+  }
+}

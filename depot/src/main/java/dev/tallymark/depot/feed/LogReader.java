@@ -1,0 +1,151 @@
+package dev.tallymark.depot.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Packer;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.flow.Outflow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One twin's place in the log, program by program. A program that is behind, or that the depot
+ * cannot run, stays at its own position and is sealed only that far; the others go on without it.
+ */
+final class LogReader implements Outlink.Cursor {
+  private static final int ENTRIES_A_TURN = 512;
+
+  /** Programs further than this behind the first are a backfill, and give way to it. */
+  private static final int BACKFILL_ENTRIES = 16;
+
+  /** Without closes, a seal still tells the twin how much it need not ask for again. */
+  private static final long POSITION_SEAL_MILLIS = 2_000;
+
+  private final CommittedLog log;
+  private final Map<Long, Part> parts;
+  private final int shard;
+  private final Runnable again;
+  private final List<Long> programs;
+  private final TreeMap<Long, List<Long>> programsAt = new TreeMap<>();
+  private @Nullable DepotClaim sealed;
+  private long sealedAt;
+  private boolean moved;
+  private boolean passedPromise;
+
+  /** {@code again} asks for another turn. */
+  LogReader(CommittedLog log, Map<Long, Part> parts, int shard, Order order, Runnable again) {
+    this.log = log;
+    this.parts = parts;
+    this.shard = shard;
+    this.again = again;
+    programs = order.programs();
+    programs.forEach(program -> place(program, order.have().of(program).position()));
+  }
+
+  @Override
+  public void fill(Outflow flow, long now) {
+    var packer = new Packer(body -> flow.send(body, now));
+    int entries = 0;
+    Long position = programsAt.lowerKey(log.length());
+    while (position != null && entries < ENTRIES_A_TURN) {
+      boolean backfill = programsAt.lastKey() - position > BACKFILL_ENTRIES;
+      if ((backfill ? flow.hasRoomToSpare() : flow.hasRoom()) && step(position, flow, packer)) {
+        entries++;
+        position = programsAt.lowerKey(Math.min(position + 2, log.length()));
+      } else {
+        position = programsAt.lowerKey(position);
+      }
+    }
+    packer.flush();
+    seal(flow, now);
+    if (entries == ENTRIES_A_TURN) {
+      again.run();
+    }
+  }
+
+  /** Takes the programs at a position past its entry, as many as can go. */
+  private boolean step(long position, Outflow flow, Packer packer) {
+    boolean any = false;
+    for (long program : requireNonNull(programsAt.remove(position))) {
+      Part part = parts.get(program);
+      Optional<Derivation> derived =
+          part != null && flow.hasRoom() ? part.at(position) : Optional.empty();
+      derived.ifPresent(derivation -> derivation.toShard(shard).forEach(packer::addAll));
+      place(program, derived.isPresent() ? position + 1 : position);
+      any |= derived.isPresent();
+    }
+    moved |= any;
+    passedPromise |= any && !(log.read(position) instanceof Entry.Facts);
+    return any;
+  }
+
+  private void place(long program, long position) {
+    programsAt.computeIfAbsent(position, _ -> new ArrayList<>()).add(program);
+  }
+
+  private void seal(Outflow flow, long now) {
+    var holding = new ArrayList<DepotClaim.Holding>();
+    var suspended = new ArrayList<Suspended>();
+    for (long program : programs) {
+      if (parts.get(program) instanceof Part part) {
+        holding.addAll(part.holding());
+        part.suspended().ifPresent(reason -> suspended.add(new Suspended(program, reason)));
+      }
+    }
+    boolean current =
+        programsAt.headMap(log.length()).values().stream()
+            .flatMap(List::stream)
+            .noneMatch(this::runs);
+    if (sealed == null
+        || passedPromise
+        || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
+        || (current && !sealed.current())
+        || !holding.equals(sealed.holding())
+        || !suspended.equals(sealed.suspended())) {
+      sealed = new DepotClaim(coverage(), current, holding, suspended);
+      sealedAt = now;
+      moved = false;
+      passedPromise = false;
+      flow.seal(sealed.encode(), now);
+    }
+  }
+
+  private boolean runs(long program) {
+    return parts.get(program) instanceof Part part && part.suspended().isEmpty();
+  }
+
+  private Coverage coverage() {
+    long usual =
+        programsAt.entrySet().stream()
+            .max(Comparator.comparingInt(group -> group.getValue().size()))
+            .map(Map.Entry::getKey)
+            .orElse(log.length());
+    var coverage = new Coverage(reach(usual), new TreeMap<>());
+    programsAt.forEach(
+        (position, group) -> {
+          if (position != usual) {
+            Reach reach = reach(position);
+            group.forEach(program -> coverage.exceptions().put(program, reach));
+          }
+        });
+    return coverage;
+  }
+
+  private Reach reach(long position) {
+    CommittedLog.Prefix prefix = log.prefix(position);
+    List<String> joined = prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
+    return new Reach(position, prefix.digest(), prefix.marks(), prefix.horizon(), joined);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.node.Leash;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.DepotClaim;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Filters and projections. It keeps nothing: a slow receiver makes it read the log again (I6). */
+final class StatelessPart implements Part {
+  private static final long MAX_FUEL = 50_000_000;
+  private static final double HEAP_SHARE = 0.25;
+  private static final int MAX_REMEMBERED_BYTES = 64 << 10;
+
+  private final Planned planned;
+  private final CommittedLog log;
+  private final List<Integer> streams;
+  private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
+  private Derivation.Collector collector;
+  private @Nullable Engine engine;
+
+  // The twins of all shards mostly ask for the same entry, one after the other.
+  private long lastPosition = -1;
+  private Derivation last = Derivation.NOTHING;
+
+  StatelessPart(Planned planned, CommittedLog log) {
+    this.planned = planned;
+    this.log = log;
+    streams = planned.streams();
+    collector = new Derivation.Collector(planned);
+    engine = Engines.create(planned.setup(0), collector);
+  }
+
+  @Override
+  public Optional<Derivation> at(long position) {
+    if (engine == null) {
+      return Optional.empty();
+    }
+    if (position == lastPosition) {
+      return Optional.of(last);
+    }
+    if (!(log.read(position) instanceof Entry.Facts(int stream, var rows))
+        || !streams.contains(stream)) {
+      return Optional.of(Derivation.NOTHING);
+    }
+    for (byte[] row : rows) {
+      engine.fact(stream, row);
+    }
+    while (!leash.run(engine)) {
+      leash.checkMemory(collector.bytes());
+      if (leash.stopped().isPresent()) {
+        engine = null;
+        collector = new Derivation.Collector(planned);
+        return Optional.empty();
+      }
+    }
+    leash.rest();
+    boolean small = collector.bytes() <= MAX_REMEMBERED_BYTES;
+    Derivation derived = collector.take();
+    if (small) {
+      lastPosition = position;
+      last = derived;
+    }
+    return Optional.of(derived);
+  }
+
+  @Override
+  public boolean work() {
+    return false;
+  }
+
+  @Override
+  public List<DepotClaim.Holding> holding() {
+    return List.of();
+  }
+
+  @Override
+  public Optional<String> suspended() {
+    return leash.stopped();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** A running program with its plan for this fleet, which every node works out alike. */
+public record Planned(Deployment program, Plan plan, Genesis genesis) {
+
+  /** The catalog holds only programs that were accepted. */
+  public static Planned of(Deployment program, Genesis genesis) {
+    var layout = new Layout.Fleet(genesis.fleet().shards().size());
+    Plan plan =
+        Compiler.compile(genesis.schema(), new Source(program.name(), program.source()), layout)
+            .orElseThrow();
+    return new Planned(program, plan, genesis);
+  }
+
+  public long id() {
+    return program.id();
+  }
+
+  public Engine.Setup setup(int stage) {
+    return new Engine.Setup(
+        genesis.schema(), plan.stages().get(stage), genesis.statics(), program.since());
+  }
+
+  public Send send(int stage, int send) {
+    return plan.stages().get(stage).sends().get(send);
+  }
+
+  /** The numbers of the streams that it reads. */
+  public List<Integer> streams() {
+    return plan.streams().stream().map(genesis.schema()::streamNumber).toList();
+  }
+
+  /** Calls back with each shard that the tuple goes to; with none, if it is an answer. */
+  public void route(Send send, Tuple tuple, IntConsumer shard) {
+    int shards = genesis.fleet().shards().size();
+    switch (send) {
+      case Send.ByKey byKey -> shard.accept(Values.shardOf(tuple.values(), byKey.key(), shards));
+      case Send.Broadcast _ -> IntStream.range(0, shards).forEach(shard);
+      case Send.Answer _ -> {}
+    }
+  }
+}
