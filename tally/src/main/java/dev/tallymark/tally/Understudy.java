@@ -1,0 +1,75 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.tally.answers.Answers;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Offers this node for a twin that has been silent for long. A wrong guess costs only the work of a
+ * rebuild, since any number of twins may run a shard without agreeing on anything.
+ */
+final class Understudy {
+  private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
+  private static final long LOST_MILLIS = 20_000;
+
+  /** A node waits this much longer for each shard that it runs, so that idle ones come first. */
+  private static final long BUSY_MILLIS = 10_000;
+
+  private static final long LOOK_MILLIS = 1_000;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Answers answers;
+  private long lookedAt;
+  private long watchingSince;
+  private boolean offered;
+
+  Understudy(Host host, Catalog catalog, Answers answers) {
+    this.host = host;
+    this.catalog = catalog;
+    this.answers = answers;
+    lookedAt = host.clock().steadyMillis();
+    watchingSince = lookedAt;
+    host.clock().after(LOOK_MILLIS, this::look);
+  }
+
+  private void look() {
+    long now = host.clock().steadyMillis();
+    // Silence says nothing of the others while this node is paused, or out of the catalog's reach.
+    watchingSince = now - lookedAt > 3 * LOOK_MILLIS ? now : watchingSince;
+    lookedAt = now;
+    List<List<String>> shards = catalog.current().shards();
+    long patience =
+        LOST_MILLIS
+            + BUSY_MILLIS * shards.stream().filter(twins -> twins.contains(host.name())).count();
+    for (int shard = 0; shard < shards.size() && now - watchingSince > patience; shard++) {
+      for (String twin : shards.get(shard)) {
+        if (!offered
+            && !shards.get(shard).contains(host.name())
+            && answers.silentMillis(shard, twin) > patience) {
+          offer(shard, twin);
+        }
+      }
+    }
+    host.clock().after(LOOK_MILLIS, this::look);
+  }
+
+  private void offer(int shard, String lost) {
+    offered = true;
+    // A node that is itself cut off must not leave an offer behind that takes effect on healing.
+    catalog.refresh(
+        reached -> {
+          if (!reached || answers.silentMillis(shard, lost) < LOST_MILLIS) {
+            watchingSince = host.clock().steadyMillis();
+            offered = false;
+            return;
+          }
+          LOG.warn("{} has gone silent: offering to run shard {} in its place", lost, shard);
+          catalog.propose(new Change.ReplaceTwin(shard, lost, host.name()), _ -> offered = false);
+        });
+  }
+}

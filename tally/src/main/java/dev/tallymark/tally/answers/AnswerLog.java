@@ -1,0 +1,143 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One program's answers at one node: each once, in the order in which they came. */
+final class AnswerLog {
+  record Stored(Relation relation, Tuple tuple) {}
+
+  private static final int BYTES_A_READ = 256 << 10;
+
+  // The kinds of key.
+  private static final int LENGTH = 0;
+  private static final int BY_POSITION = 1;
+  private static final int BY_IDENTITY = 2;
+
+  private final Disk disk;
+  private final Planned planned;
+  private final long name;
+  private final long[] progressByShard;
+  private final Set<Runnable> sleepers = new LinkedHashSet<>();
+  private long length;
+  private boolean removed;
+
+  /** A power cut may have shortened the log, so each start of the node gives it a new name. */
+  AnswerLog(Disk disk, Planned planned, long name) {
+    this.disk = disk;
+    this.planned = planned;
+    this.name = name;
+    length =
+        disk.get(keyOf(LENGTH).toBytes()) instanceof byte[] stored ? new In(stored).natural() : 0;
+    progressByShard = new long[planned.genesis().fleet().shards().size()];
+    Arrays.fill(progressByShard, Time.NEVER);
+  }
+
+  /** Starts the keys of all programs; a program's id comes next. */
+  static Out prefix() {
+    return Space.ANSWERS.key().octet(1);
+  }
+
+  long program() {
+    return planned.id();
+  }
+
+  long name() {
+    return name;
+  }
+
+  long length() {
+    return length;
+  }
+
+  /** The log has every answer with a derivation stamped up to this time. */
+  long progress() {
+    return Arrays.stream(progressByShard).min().orElseThrow();
+  }
+
+  boolean isRemoved() {
+    return removed;
+  }
+
+  /** Both twins send each answer, and a restarted one sends some again. */
+  void add(List<Item.Derived> answers) {
+    var batch = new Batch();
+    var added = new HashSet<ByteBuffer>();
+    for (Item.Derived answer : answers) {
+      int output = ((Send.Answer) planned.send(answer.stage(), answer.send())).output();
+      byte[] identity = keyOf(BY_IDENTITY).natural(output).raw(answer.tuple().values()).toBytes();
+      if (disk.get(identity) == null && added.add(ByteBuffer.wrap(identity))) {
+        Invariant.check(
+            answer.tuple().stamp() > progress() || progress() == Time.NEVER,
+            "no answer comes after the progress that covers it");
+        var value = new Out().natural(output);
+        answer.tuple().write(value);
+        batch.put(identity, new byte[0]).put(keyAt(length++), value.toBytes());
+      }
+    }
+    if (!added.isEmpty()) {
+      disk.write(batch.put(keyOf(LENGTH).toBytes(), new Out().natural(length).toBytes()));
+      wake();
+    }
+  }
+
+  /** One twin speaks for its whole shard. */
+  void progressed(int shard, long through) {
+    long before = progress();
+    progressByShard[shard] = Math.max(progressByShard[shard], through);
+    if (progress() > before) {
+      wake();
+    }
+  }
+
+  void remove() {
+    removed = true;
+    wake();
+  }
+
+  List<Stored> read(long from, long to, int max) {
+    return disk.scan(keyAt(from), keyAt(to), max, BYTES_A_READ).stream()
+        .map(item -> new In(item.value()))
+        .map(in -> new Stored(planned.plan().outputs().get(in.index()), Tuple.read(in)))
+        .toList();
+  }
+
+  /** Runs the task once, when there is something new. */
+  void await(Runnable sleeper) {
+    sleepers.add(sleeper);
+  }
+
+  void forget(Runnable sleeper) {
+    sleepers.remove(sleeper);
+  }
+
+  private void wake() {
+    List<Runnable> woken = List.copyOf(sleepers);
+    sleepers.clear();
+    woken.forEach(Runnable::run);
+  }
+
+  private Out keyOf(int kind) {
+    return prefix().fixed(planned.id()).octet(kind);
+  }
+
+  private byte[] keyAt(long position) {
+    return keyOf(BY_POSITION).fixed(position).toBytes();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
+final class EvidenceStore {
+  private final Disk disk;
+  private final Schema schema;
+
+  EvidenceStore(Disk disk, Schema schema) {
+    this.disk = disk;
+    this.schema = schema;
+  }
+
+  void add(Item.Evidence evidence, Batch batch) {
+    Mark mark = evidence.mark();
+    batch.put(
+        keyOf(evidence.depot(), evidence.stream(), mark.through()),
+        new Out().natural(mark.count()).toBytes());
+  }
+
+  Tally.Evidence of(SealId seal, Fleet fleet) {
+    if (fleet.hasRemoved(seal.program())) {
+      return new Tally.Gone();
+    }
+    if (seal.program() > fleet.version()) {
+      return new Tally.NotHereYet();
+    }
+    // A need has a stream's latest part first, and that one's mark covers the later parts too.
+    var marks = new LinkedHashMap<List<Object>, Tally.Witness>();
+    for (Need.Part part : seal.need().parts()) {
+      if (part.stream() >= schema.streams().size()) {
+        return new Tally.NoSuchSeal();
+      }
+      String stream = schema.streams().get(part.stream()).name();
+      for (String depot : depotsOf(part, fleet)) {
+        Optional<Mark> mark =
+            firstCovering(depot, part).or(() -> birthCovering(fleet.sites().get(depot), part));
+        if (mark.isEmpty()) {
+          return new Tally.NotHereYet();
+        }
+        marks.putIfAbsent(List.of(depot, stream), new Tally.Witness(depot, stream, mark.get()));
+      }
+    }
+    return new Tally.Marks(List.copyOf(marks.values()));
+  }
+
+  /** "Every depot" is those that had joined by then (I7). */
+  private static List<String> depotsOf(Need.Part part, Fleet fleet) {
+    return part.depots() instanceof Depots.Named(var names)
+        ? names
+        : fleet.sites().values().stream()
+            .filter(site -> site.joinedAt().orElse(Time.FOR_EVER) < part.through())
+            .map(Site::depot)
+            .toList();
+  }
+
+  private static Optional<Mark> birthCovering(@Nullable Site site, Need.Part part) {
+    long joinedAt = site == null ? Time.NEVER : site.joinedAt().orElse(Time.NEVER);
+    return joinedAt >= part.through() ? Optional.of(new Mark(joinedAt, 0)) : Optional.empty();
+  }
+
+  private Optional<Mark> firstCovering(String depot, Need.Part part) {
+    byte[] prefix = prefixOf(depot, part.stream()).toBytes();
+    return disk
+        .scan(keyOf(depot, part.stream(), part.through()), Space.after(prefix), 1, 1)
+        .stream()
+        .findFirst()
+        .map(
+            item ->
+                new Mark(
+                    ByteBuffer.wrap(item.key()).getLong(prefix.length) ^ Long.MIN_VALUE,
+                    new In(item.value()).natural()));
+  }
+
+  private static Out prefixOf(String depot, int stream) {
+    return Space.EVIDENCE.key().text(depot).natural(stream);
+  }
+
+  private static byte[] keyOf(String depot, int stream, long through) {
+    return prefixOf(depot, stream).fixed(through ^ Long.MIN_VALUE).toBytes();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's place in an answer log. */
+final class Subscriber implements Tally.Subscription {
+  /** Progress that holds for a subscriber that has the first {@code length} answers. */
+  private record Goal(long length, long through) {}
+
+  private final AnswerLog log;
+  private final Alarm wake;
+  private final Runnable sleeper;
+
+  /** It had every answer stamped up to this time before it came. */
+  private final long had;
+
+  private long position;
+  private long through;
+  private long told = Time.NEVER;
+  private @Nullable Goal goal;
+
+  Subscriber(AnswerLog log, Optional<Bookmark> resumed, Alarm wake) {
+    this.log = log;
+    this.wake = wake;
+    sleeper = () -> wake.within(0);
+    // A bookmark from an earlier program of the same name says nothing of this one.
+    Optional<Bookmark> bookmark = resumed.filter(mark -> mark.program() == log.program());
+    had = bookmark.map(Bookmark::through).orElse(Time.NEVER);
+    through = had;
+    position =
+        bookmark
+            .filter(mark -> mark.log() == log.name() && mark.position() <= log.length())
+            .map(Bookmark::position)
+            .orElse(0L);
+  }
+
+  @Override
+  public List<Tally.Event> poll(int max) {
+    if (log.isRemoved()) {
+      return List.of();
+    }
+    var events = new ArrayList<Tally.Event>();
+    // The goal is kept until it is reached, so that a slow subscriber hears of progress too.
+    Goal next = goal == null ? new Goal(log.length(), log.progress()) : goal;
+    if (position < next.length) {
+      for (AnswerLog.Stored stored : log.read(position, next.length, max)) {
+        position++;
+        if (had == Time.NEVER || stored.tuple().stamp() > had) {
+          events.add(answerOf(stored));
+        }
+      }
+    }
+    goal = position < next.length ? next : null;
+    if (goal == null && next.through > told && next.through >= through) {
+      told = next.through;
+      through = told;
+      events.add(new Tally.Progress(through, cursor()));
+    }
+    if (position < log.length() || log.progress() > next.through) {
+      wake.within(0);
+    } else {
+      log.await(sleeper);
+    }
+    return events;
+  }
+
+  @Override
+  public boolean ended() {
+    return log.isRemoved();
+  }
+
+  @Override
+  public void cancel() {
+    wake.stop();
+    log.forget(sleeper);
+  }
+
+  private Tally.Answer answerOf(AnswerLog.Stored stored) {
+    Need need = stored.tuple().need();
+    Optional<String> seal =
+        need.parts().isEmpty()
+            ? Optional.empty()
+            : Optional.of(new SealId(log.program(), need).encode());
+    return new Tally.Answer(stored.relation(), stored.tuple().values(), need, seal, cursor());
+  }
+
+  private String cursor() {
+    return new Bookmark(log.program(), log.name(), position, through).encode();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.tallymark.tally.exchange;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Link;
+import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Packer;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.flow.Outflow;
+import dev.tallymark.seal.flow.Reply;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a twin has sent to one shard, or to the answers, as a log on disk. Each receiving
+ * node reads it at its own pace, so writing never waits and no cycle of shards can deadlock (I3).
+ */
+public final class Outbox {
+  private static final int BODIES_A_READ = 16;
+  private static final int BYTES_A_READ = 128 << 10;
+
+  /** What is true of the first {@code length} bodies. Each has a new serial. */
+  private record Statement(long serial, long length, byte[] text) {}
+
+  private final Host host;
+  private final Route route;
+  private final Lives lives;
+  private final Packer packer = new Packer(this::append);
+  private final Map<String, Outlink> links = new LinkedHashMap<>();
+  private long length;
+  private @Nullable Statement statement;
+
+  /** {@code length} is what the twin's checkpoint has; whatever lies beyond is written over. */
+  public Outbox(Host host, Route route, long length) {
+    this.host = host;
+    this.route = route;
+    this.length = length;
+    byte[] key = prefix().octet(0).toBytes();
+    lives = Lives.decode(host.disk().get(key)).then(new Place(host.random().nextLong(), length));
+    host.disk().write(new Batch().put(key, lives.encode()));
+  }
+
+  /** Starts the keys of all of a shard's outboxes. */
+  public static Out keyOf(int shard) {
+    return Space.OUTBOX.key().fixed(shard);
+  }
+
+  public void add(Item item) {
+    packer.add(item);
+  }
+
+  /** Sends what was added, and seals it if the statement about it has changed. */
+  public void state(byte[] text) {
+    packer.flush();
+    if (statement == null || !Arrays.equals(statement.text, text)) {
+      restate(text);
+    }
+    links.values().forEach(Outlink::fill);
+  }
+
+  /** Seals again, which shows that the twin lives, and lets receivers weigh its cuts anew. */
+  public void repeat() {
+    if (statement != null) {
+      packer.flush();
+      restate(statement.text);
+      links.values().forEach(Outlink::fill);
+    }
+  }
+
+  public long length() {
+    packer.flush();
+    return length;
+  }
+
+  public void serve(List<String> receivers) {
+    Link.keepOnly(links, receivers, node -> new Outlink(host, node, route, new Source()));
+  }
+
+  public void receive(String from, Reply reply) {
+    if (links.get(from) instanceof Outlink link) {
+      link.receive(reply);
+    }
+  }
+
+  private void restate(byte[] text) {
+    statement = new Statement(statement == null ? 1 : statement.serial + 1, length, text);
+  }
+
+  private void append(byte[] body) {
+    host.disk().write(new Batch().put(keyAt(length++), body));
+  }
+
+  private Out prefix() {
+    return keyOf(route.from()).signed(route.to());
+  }
+
+  private byte[] keyAt(long position) {
+    return prefix().octet(1).fixed(position).toBytes();
+  }
+
+  private final class Source implements Outlink.Sender {
+    @Override
+    public Optional<Outlink.Cursor> open(byte[] have) {
+      long position = lives.resume(Place.read(new In(have)));
+      Invariant.check(position <= length, "nobody has more of an outbox than was written");
+      return Optional.of(new Reader(position));
+    }
+
+    @Override
+    public long rank() {
+      return 0;
+    }
+  }
+
+  private final class Reader implements Outlink.Cursor {
+    private long position;
+    private long sealed;
+
+    // Kept until it is reached, or a reader that is always a little behind would never seal.
+    private @Nullable Statement goal;
+
+    Reader(long position) {
+      this.position = position;
+    }
+
+    @Override
+    public void fill(Outflow flow, long now) {
+      sealIfReached(flow, now);
+      while (position < length && flow.hasRoom()) {
+        for (byte[] body : read()) {
+          flow.send(body, now);
+          position++;
+        }
+        sealIfReached(flow, now);
+      }
+    }
+
+    private List<byte[]> read() {
+      List<byte[]> bodies =
+          position + 1 == length
+              ? Stream.ofNullable(host.disk().get(keyAt(position))).toList()
+              : host
+                  .disk()
+                  .scan(keyAt(position), keyAt(length), BODIES_A_READ, BYTES_A_READ)
+                  .stream()
+                  .map(Disk.Item::value)
+                  .toList();
+      Invariant.check(!bodies.isEmpty(), "an outbox has no holes");
+      return bodies;
+    }
+
+    private void sealIfReached(Outflow flow, long now) {
+      if (goal == null || (statement != null && statement.length <= position)) {
+        goal = statement;
+      }
+      if (goal != null && goal.length <= position) {
+        if (goal.serial > sealed) {
+          sealed = goal.serial;
+          flow.seal(
+              new Place(lives.current(), position).write(new Out()).raw(goal.text).toBytes(), now);
+        }
+        goal = null;
+      }
+    }
+  }
+}

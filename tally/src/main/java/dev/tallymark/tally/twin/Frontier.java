@@ -1,0 +1,264 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.engine.Engine;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Inlink;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.flow.Forward;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a twin has each depot's log: one link and one coverage for each depot, never one minimum
+ * (I5). It makes cuts of them.
+ */
+final class Frontier {
+  interface Receiver {
+    void take(List<Item> items);
+
+    void moved();
+
+    boolean hasRoom();
+  }
+
+  /** A depot that has been silent this long does not keep a node from serving what it has. */
+  private static final long PATIENCE_MILLIS = 3_000;
+
+  private final Host host;
+  private final int shard;
+  private final int streams;
+  private final Receiver receiver;
+  private final TreeMap<String, Source> sources = new TreeMap<>();
+  private final Map<String, Source> byNode = new HashMap<>();
+  private final Map<Long, Cut> ownCuts = new HashMap<>();
+  private List<Long> programs = List.of();
+  private Fleet fleet;
+  private @Nullable Roster roster;
+  private @Nullable Cut usualCut;
+
+  Frontier(Host host, int shard, Genesis genesis, Receiver receiver) {
+    this.host = host;
+    this.shard = shard;
+    this.receiver = receiver;
+    streams = genesis.schema().streams().size();
+    fleet = genesis.fleet();
+  }
+
+  /** New programs start at the start of every log. */
+  void follow(Fleet newer, List<Long> running) {
+    fleet = newer;
+    if (!running.equals(programs)) {
+      List<Long> added = running.stream().filter(program -> !programs.contains(program)).toList();
+      programs = running;
+      sources.values().forEach(source -> source.reorder(added));
+    }
+    byNode.clear();
+    for (Site site : fleet.sites().values()) {
+      if (site.joinedAt().isPresent()) {
+        enrol(site.depot());
+      }
+      if (sources.get(site.depot()) instanceof Source source) {
+        site.nodes().forEach(node -> byNode.put(node, source));
+      }
+    }
+    sources.values().forEach(Source::link);
+    usualCut = null;
+  }
+
+  void receive(String from, Forward message) {
+    if (byNode.get(from) instanceof Source source) {
+      source.link().receive(from, message);
+    }
+  }
+
+  /** The cut under which the twin has all that the depots derive for the program. */
+  Cut cutOf(long program) {
+    if (usualCut == null) {
+      usualCut = cut(source -> source.coverage.usual());
+      ownCuts.clear();
+      for (Source source : sources.values()) {
+        for (long behind : source.coverage.exceptions().keySet()) {
+          ownCuts.computeIfAbsent(behind, _ -> cut(each -> each.coverage.of(behind)));
+        }
+      }
+    }
+    return ownCuts.getOrDefault(program, usualCut);
+  }
+
+  Roster roster() {
+    if (roster == null) {
+      roster = new Roster(sources.keySet());
+    }
+    return roster;
+  }
+
+  /** The newest close that the twin has heard of, for any program. */
+  Mark markOf(String depot, int stream) {
+    if (!(sources.get(depot) instanceof Source source)) {
+      return Mark.NONE;
+    }
+    Mark newest = source.coverage.usual().mark(stream);
+    for (Reach reach : source.coverage.exceptions().values()) {
+      newest = reach.mark(stream).through() > newest.through() ? reach.mark(stream) : newest;
+    }
+    return newest;
+  }
+
+  /** What the program's candidates that are pending at the depots wait for. */
+  List<Engine.Holdup> holdups(long program) {
+    return sources.values().stream()
+        .flatMap(
+            source ->
+                source.holding.stream()
+                    .filter(holding -> holding.program() == program)
+                    .map(
+                        holding ->
+                            new Engine.Holdup(source.depot, holding.stream(), holding.needed())))
+        .toList();
+  }
+
+  List<Suspended> suspended() {
+    var byProgram = new TreeMap<Long, Suspended>();
+    for (Source source : sources.values()) {
+      for (Suspended at : source.suspended) {
+        byProgram.putIfAbsent(
+            at.program(), new Suspended(at.program(), "at " + source.depot + ", " + at.reason()));
+      }
+    }
+    return List.copyOf(byProgram.values());
+  }
+
+  boolean isCurrent() {
+    return sources.values().stream()
+        .allMatch(source -> source.current || source.link().silentMillis() > PATIENCE_MILLIS);
+  }
+
+  void resume() {
+    sources.values().forEach(source -> source.link().resume());
+  }
+
+  void stop() {
+    sources.values().forEach(source -> source.link().stop());
+  }
+
+  void write(Out out) {
+    out.list(programs, (program, o) -> o.natural(program));
+    out.list(sources.values(), (source, o) -> source.coverage.write(o.text(source.depot)));
+  }
+
+  /** Before it follows. */
+  void restore(In in) {
+    programs = in.list(In::natural);
+    for (int left = in.index(); left > 0; left--) {
+      enrol(in.text()).coverage = Coverage.read(in);
+    }
+  }
+
+  private Source enrol(String depot) {
+    return sources.computeIfAbsent(
+        depot,
+        _ -> {
+          roster = null;
+          return new Source(depot);
+        });
+  }
+
+  private Cut cut(Function<Source, Reach> reachOf) {
+    List<Reach> reaches = sources.values().stream().map(reachOf).toList();
+    long horizon = reaches.stream().mapToLong(Reach::horizon).max().orElseThrow();
+    return new Cut(
+        roster(), streams, horizon, (stream, depot) -> reaches.get(depot).mark(stream).through());
+  }
+
+  private final class Source implements Inlink.Receiver {
+    final String depot;
+    Coverage coverage = Coverage.nothing();
+    boolean current;
+    List<DepotClaim.Holding> holding = List.of();
+    List<Suspended> suspended = List.of();
+    private @Nullable Inlink link;
+
+    Source(String depot) {
+      this.depot = depot;
+    }
+
+    Inlink link() {
+      if (link == null) {
+        link = new Inlink(host, new Route(Route.DEPOT, shard), this);
+      }
+      return link;
+    }
+
+    void reorder(List<Long> added) {
+      coverage.exceptions().keySet().retainAll(programs);
+      added.forEach(program -> coverage.exceptions().put(program, Reach.START));
+      current &= added.isEmpty();
+      if (link != null) {
+        link.reopen();
+      }
+    }
+
+    @Override
+    public byte[] have() {
+      return new Order(programs, coverage).encode();
+    }
+
+    @Override
+    public List<String> speakers() {
+      return fleet.sites().get(depot) instanceof Site site ? site.nodes() : List.of();
+    }
+
+    @Override
+    public boolean take(byte[] body) {
+      receiver.take(Item.readAll(body));
+      return true;
+    }
+
+    @Override
+    public void sealed(byte[] bytes) {
+      DepotClaim claim = DepotClaim.decode(bytes);
+      for (long program : programs) {
+        Invariant.check(
+            claim.coverage().of(program).position() >= coverage.of(program).position(),
+            "a depot's seals never go back");
+      }
+      coverage = claim.coverage();
+      current |= claim.current();
+      holding = claim.holding();
+      suspended = claim.suspended();
+      // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
+      int known = sources.size();
+      coverage.usual().joined().forEach(Frontier.this::enrol);
+      coverage.exceptions().values().forEach(reach -> reach.joined().forEach(Frontier.this::enrol));
+      if (sources.size() > known) {
+        follow(fleet, programs);
+      }
+      usualCut = null;
+      receiver.moved();
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return receiver.hasRoom();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.exchange.Outbox;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Lets an answer leave only behind its evidence: the closes that cover its need, with their counts.
+ * So a node that has an answer can show its seal, whatever has failed since.
+ *
+ * <p>This is also a second check on every answer, apart from the engine's. One that was decided at
+ * a depot or on another shard may come before this twin has heard of the closes, and then it waits.
+ */
+final class Notary {
+  /** {@code progress} is what its program had reached before, and may not pass while it waits. */
+  private record Held(Item.Derived answer, long progress) {}
+
+  private record Close(String depot, int stream) {}
+
+  private final Frontier frontier;
+  private final Outbox answers;
+  private final Map<Long, List<Held>> held = new TreeMap<>();
+  private final Map<Long, Long> reported = new HashMap<>();
+
+  // How far the evidence in the outbox goes: for one depot, and for all depots of a roster.
+  private final Map<Close, Long> shown = new HashMap<>();
+  private final Map<Integer, Long> shownForAll = new HashMap<>();
+  private int rosterSize;
+
+  Notary(Frontier frontier, Outbox answers) {
+    this.frontier = frontier;
+    this.answers = answers;
+  }
+
+  void add(Item.Derived answer) {
+    if (!release(answer)) {
+      hold(new Held(answer, reported.getOrDefault(answer.program(), Time.NEVER)));
+    }
+  }
+
+  /** To be called when the frontier has moved. */
+  void retry() {
+    held.values().forEach(waiting -> waiting.removeIf(one -> release(one.answer)));
+    held.values().removeIf(List::isEmpty);
+  }
+
+  /** How much of its engines' progress a program may report. */
+  long progress(long program, long evaluated) {
+    long through =
+        held.get(program) instanceof List<Held> waiting
+            ? Math.min(evaluated, waiting.getFirst().progress)
+            : evaluated;
+    reported.put(program, through);
+    return through;
+  }
+
+  void forget(long program) {
+    held.remove(program);
+    reported.remove(program);
+  }
+
+  /** Shows every newest close, so that a seal made by a twin that is lost can be shown as well. */
+  void showAll(int streams) {
+    for (String depot : frontier.roster().names()) {
+      for (int stream = 0; stream < streams; stream++) {
+        show(depot, stream, frontier.markOf(depot, stream).through());
+      }
+    }
+  }
+
+  void write(Out out) {
+    var items = new Out();
+    held.values().forEach(waiting -> waiting.forEach(one -> one.answer.write(items)));
+    out.bytes(items.toBytes());
+  }
+
+  void restore(In in) {
+    Item.readAll(in.bytes()).forEach(item -> hold(new Held((Item.Derived) item, Time.NEVER)));
+  }
+
+  private void hold(Held one) {
+    held.computeIfAbsent(one.answer.program(), _ -> new ArrayList<>()).add(one);
+  }
+
+  private boolean release(Item.Derived answer) {
+    Need need = answer.tuple().need();
+    if (!need.parts().isEmpty() && !frontier.cutOf(answer.program()).covers(need)) {
+      return false;
+    }
+    need.parts().forEach(this::show);
+    answers.add(answer);
+    return true;
+  }
+
+  private void show(Need.Part part) {
+    if (part.depots() instanceof Depots.Named(var names)) {
+      names.forEach(depot -> show(depot, part.stream(), part.through()));
+      return;
+    }
+    if (rosterSize != frontier.roster().size()) {
+      rosterSize = frontier.roster().size();
+      shownForAll.clear();
+    }
+    if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
+      long least = Time.FOR_EVER;
+      for (String depot : frontier.roster().names()) {
+        least = Math.min(least, show(depot, part.stream(), part.through()));
+      }
+      shownForAll.put(part.stream(), least);
+    }
+  }
+
+  /** Returns how far the depot's evidence goes now. */
+  private long show(String depot, int stream, long through) {
+    var close = new Close(depot, stream);
+    long known = shown.getOrDefault(close, Time.NEVER);
+    Mark mark = known >= through ? Mark.NONE : frontier.markOf(depot, stream);
+    if (mark.through() <= known) {
+      return known;
+    }
+    answers.add(new Item.Evidence(depot, stream, mark));
+    shown.put(close, mark.through());
+    return mark.through();
+  }
+}

@@ -1,0 +1,341 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Blob;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.exchange.Finished;
+import dev.tallymark.tally.exchange.Inbox;
+import dev.tallymark.tally.exchange.Outbox;
+import dev.tallymark.tally.exchange.Report;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One of the two copies of a shard. It takes tuples and seals from the depots and from other
+ * shards, runs the engines, and sends on what they derive. It never talks to its twin about that:
+ * both say only what stays true, so a receiver may listen to either.
+ *
+ * <p>All its state follows from the depots' logs. The checkpoint only saves time.
+ */
+public final class Twin {
+  private static final Logger LOG = LoggerFactory.getLogger(Twin.class);
+
+  /** Hundreds of seals come at once, and one cut can serve for many of them. */
+  private static final long CUT_MILLIS = 2;
+
+  private static final long HEARTBEAT_MILLIS = 1_000;
+  private static final long CHECKPOINT_MILLIS = 10_000;
+
+  /** The time between checkpoints, as a multiple of the time that the last one took. */
+  private static final long CHECKPOINT_REST = 50;
+
+  /** Tuples that the engines have yet to work through, beyond which senders get no credit. */
+  private static final long MAX_BACKLOG = 200_000;
+
+  private final Host host;
+  private final int shard;
+  private final Genesis genesis;
+  private final Frontier frontier;
+  private final Inbox inbox;
+  private final Evaluations evaluations;
+  private final List<Outbox> toShards = new ArrayList<>();
+  private final Outbox toAnswers;
+  private final Notary notary;
+  private final Blob checkpoint;
+  private final Alarm turn;
+  private final Alarm heartbeat;
+
+  // Engines send into this, so that a failing disk is never taken for a failing program.
+  private final List<Runnable> leaving = new ArrayList<>();
+
+  private Fleet fleet;
+  private List<Long> programs = List.of();
+  private boolean sealsMoved = true;
+  private long cutDue;
+  private boolean caughtUp;
+  private boolean congested;
+  private boolean unsaved;
+  private long checkpointDue;
+
+  public Twin(
+      Host host, int shard, Genesis genesis, Fleet fleet, Function<Deployment, Planned> plans) {
+    this.host = host;
+    this.shard = shard;
+    this.genesis = genesis;
+    this.fleet = fleet;
+    turn = new Alarm(host.clock(), this::turn);
+    heartbeat = new Alarm(host.clock(), this::beat);
+    frontier = new Frontier(host, shard, genesis, new FromDepots());
+    inbox = new Inbox(host, shard, new FromShards());
+    evaluations = new Evaluations(plans, (planned, item) -> leaving.add(() -> send(planned, item)));
+    checkpoint = new Blob(host.disk(), keyOf(shard));
+    Optional<In> saved = checkpoint.read(this::restoreEvaluations);
+    int shards = fleet.shards().size();
+    for (int to = 0; shards > 1 && to < shards; to++) {
+      toShards.add(new Outbox(host, new Route(shard, to), saved.map(In::natural).orElse(0L)));
+    }
+    toAnswers =
+        new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
+    notary = new Notary(frontier, toAnswers);
+    if (saved.isPresent()) {
+      frontier.restore(saved.get());
+      inbox.restore(saved.get());
+      notary.restore(saved.get());
+    }
+    programs = evaluations.ids();
+    // Twins that saved at the same moment would both be late at once.
+    checkpointDue = now() + host.random().nextLong(CHECKPOINT_MILLIS);
+    follow(fleet);
+    heartbeat.within(HEARTBEAT_MILLIS);
+  }
+
+  /** Frees the disk of a shard that has moved elsewhere. */
+  public static void erase(Disk disk, int shard) {
+    byte[] outboxes = Outbox.keyOf(shard).toBytes();
+    if (!disk.scan(outboxes, Space.after(outboxes), 1, 1).isEmpty()) {
+      disk.write(new Batch().deletePrefix(keyOf(shard)).deletePrefix(outboxes));
+    }
+  }
+
+  public void follow(Fleet newer) {
+    fleet = newer;
+    evaluations.follow(fleet);
+    reorder();
+    for (int to = 0; to < toShards.size(); to++) {
+      toShards.get(to).serve(fleet.shards().get(to));
+    }
+    toAnswers.serve(fleet.tallies());
+    inbox.listenTo(toShards.isEmpty() ? List.of() : fleet.shards());
+    moved();
+  }
+
+  public void receive(int sender, String from, Forward message) {
+    if (sender == Route.DEPOT) {
+      frontier.receive(from, message);
+    } else {
+      inbox.receive(sender, from, message);
+    }
+  }
+
+  public void receive(int receiver, String from, Reply reply) {
+    (receiver == Route.ANSWERS ? toAnswers : toShards.get(receiver)).receive(from, reply);
+  }
+
+  /**
+   * Who holds the program's candidates back, here or at the depots. Empty if it is unknown here.
+   */
+  public Optional<List<Tally.Waiting>> waiting(long program) {
+    if (program > evaluations.version()) {
+      return Optional.empty();
+    }
+    Cut cut = frontier.cutOf(program);
+    Stream<Engine.Holdup> here =
+        evaluations.get(program).stream().flatMap(evaluation -> evaluation.holdups(cut));
+    return Optional.of(
+        Stream.concat(here, frontier.holdups(program).stream())
+            .map(
+                holdup ->
+                    new Tally.Waiting(
+                        holdup.depot(),
+                        genesis.schema().streams().get(holdup.stream()).name(),
+                        cut.through(holdup.stream(), holdup.depot()),
+                        holdup.needed()))
+            .toList());
+  }
+
+  public void stop() {
+    turn.stop();
+    heartbeat.stop();
+    frontier.stop();
+    inbox.listenTo(List.of());
+    outboxes().forEach(outbox -> outbox.serve(List.of()));
+  }
+
+  private void turn() {
+    if (sealsMoved && now() >= cutDue) {
+      sealsMoved = false;
+      cutDue = now() + CUT_MILLIS;
+      evaluations
+          .all()
+          .forEach(evaluation -> evaluation.advance(frontier.cutOf(evaluation.program().id())));
+      notary.retry();
+    }
+    boolean atRest = evaluations.work();
+    leaving.forEach(Runnable::run);
+    leaving.clear();
+    if (evaluations.all().size() != programs.size()) {
+      reorder();
+    }
+    if (atRest && unsaved && now() >= checkpointDue) {
+      notary.showAll(genesis.schema().streams().size());
+      state(atRest);
+      save();
+    } else {
+      state(atRest);
+    }
+    if (congested && evaluations.backlog() < MAX_BACKLOG) {
+      congested = false;
+      frontier.resume();
+      inbox.resume();
+    }
+    if (!atRest || sealsMoved) {
+      turn.by(atRest ? cutDue : now());
+    }
+  }
+
+  private void send(Planned planned, Item.Derived item) {
+    Send send = planned.send(item.stage(), item.send());
+    if (send instanceof Send.Answer) {
+      notary.add(item);
+    } else {
+      planned.route(send, item.tuple(), to -> toShards.get(to).add(item));
+    }
+  }
+
+  /** Seals what the engines have finished. Their tuples are in the outboxes by now. */
+  private void state(boolean atRest) {
+    if (!toShards.isEmpty()) {
+      byte[] finished =
+          Finished.encode(evaluations.all().stream().flatMap(Evaluation::finished).toList());
+      toShards.forEach(outbox -> outbox.state(finished));
+    }
+    var progress = new ArrayList<Report.Progress>();
+    for (Evaluation evaluation : evaluations.all()) {
+      long program = evaluation.program().id();
+      progress.add(new Report.Progress(program, notary.progress(program, evaluation.progress())));
+    }
+    List<Suspended> suspended =
+        Stream.concat(evaluations.suspended().stream(), frontier.suspended().stream()).toList();
+    caughtUp = caughtUp || (atRest && !sealsMoved && frontier.isCurrent());
+    toAnswers.state(new Report(evaluations.version(), caughtUp, progress, suspended).encode());
+  }
+
+  private void reorder() {
+    List<Long> running = evaluations.ids();
+    programs.stream().filter(program -> !running.contains(program)).forEach(notary::forget);
+    caughtUp &= programs.containsAll(running);
+    programs = running;
+    frontier.follow(fleet, programs);
+  }
+
+  private void beat() {
+    outboxes().forEach(Outbox::repeat);
+    turn.within(0);
+    heartbeat.within(HEARTBEAT_MILLIS);
+  }
+
+  /** The engines, what they were given and what they sent, all as of one moment (I4). */
+  private void save() {
+    long start = now();
+    var places = new Out();
+    outboxes().forEach(outbox -> places.natural(outbox.length()));
+    frontier.write(places);
+    inbox.write(places);
+    notary.write(places);
+    checkpoint.write(
+        Stream.concat(Stream.of(out -> out.write(places.toBytes())), evaluations.sections())
+            .toList());
+    // Nothing waits for this. It bounds what a power cut makes the twin do again.
+    host.disk().sync(() -> {});
+    unsaved = false;
+    checkpointDue = now() + Math.max(CHECKPOINT_MILLIS, CHECKPOINT_REST * (now() - start));
+    LOG.debug("saved shard {} in {} ms", shard, now() - start);
+  }
+
+  private In restoreEvaluations(Iterator<InputStream> sections) throws IOException {
+    var places = new In(sections.next().readAllBytes());
+    evaluations.restore(sections);
+    return places;
+  }
+
+  private Stream<Outbox> outboxes() {
+    return Stream.concat(toShards.stream(), Stream.of(toAnswers));
+  }
+
+  private boolean take(List<Item> items) {
+    unsaved = true;
+    turn.within(0);
+    return evaluations.take(items);
+  }
+
+  private void moved() {
+    sealsMoved = true;
+    turn.by(cutDue);
+  }
+
+  private boolean hasRoom() {
+    congested |= evaluations.backlog() >= MAX_BACKLOG;
+    return !congested;
+  }
+
+  private long now() {
+    return host.clock().steadyMillis();
+  }
+
+  private static byte[] keyOf(int shard) {
+    return Space.SHARD.key().fixed(shard).toBytes();
+  }
+
+  private final class FromDepots implements Frontier.Receiver {
+    @Override
+    public void take(List<Item> items) {
+      Invariant.check(Twin.this.take(items), "a depot sends only for programs that were ordered");
+    }
+
+    @Override
+    public void moved() {
+      unsaved = true;
+      Twin.this.moved();
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return Twin.this.hasRoom();
+    }
+  }
+
+  private final class FromShards implements Inbox.Receiver {
+    @Override
+    public boolean take(List<Item> items) {
+      return Twin.this.take(items);
+    }
+
+    @Override
+    public void sealed(int sender, In statement) {
+      evaluations.sealed(sender, Finished.read(statement));
+      moved();
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return Twin.this.hasRoom();
+    }
+  }
+}
