@@ -1,0 +1,160 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.FakeCatalog;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.TallyNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A small Northgate fleet of production nodes, for tests that spell out one execution. */
+final class ScriptedFleet {
+  static final long HOUR = 3_600_000;
+
+  private static final Path NORTHGATE =
+      Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
+  private static final Schema SCHEMA =
+      Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  final World world = new World(1);
+  final FakeCatalog catalog;
+  private final Genesis genesis;
+  private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
+  private final Map<String, Machine<TallyNode>> tallies = new TreeMap<>();
+
+  /** Every depot is a stop of route {@code r}. */
+  ScriptedFleet(int depots, int tallyNodes, int shards) {
+    Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
+    List<byte[]> stops =
+        fleet.sites().keySet().stream().map(depot -> Values.encode(List.of("r", depot))).toList();
+    genesis =
+        new Genesis(
+            SCHEMA, Map.of("route_stop", stops, "region", List.of()), OptionalLong.empty(), fleet);
+    catalog = new FakeCatalog(world, genesis);
+    fleet.sites().keySet().forEach(this::startDepot);
+    fleet
+        .tallies()
+        .forEach(
+            name ->
+                tallies.put(
+                    name,
+                    world.start(name, host -> new TallyNode(host, genesis, catalog.at(host)))));
+    settle();
+  }
+
+  static String example(String program) {
+    return read("programs/" + program + ".dl");
+  }
+
+  static List<String> site(String depot) {
+    return SmallFleet.nodes(depot, 0);
+  }
+
+  void startDepot(String depot) {
+    site(depot)
+        .forEach(
+            name ->
+                members.put(
+                    name,
+                    world.start(name, host -> new DepotNode(host, genesis, catalog.at(host)))));
+  }
+
+  Machine<TallyNode> tally(String name) {
+    return requireNonNull(tallies.get(name));
+  }
+
+  Deployment deploy(String name, String source) {
+    catalog.apply(new Change.AddProgram(name, source, 0, true));
+    settle();
+    return requireNonNull(catalog.fleet().programs().get(name));
+  }
+
+  /** A scan on route {@code r} that was due at time 0. */
+  void scan(String parcel, String depot, long at, String status) {
+    byte[] row = Values.encode(List.of(parcel, depot, at, "r", status, 0L, "a signer"));
+    call(depot, (node, done) -> node.append(0, List.of(row), false, done), Depot.Acked.class);
+  }
+
+  void close(long through, String... depots) {
+    List<Integer> streams = IntStream.range(0, SCHEMA.streams().size()).boxed().toList();
+    for (String depot : depots) {
+      call(depot, (node, done) -> node.close(through, streams, done), Depot.Closed.class);
+    }
+  }
+
+  /** Lets everything happen that can. */
+  void settle() {
+    world.run(5_000);
+  }
+
+  List<Tally.Event> events(String node, Deployment program, Optional<String> cursor) {
+    Tally.Subscription subscription = tally(node).node().subscribe(program, cursor, () -> {});
+    List<Tally.Event> events = subscription.poll(Integer.MAX_VALUE);
+    subscription.cancel();
+    return events;
+  }
+
+  /** The rows that a node has, once everything has happened that can. */
+  List<List<Object>> answers(String node, Deployment program) {
+    settle();
+    return rowsOf(events(node, program, Optional.empty()));
+  }
+
+  static List<List<Object>> rowsOf(List<Tally.Event> events) {
+    return events.stream()
+        .filter(Tally.Answer.class::isInstance)
+        .map(event -> Values.decode(((Tally.Answer) event).values()))
+        .toList();
+  }
+
+  private void call(
+      String depot, BiConsumer<Depot, Consumer<Depot.Reply>> request, Class<?> success) {
+    var replies = new ArrayList<Depot.Reply>();
+    long deadline = world.now() + PATIENCE_MILLIS;
+    while (replies.stream().noneMatch(success::isInstance)) {
+      assertThat(world.now())
+          .as("waiting for %s, which said %s", depot, replies)
+          .isLessThan(deadline);
+      replies.clear();
+      requireNonNull(members.get(site(depot).getFirst()))
+          .call(node -> request.accept(node, replies::add));
+      world.runUntil(() -> !replies.isEmpty(), PATIENCE_MILLIS);
+      world.run(10);
+    }
+  }
+
+  private static String read(String file) {
+    try {
+      return Files.readString(NORTHGATE.resolve(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
