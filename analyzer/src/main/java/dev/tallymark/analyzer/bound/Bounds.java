@@ -178,7 +178,7 @@ public final class Bounds {
           if (inference.target.unit instanceof Floor floor) {
             term = term.floor(floor.width());
           }
-          offer(inference.target, new Bound(term, used));
+          offer(inference.target, new Bound(shortened(term), used));
         } catch (ArithmeticException tooLarge) {
           // Leaving a bound out is always safe.
         }
@@ -217,12 +217,19 @@ public final class Bounds {
         for (int i = 0; i < choice.size(); i++) {
           term = term.plus(choice.get(i).term.times(Math.abs(factors.get(i))));
         }
-        found.add(new Bound(term, union(choice)));
+        found.add(new Bound(shortened(term), union(choice)));
       } catch (ArithmeticException tooLarge) {
         // Leaving a bound out is always safe.
       }
     }
     return found;
+  }
+
+  /** A long chain of buckets gives up its exactness, and stays a bound. */
+  private static Linear shortened(Linear term) {
+    return term.size() <= MAX_SIZE || term.relaxed().equals(term)
+        ? term
+        : shortened(term.relaxed());
   }
 
   private static List<List<Bound>> choices(List<List<Bound>> options) {

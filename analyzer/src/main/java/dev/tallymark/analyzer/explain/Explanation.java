@@ -20,7 +20,7 @@ public record Explanation(
   /**
    * @param coordination the widest need of the points that its answers pass: {@code none}, {@code
    *     depot}, {@code group} or {@code fleet}
-   * @param needs over the output's columns where they show the need, else over a rule's variables
+   * @param needs those of the points beneath it, each over the variables of its own rule
    */
   public record Output(String coordination, List<Need> needs) {}
 

@@ -68,10 +68,12 @@ public final class Printer {
         return millis / unit.millis() + unit.suffix();
       }
     }
-    for (int less = 1; less < 10 && millis > 0 && millis < Long.MAX_VALUE - less; less++) {
-      if ((millis + less) % 1_000 == 0) {
-        return duration(millis + less) + " - " + less + "ms";
-      }
+    if (millis > 1_000 && millis % 1_000 < 10) {
+      return duration(millis - millis % 1_000) + " + " + millis % 1_000 + "ms";
+    }
+    if (millis > 0 && millis % 1_000 > 990) {
+      long less = 1_000 - millis % 1_000;
+      return duration(millis + less) + " - " + less + "ms";
     }
     return millis + "ms";
   }
@@ -136,7 +138,10 @@ public final class Printer {
         && call.arguments().getFirst().type() == Type.TIME
         && right instanceof Term.Numeric amount) {
       String text = duration(amount.bits());
-      return call.functor() == Functor.SUBTRACT ? text.replace(" - ", " + ") : text;
+      if (call.functor() == Functor.ADD) {
+        return text;
+      }
+      return text.contains(" - ") ? text.replace(" - ", " + ") : text.replace(" + ", " - ");
     }
     return print(right, infix.precedence() + 1);
   }

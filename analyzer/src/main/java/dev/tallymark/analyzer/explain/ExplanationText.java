@@ -1,0 +1,103 @@
+package dev.tallymark.analyzer.explain;
+
+import dev.tallymark.analyzer.explain.Explanation.Export;
+import dev.tallymark.analyzer.explain.Explanation.Kept;
+import dev.tallymark.analyzer.explain.Explanation.Need;
+import dev.tallymark.analyzer.explain.Explanation.Output;
+import dev.tallymark.analyzer.explain.Explanation.RuleReport;
+import dev.tallymark.analyzer.explain.Explanation.Subgoal;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Lays an {@link Explanation} out for a terminal. */
+public final class ExplanationText {
+  private static final int WIDTH = 100;
+
+  private final StringBuilder out = new StringBuilder();
+
+  private ExplanationText() {}
+
+  public static String render(Explanation explanation) {
+    var text = new ExplanationText();
+    text.section(
+        "Outputs", explanation.outputs().entrySet(), e -> text.output(e.getKey(), e.getValue()));
+    text.section("Rules", explanation.rules(), text::rule);
+    text.section("What leaves the depots", explanation.leaves(), text::export);
+    text.section("What is kept", explanation.state(), text::kept);
+    if (!explanation.warnings().isEmpty()) {
+      text.section("Warnings", explanation.warnings(), warning -> text.line(1, warning));
+    }
+    return text.out.toString();
+  }
+
+  private <T> void section(String title, Collection<T> items, Consumer<T> show) {
+    out.append(out.isEmpty() ? "" : "\n").append(title).append('\n');
+    if (items.isEmpty()) {
+      line(1, "none");
+    }
+    items.forEach(show);
+  }
+
+  private void output(String name, Output output) {
+    String summary =
+        switch (output.coordination()) {
+          case "depot" -> "each answer waits for the depots that it names, and no others";
+          case "group" -> "each answer waits for a group of depots";
+          case "fleet" -> "each answer waits for the whole fleet";
+          default -> "answers stream, and wait for no one";
+        };
+    line(1, "%s: %s (coordination: %s)".formatted(name, summary, output.coordination()));
+  }
+
+  private void rule(RuleReport rule) {
+    line(1, "line " + rule.line() + ": " + rule.text());
+    if (rule.points().isEmpty()) {
+      line(2, "streams: more facts can only add to what it derives");
+    }
+    rule.points().forEach(this::subgoal);
+    line(
+        2,
+        rule.runs().isEmpty()
+            ? "runs as part of the rules that use it, if any"
+            : "runs " + String.join(", then ", rule.runs()));
+  }
+
+  private void subgoal(Subgoal subgoal) {
+    line(2, (subgoal.needs().isEmpty() ? "does not wait at " : "waits at ") + subgoal.text());
+    line(3, "because " + subgoal.why());
+    for (Need need : subgoal.needs()) {
+      line(3, "until " + Words.sentence(need.depots(), need.stream(), need.through()));
+      line(4, "for " + need.because());
+    }
+  }
+
+  private void export(Export export) {
+    line(1, signature(export.relation(), export.columns()) + ", to be held " + export.to());
+  }
+
+  private void kept(Kept kept) {
+    line(1, signature(kept.relation(), kept.columns()) + ", " + kept.where());
+    line(2, kept.until());
+  }
+
+  private static String signature(String relation, List<String> columns) {
+    return relation + "(" + String.join(", ", columns) + ")";
+  }
+
+  /** Wraps at spaces, and indents what it carries over further than any line below it. */
+  private void line(int depth, String text) {
+    var line = new StringBuilder("  ".repeat(depth));
+    boolean empty = true;
+    for (String word : text.split(" ", -1)) {
+      if (!empty && line.length() + 1 + word.length() > WIDTH) {
+        out.append(line).append('\n');
+        line = new StringBuilder("  ".repeat(depth + 4));
+        empty = true;
+      }
+      line.append(empty ? "" : " ").append(word);
+      empty = false;
+    }
+    out.append(line).append('\n');
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tallymark.analyzer.explain;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.explain.Explanation.Need;
+import dev.tallymark.analyzer.explain.Explanation.Subgoal;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Describes what each point waits for, and why. */
+final class PointReports {
+  private final Analysis analysis;
+  private final Needs needs;
+
+  PointReports(Analysis analysis) {
+    this.analysis = analysis;
+    this.needs = analysis.needs();
+  }
+
+  /** One report for each written subgoal: a state read, for one, has become two points. */
+  List<Subgoal> of(List<Analysis.Verdict> verdicts) {
+    var written = new LinkedHashMap<List<Object>, List<Analysis.Verdict>>();
+    for (Analysis.Verdict verdict : verdicts) {
+      written
+          .computeIfAbsent(
+              List.of(verdict.point().span(), verdict.getClass()), _ -> new ArrayList<>())
+          .add(verdict);
+    }
+    return written.values().stream().map(this::describe).toList();
+  }
+
+  /** What these points wait for together, each wait once. */
+  List<Need> needs(List<Analysis.Verdict> verdicts) {
+    var distinct = new LinkedHashMap<List<String>, Need>();
+    for (Analysis.Verdict verdict : verdicts) {
+      if (verdict instanceof Analysis.Waits(var rule, var point, _)) {
+        for (Needs.Reason reason :
+            needs.reasons(point.body(), new LinkedHashSet<>(point.outer()))) {
+          Need need = need(rule, reason);
+          distinct.putIfAbsent(List.of(need.stream(), need.depots(), need.through()), need);
+        }
+      }
+    }
+    return List.copyOf(distinct.values());
+  }
+
+  private Subgoal describe(List<Analysis.Verdict> verdicts) {
+    Analysis.Verdict verdict = verdicts.getFirst();
+    String text = Words.quote(verdict.point().span());
+    int line = Diagnostics.line(verdict.point().span());
+    return switch (verdict) {
+      case Analysis.Timeless _ ->
+          new Subgoal(text, line, "static", "it reads only relations that never change", List.of());
+      case Analysis.Streams _ ->
+          new Subgoal(text, line, "streams", "more facts cannot undo this threshold", List.of());
+      case Analysis.Waits waits -> new Subgoal(text, line, "waits", why(waits), needs(verdicts));
+    };
+  }
+
+  private String why(Analysis.Waits waits) {
+    String reason =
+        waits.point() instanceof Literal.Negation
+            ? "a fact that has not arrived yet could make it false"
+            : "a fact that has not arrived yet could change its value";
+    int own = needs.dependencies().componentOf(waits.rule().head().relation());
+    boolean recursive =
+        Literals.atoms(waits.point().body()).stream()
+            .anyMatch(atom -> needs.dependencies().componentOf(atom.relation()) == own);
+    return recursive
+        ? reason + ", and so could an earlier answer: they are decided in order of time"
+        : reason;
+  }
+
+  private Need need(Rule rule, Needs.Reason reason) {
+    Wait wait = reason.waitFor();
+    Span source = reason.source().span();
+    return new Need(
+        Words.stream(wait),
+        Coordination.of(wait).word(),
+        Words.depots(wait),
+        Words.through(wait.through().stream().map(time -> plain(time, rule)).toList()),
+        "%s on line %d".formatted(Words.quote(source), Diagnostics.line(source)));
+  }
+
+  /** Writes {@code w} for {@code bucket(w, 1h)} where the rule shows that to be the same. */
+  private Term plain(Term time, Rule rule) {
+    Linear plain = Linear.of(time);
+    for (var part : Linear.of(time).parts().entrySet()) {
+      if (part.getKey() instanceof Linear.Floor(var inner, var width)) {
+        Linear bucket = inner.floor(width);
+        // The inside may be a multiple of the width, or just short of one, as `w - 1` is.
+        for (long gap : new long[] {0, Math.floorMod(inner.constant(), width)}) {
+          Linear exact = inner.plus(-gap);
+          if (analysis.needs().proves(rule.body(), exact.toTerm(), exact.floor(width).toTerm())) {
+            plain = plain.plus(exact.minus(bucket).times(part.getValue()));
+            break;
+          }
+        }
+      }
+    }
+    return plain.toTerm();
+  }
+}
