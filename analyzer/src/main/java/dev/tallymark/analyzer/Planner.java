@@ -10,7 +10,9 @@ import dev.tallymark.analyzer.privacy.Privacy;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.DropUnused;
+import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.rewrite.StreamThresholds;
@@ -49,7 +51,8 @@ public final class Planner {
   private static Plan plan(Draft draft, Analysis analysis, Layout layout, Namespace names) {
     Program program = analysis.program();
     Draft monotone = StreamThresholds.apply(draft, analysis, names);
-    var steps = new ArrayList<>(SplitAtPoints.apply(monotone, analysis.needs(), names));
+    Draft demanded = PushDemand.apply(LinearizeClosures.apply(monotone, names), names);
+    var steps = new ArrayList<>(SplitAtPoints.apply(demanded, analysis.needs(), names));
     var answers = new ArrayList<String>();
     for (String output : program.outputs()) {
       if (program.relation(output).kind() instanceof Relation.Derived) {

@@ -87,6 +87,7 @@ public final class Placement {
   }
 
   private List<Stage> build(List<Outline> outlines, Division division, boolean fleet) {
+    SendOnce.apply(outlines, division.ambient(), names);
     var builder = new StageBuilder(outlines, division.ambient(), needLiterals, names);
     return IntStream.range(0, outlines.size())
         .mapToObj(stage -> builder.build(outlines.get(stage), fleet && stage == 0))

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A program's relations, and names for those that the planner makes up. It only grows. */
@@ -55,6 +56,17 @@ public final class Namespace {
   public Atom declare(String name, Collection<Variable> row, List<Literal> body, Span span) {
     return new Atom(
         declare(name, columns(row, body), new Relation.Derived(), span), List.copyOf(row), span);
+  }
+
+  /** The body's only atom, if it is derived and already has just these variables. */
+  public Optional<Atom> holding(Collection<Variable> row, List<Literal> body) {
+    return body.size() == 1
+            && body.getFirst() instanceof Atom atom
+            && relation(atom.relation()).kind() instanceof Relation.Derived
+            && atom.arguments().size() == row.size()
+            && atom.arguments().containsAll(row)
+        ? Optional.of(atom)
+        : Optional.empty();
   }
 
   /** Adds a derived relation with the columns of another. */

@@ -7,7 +7,6 @@ import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Point;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -125,12 +124,9 @@ public final class SplitAtPoints {
   }
 
   private Atom candidates(Clause clause, List<Literal> body, List<Variable> live) {
-    if (body.size() == 1
-        && body.getFirst() instanceof Atom atom
-        && names.relation(atom.relation()).kind() instanceof Relation.Derived
-        && atom.arguments().size() == live.size()
-        && atom.arguments().containsAll(live)) {
-      return atom;
+    Optional<Atom> present = names.holding(live, body);
+    if (present.isPresent()) {
+      return present.get();
     }
     Atom candidate = names.declare(clause.name("candidates"), live, body, clause.span());
     steps.add(new Step.Join(candidate, List.copyOf(body)));

@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -121,8 +122,8 @@ public final class StreamThresholds {
     }
     var member = new LinkedHashSet<>(count.outer());
     member.addAll(count.over());
-    Atom members = names.declare(clause.name("members"), member, body, clause.span());
-    open.add(clause.part(members, body));
+    Atom members =
+        names.holding(member, body).orElseGet(() -> define(clause, "members", member, body));
 
     var row = new ArrayList<>(count.outer());
     row.add(names.fresh("count", count.result().type()));
@@ -146,9 +147,13 @@ public final class StreamThresholds {
                       && !literal.equals(count)
                       && !schedule.bound().containsAll(missing)));
     }
-    Atom context = names.declare(clause.name("asked"), count.outer(), body, clause.span());
-    open.add(clause.part(context, body));
-    return context;
+    return define(clause, "asked", count.outer(), body);
+  }
+
+  private Atom define(Clause clause, String purpose, Collection<Variable> row, List<Literal> body) {
+    Atom head = names.declare(clause.name(purpose), row, body, clause.span());
+    open.add(clause.part(head, body));
+    return head;
   }
 
   private static Term number(long value) {

@@ -1,0 +1,175 @@
+package dev.tallymark.analyzer.place;
+
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Stops sending what the receiver can derive from something else that it gets by the same key.
+ *
+ * <p>In {@code missing} nearly every scan is both a candidate and a witness against earlier ones.
+ * The shard makes the witness from the candidate, and only delivery scans travel as witnesses.
+ */
+final class SendOnce {
+  private final List<Outline> outlines;
+  private final Outline sender;
+  private final Feeds feeds;
+
+  private SendOnce(List<Outline> outlines, Outline sender, Feeds feeds) {
+    this.outlines = outlines;
+    this.sender = sender;
+    this.feeds = feeds;
+  }
+
+  static void apply(List<Outline> outlines, List<Step> ambient, Namespace names) {
+    var all = new ArrayList<>(ambient);
+    outlines.forEach(outline -> all.addAll(outline.steps));
+    Feeds feeds = Feeds.of(Steps.program(all, names));
+    for (Outline sender : outlines) {
+      var pass = new SendOnce(outlines, sender, feeds);
+      for (Step step : List.copyOf(sender.steps)) {
+        if (step instanceof Step.Join join && pass.onlySent(join) && !pass.moveToReceivers(join)) {
+          pass.sendTheRest(join);
+        }
+      }
+    }
+  }
+
+  /** Whether the step's results are sent on and have no other use or source in its stage. */
+  private boolean onlySent(Step.Join join) {
+    String relation = join.head().relation();
+    return !sends(relation).isEmpty()
+        && !sender.received.contains(relation)
+        && definitions(relation) == 1
+        && sender.steps.stream().noneMatch(step -> Steps.inputs(step).contains(relation));
+  }
+
+  /** A step that takes each tuple of a sent relation alone can as well run where that arrives. */
+  private boolean moveToReceivers(Step.Join join) {
+    List<Literal> changing = join.body().stream().filter(l -> !feeds.fixed(l)).toList();
+    if (changing.size() != 1
+        || !(changing.getFirst() instanceof Atom input)
+        || !travelsWith(join.head(), input)) {
+      return false;
+    }
+    for (Send.ByKey send : keyed(join.head().relation())) {
+      sender.sends.remove(send);
+      outlines.get(send.stage()).received.remove(send.relation());
+      outlines.get(send.stage()).steps.add(join);
+    }
+    sender.steps.remove(join);
+    return true;
+  }
+
+  /** If another sent relation has the columns for the facts that pass a test, send the others. */
+  private void sendTheRest(Step.Join join) {
+    if (join.body().size() != 1 || !(join.body().getFirst() instanceof Atom all) || !plain(all)) {
+      return;
+    }
+    for (Step other : sender.steps) {
+      if (other instanceof Step.Join(var head, var body)
+          && body.size() == 2
+          && body.get(0) instanceof Atom some
+          && body.get(1) instanceof Comparison test
+          && some.relation().equals(all.relation())
+          && plain(some)
+          && plain(head)
+          && Variables.of(some).containsAll(Variables.of(test))
+          && definitions(head.relation()) == 1
+          && !sender.received.contains(head.relation())
+          && !derivedElsewhere(head.relation())) {
+        var same = Substitution.by(v -> all.arguments().get(some.arguments().indexOf(v)));
+        Atom passed = same.apply(head);
+        Optional<Comparison> failed = opposite((Comparison) same.apply(test));
+        if (failed.isPresent()
+            && Variables.of(passed).containsAll(Variables.of(join.head()))
+            && travelsWith(join.head(), passed)) {
+          sender.steps.set(
+              sender.steps.indexOf(join), new Step.Join(join.head(), List.of(all, failed.get())));
+          for (Send.ByKey send : keyed(join.head().relation())) {
+            outlines.get(send.stage()).steps.add(new Step.Join(join.head(), List.of(passed)));
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  /** Whether the input goes to each stage and shard that the result would go to. */
+  private boolean travelsWith(Atom result, Atom input) {
+    List<Send.ByKey> keyed = keyed(result.relation());
+    return keyed.size() == sends(result.relation()).size()
+        && keyed.stream()
+            .allMatch(
+                send ->
+                    keyed(input.relation()).stream()
+                        .anyMatch(
+                            other ->
+                                other.stage() == send.stage()
+                                    && key(input, other).equals(key(result, send))));
+  }
+
+  private static List<Term> key(Atom atom, Send.ByKey send) {
+    return send.key().stream().map(atom.arguments()::get).toList();
+  }
+
+  /** The test that holds exactly when this one does not. A computed or float operand has none. */
+  private static Optional<Comparison> opposite(Comparison test) {
+    if (Stream.of(test.left(), test.right())
+        .anyMatch(side -> side instanceof Term.Call || side.type() == Type.FLOAT)) {
+      return Optional.empty();
+    }
+    Optional<Operator> opposite =
+        switch (test.operator()) {
+          case EQUAL -> Optional.of(Operator.NOT_EQUAL);
+          case NOT_EQUAL -> Optional.of(Operator.EQUAL);
+          case LESS -> Optional.of(Operator.GREATER_OR_EQUAL);
+          case LESS_OR_EQUAL -> Optional.of(Operator.GREATER);
+          case GREATER -> Optional.of(Operator.LESS_OR_EQUAL);
+          case GREATER_OR_EQUAL -> Optional.of(Operator.LESS);
+          default -> Optional.empty();
+        };
+    return opposite.map(op -> new Comparison(op, test.left(), test.right(), test.span()));
+  }
+
+  private static boolean plain(Atom atom) {
+    return atom.arguments().equals(List.<Variable>copyOf(Variables.of(atom)));
+  }
+
+  private long definitions(String relation) {
+    return sender.steps.stream().filter(step -> step.head().relation().equals(relation)).count();
+  }
+
+  private boolean derivedElsewhere(String relation) {
+    return outlines.stream()
+        .filter(outline -> outline != sender)
+        .flatMap(outline -> outline.steps.stream())
+        .anyMatch(step -> step.head().relation().equals(relation));
+  }
+
+  private List<Send> sends(String relation) {
+    return sender.sends.stream().filter(send -> send.relation().equals(relation)).toList();
+  }
+
+  private List<Send.ByKey> keyed(String relation) {
+    return sends(relation).stream()
+        .filter(Send.ByKey.class::isInstance)
+        .map(Send.ByKey.class::cast)
+        .toList();
+  }
+}
