@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.explain.Explainer;
+import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
@@ -9,6 +11,9 @@ import dev.tallymark.language.core.Source;
 
 /** The row of passes from source text to plan. */
 public final class Compiler {
+  /** Any number above one shows the keys, and none changes what an answer waits for. */
+  private static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
+
   private Compiler() {}
 
   /** The same schema, source and layout give the same plan on every node. */
@@ -16,5 +21,21 @@ public final class Compiler {
     return Language.check(schema, source)
         .then(Analyzer::analyze)
         .then(analysis -> Planner.plan(analysis, layout));
+  }
+
+  /** What the program would wait for, send and keep on a fleet of several shards. */
+  public static Result<Explanation> explain(Schema schema, Source source) {
+    return explain(schema, source, SEVERAL_SHARDS);
+  }
+
+  /** Refuses exactly what {@link #compile} does. */
+  public static Result<Explanation> explain(Schema schema, Source source, Layout layout) {
+    Result<Analysis> analyzed = Language.check(schema, source).then(Analyzer::analyze);
+    Result<Plan> planned = analyzed.then(analysis -> Planner.plan(analysis, layout));
+    return new Result<>(
+        planned
+            .value()
+            .map(plan -> Explainer.explain(analyzed.orElseThrow(), plan, planned.diagnostics())),
+        planned.diagnostics());
   }
 }

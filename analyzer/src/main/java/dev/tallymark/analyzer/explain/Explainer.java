@@ -85,10 +85,7 @@ public final class Explainer {
         (span, rules) -> {
           List<String> heads =
               rules.stream().map(rule -> rule.head().relation()).distinct().toList();
-          List<String> runs = places.runs(span);
-          if (runs.isEmpty() && heads.stream().allMatch(analysis.needs()::timeless)) {
-            runs = List.of("once, wherever it is used");
-          }
+          List<String> runs = places.runs(rules);
           reports.add(
               new RuleReport(
                   String.join(", ", heads),

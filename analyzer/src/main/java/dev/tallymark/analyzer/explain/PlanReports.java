@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.explain;
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.place.Whereabouts;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -10,57 +11,40 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Rule;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads from a fleet's plan where rules run, what leaves the depots and what is kept. */
+/** Reads from a plan where rules run, what leaves the depots and what is kept. */
 final class PlanReports {
-  private static final String DEPOTS = "at each depot";
+  private static final String IN_ONE_PROCESS = "in one process";
 
   private final Plan plan;
-
-  /** Where the steps that stem from each place in the source run. */
-  private final NavigableMap<Integer, Set<String>> places = new TreeMap<>();
-
+  private final boolean fleet;
   private final List<Map<String, String>> homes = new ArrayList<>();
 
   PlanReports(Plan plan) {
     this.plan = plan;
+    this.fleet = plan.stages().size() > 1;
     for (int stage = 0; stage < plan.stages().size(); stage++) {
-      Map<String, String> home = homes(stage);
-      homes.add(home);
-      for (Step step : steps(stage)) {
-        String where = home.get(step.head().relation());
-        if (where != null && !step.head().span().equals(Span.NOWHERE)) {
-          places.computeIfAbsent(step.head().span().start(), _ -> new LinkedHashSet<>()).add(where);
-        }
-      }
+      homes.add(homes(stage));
     }
   }
 
-  /** Where a written rule runs, the depots first. */
-  List<String> runs(Span rule) {
-    return places.subMap(rule.start(), rule.end()).values().stream()
-        .flatMap(Set::stream)
-        .distinct()
-        .sorted(Comparator.comparing(where -> !where.equals(DEPOTS)))
-        .toList();
+  /** Where the rules that one written rule became run. */
+  List<String> runs(List<Rule> rules) {
+    return fleet
+        ? rules.stream().flatMap(rule -> Whereabouts.of(plan, rule).stream()).distinct().toList()
+        : List.of(IN_ONE_PROCESS);
   }
 
   List<Export> leaves() {
     var leaves = new ArrayList<Export>();
-    for (Send send : plan.stages().getFirst().sends()) {
+    for (Send send : fleet ? plan.stages().getFirst().sends() : List.<Send>of()) {
       Table table = table(0, send.relation());
       leaves.add(new Export(send.relation(), columns(table), destination(send, table)));
     }
@@ -84,17 +68,12 @@ final class PlanReports {
   }
 
   private static Kept kept(Table table, String where) {
-    var names = new HashMap<Term.Variable, Term>();
-    for (int i = 0; i < table.row().size(); i++) {
-      Term.Variable variable = table.row().get(i);
-      names.put(variable, new Term.Variable(columns(table).get(i), variable.type()));
-    }
     List<Wait> waits =
         Waits.essential(Stream.concat(table.complete().stream(), table.spent().stream()).toList());
     boolean forEver = waits.stream().anyMatch(wait -> wait.through().isEmpty());
     String until =
         waits.stream()
-            .map(wait -> Words.sentence(Waits.rename(wait, names)))
+            .map(Words::sentence)
             .distinct()
             .collect(Collectors.joining(", and ", "until ", ""));
     return new Kept(
@@ -128,7 +107,8 @@ final class PlanReports {
     var kept = new HashMap<String, String>();
     for (Table table : changing) {
       String name = table.relation().name();
-      kept.put(name, stage == 0 ? DEPOTS : homes.getOrDefault(name, "on every shard"));
+      String first = fleet ? "at each depot" : IN_ONE_PROCESS;
+      kept.put(name, stage == 0 ? first : homes.getOrDefault(name, "on every shard"));
     }
     return kept;
   }
@@ -139,7 +119,7 @@ final class PlanReports {
       case Send.ByKey(_, _, var key) ->
           key.stream()
               .map(columns(table)::get)
-              .collect(Collectors.joining(", ", "on shards, by ", ""));
+              .collect(Collectors.joining(", ", "on a shard, by ", ""));
       case Send.Broadcast _ -> "on every shard";
       case Send.Answer _ -> "at the subscribers";
     };

@@ -2,12 +2,9 @@ package dev.tallymark.analyzer.explain;
 
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
-import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Tidies waits for reading. */
 final class Waits {
@@ -23,21 +20,6 @@ final class Waits {
       }
     }
     return kept;
-  }
-
-  static Wait rename(Wait wait, Map<Term.Variable, Term> names) {
-    Substitution renaming = Substitution.of(names);
-    List<Term> through = renaming.terms(wait.through());
-    if (!(wait instanceof Wait.Close close)) {
-      return new Wait.Ticks(through);
-    }
-    Wait.Owners owners =
-        switch (close.owners()) {
-          case Wait.Every every -> every;
-          case Wait.One(var depot) -> new Wait.One(renaming.apply(depot));
-          case Wait.Group(var depot, var body) -> new Wait.Group(depot, renaming.body(body));
-        };
-    return new Wait.Close(close.stream(), owners, through);
   }
 
   private static boolean includes(Wait wide, Wait narrow) {

@@ -1,0 +1,119 @@
+package dev.tallymark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.explain.Explanation;
+import dev.tallymark.analyzer.explain.ExplanationText;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code tallymark explain}: the analysis of one program. */
+@Command(
+    name = "explain",
+    description =
+        "Shows what a program waits for and why, what leaves the depots, and what is kept.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class ExplainCommand implements Callable<Integer> {
+  @Option(names = "--schema", paramLabel = "FILE", description = "The fleet's schema.")
+  private @Nullable Path schema;
+
+  @Option(names = "--json", description = "Prints JSON, for other programs.")
+  private boolean json;
+
+  @Parameters(paramLabel = "PROGRAM", description = "The rules, as a .dl file.")
+  private Path program;
+
+  @Spec private CommandSpec spec;
+
+  record Refusal(List<Finding> diagnostics) {}
+
+  record Finding(
+      String severity,
+      String code,
+      String message,
+      String file,
+      int line,
+      int column,
+      List<String> notes,
+      @Nullable String help) {
+
+    static Finding of(Diagnostic diagnostic) {
+      Span span = diagnostic.labels().getFirst().span();
+      return new Finding(
+          diagnostic.severity().name().toLowerCase(Locale.ROOT),
+          diagnostic.code(),
+          diagnostic.message(),
+          span.source().name(),
+          Diagnostics.line(span),
+          Diagnostics.column(span),
+          diagnostic.notes(),
+          diagnostic.help().orElse(null));
+    }
+  }
+
+  @Override
+  public Integer call() {
+    Result<Schema> fleet =
+        schema == null ? Result.of(Schema.EMPTY, List.of()) : read(schema).then(Language::schema);
+    Result<Explanation> result =
+        fleet.then(checked -> read(program).then(source -> explain(checked, source)));
+    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter err = spec.commandLine().getErr();
+    err.print(Diagnostics.render(result.diagnostics()));
+    if (json) {
+      Object document =
+          result.value().isPresent()
+              ? result.value().get()
+              : new Refusal(result.diagnostics().stream().map(Finding::of).toList());
+      out.println(
+          JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(document));
+    } else {
+      result.value().map(ExplanationText::render).ifPresent(out::print);
+    }
+    err.flush();
+    out.flush();
+    return result.value().isPresent() ? 0 : 1;
+  }
+
+  /** A program that reads files is for {@code eval}, so it is explained as that would run it. */
+  private static Result<Explanation> explain(Schema schema, Source source) {
+    Result<Explanation> onFleet = Compiler.explain(schema, source);
+    return onFleet.diagnostics().stream().anyMatch(d -> d.code().equals("input-in-fleet"))
+        ? Compiler.explain(schema, source, new Layout.OneProcess())
+        : onFleet;
+  }
+
+  private static Result<Source> read(Path file) {
+    try {
+      return Result.of(
+          new Source(file.toString(), new String(Files.readAllBytes(file), UTF_8)), List.of());
+    } catch (IOException e) {
+      String why = Files.exists(file) ? e.getMessage() : "there is no such file";
+      return Result.refused(
+          List.of(
+              Diagnostic.error(
+                  "unreadable-file", "cannot read " + file + ": " + why, Span.NOWHERE, "")));
+    }
+  }
+}
