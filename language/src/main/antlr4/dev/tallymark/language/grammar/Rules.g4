@@ -3,6 +3,9 @@
 // that needs no backtracking, and the builder can say what was wanted.
 grammar Rules;
 
+// `min` or `max` as a function of several arguments; see Extrema.
+tokens { EXTREMUM }
+
 @lexer::members {
 /** Tells `.state held` from the end of a rule that is followed by `state(...)` or `stateful`. */
 private boolean wordEnds() {
@@ -65,7 +68,7 @@ expr
   | expr op='lxor' expr                                                         # binary
   | expr op='lor' expr                                                          # binary
   | '(' body ')'                                                                # group
-  | op=(MIN | MAX) '(' expr (',' expr)+ ')'                                     # extremum
+  | op=EXTREMUM '(' expr (',' expr)+ ')'                                        # extremum
   | op=(COUNT | SUM | MIN | MAX | MEAN) expr? ':' ('{' body '}' | atom)         # aggregate
   | atom                                                                        # application
   | token=(IDENT | '_' | STRING | INTEGER | UNSIGNED | FLOAT | DURATION | ADDRESS) # leaf

@@ -33,6 +33,8 @@ public final class Declarations {
   /** Declared with an error. Uses of these are not checked, and not reported again. */
   private final Set<String> broken = new HashSet<>();
 
+  private long columnsInAll;
+
   Declarations(Tree tree, Findings findings) {
     this.findings = findings;
     this.sorts = new Sorts(tree, findings);
@@ -82,6 +84,12 @@ public final class Declarations {
               "`" + name.text() + "` has more than " + Limits.COLUMNS + " columns",
               name.span(),
               "split it"));
+      broken.add(name.text());
+      return Optional.empty();
+    }
+    columnsInAll += declaration.columns().size();
+    if (columnsInAll > Limits.COLUMNS_IN_ALL) {
+      findings.add(Limits.exceeded("there are more than " + Limits.COLUMNS_IN_ALL + " columns in all", declaration.span(), "split the program"));
       broken.add(name.text());
       return Optional.empty();
     }

@@ -130,6 +130,7 @@ public final class Sorts {
     }
     Type primitive = sorts.getFirst().primitive();
     var members = new HashSet<Sort.Base>();
+    var seen = new HashSet<String>();
     for (int i = 0; i < sorts.size(); i++) {
       Type other = sorts.get(i).primitive();
       if (!Sort.primitive(other).isWithin(Sort.primitive(primitive))) {
@@ -142,8 +143,8 @@ public final class Sorts {
                 .label(
                     union.members().getFirst().span(), "this is `" + Sort.nameOf(primitive) + "`"));
       }
-      members.addAll(sorts.get(i).members());
-    }
+      }
+    sorts.stream().filter(sort -> seen.add(sort.name())).forEach(sort -> members.addAll(sort.members()));
     return Optional.of(new Sort(union.name().text(), primitive, Set.copyOf(members)));
   }
 

@@ -23,10 +23,6 @@ final class BoundedParser extends RulesParser {
   BoundedParser(TokenStream tokens, Places places) {
     super(tokens);
     this.places = places;
-    // ANTLR's own cache is static and only grows, which a node that runs for years cannot afford.
-    var cache = new DFA[getATN().getNumberOfDecisions()];
-    Arrays.setAll(cache, i -> new DFA(getATN().getDecisionState(i), i));
-    setInterpreter(new ParserATNSimulator(this, getATN(), cache, new PredictionContextCache()));
     getInterpreter().setPredictionMode(PredictionMode.SLL);
     removeErrorListeners();
     setErrorHandler(new Stop());

@@ -32,6 +32,7 @@ public final class Parser {
     lexer.removeErrorListeners();
     tokens = new CommonTokenStream(lexer);
     tokens.fill();
+    Extrema.mark(tokens.getTokens());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.tallymark.language.grammar.RulesParser;
 import dev.tallymark.language.syntax.Goal;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.syntax.Statement;
+import dev.tallymark.language.text.Limits;
 import dev.tallymark.language.text.Refusal;
 import dev.tallymark.language.text.Spelling;
 import java.util.ArrayList;
@@ -120,6 +121,9 @@ final class Statements {
           case RulesLexer.OUTPUT -> Directive.Kind.OUTPUT;
           default -> Directive.Kind.PRINT_SIZE;
         };
+    if (node.option().size() > Limits.OPTIONS) {
+      throw new Refusal(Limits.exceeded("this directive has more than " + Limits.OPTIONS + " options", places.of(node), "give each once"));
+    }
     var options = node.option().stream().map(this::option).toList();
     return node.IDENT().stream()
         .<Statement>map(n -> new Statement.Io(kind, places.name(n), options, places.of(node)))

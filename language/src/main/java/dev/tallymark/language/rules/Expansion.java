@@ -157,6 +157,9 @@ final class Expansion {
 
   private List<Item> comparison(Goal.Comparison comparison, boolean negated) {
     Operator operator = negated ? opposite(comparison.operator()) : comparison.operator();
+    if (comparison.operator() == Operator.MATCH && comparison.left() instanceof Expr.Text pattern) {
+      Patterns.check(pattern, budget).ifPresent(findings::add);
+    }
     var items = new ArrayList<Item>();
     if (operator == Operator.EQUAL
         && comparison.left() instanceof Expr.Variable value

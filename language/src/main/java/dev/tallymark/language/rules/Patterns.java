@@ -15,14 +15,16 @@ final class Patterns {
 
   private Patterns() {}
 
-  static Optional<Diagnostic> check(Expr.Text pattern) {
-    if (isTooLarge(pattern.value())) {
+  static Optional<Diagnostic> check(Expr.Text pattern, Budget budget) {
+    long states = pattern.value().length() > LONGEST ? Long.MAX_VALUE : states(pattern.value());
+    if (states > MOST_STATES) {
       return Optional.of(
           Limits.exceeded(
               "this pattern is too large",
               pattern.span(),
               "shorten it, or repeat less with `{n}`"));
     }
+    budget.make(states, pattern.span());
     try {
       Pattern.compile(pattern.value());
       return Optional.empty();
@@ -39,11 +41,8 @@ final class Patterns {
     }
   }
 
-  /** RE2J unrolls counted repetitions, and those of nested groups multiply. */
-  private static boolean isTooLarge(String pattern) {
-    if (pattern.length() > LONGEST) {
-      return true;
-    }
+  /** An upper bound: RE2J unrolls counted repetitions, and those of nested groups multiply. */
+  private static long states(String pattern) {
     long ofGroups = 1;
     long ofOthers = 1;
     var repetitions = REPETITION.matcher(pattern);
@@ -55,6 +54,6 @@ final class Patterns {
         ofOthers += count;
       }
     }
-    return ofGroups * (ofOthers + pattern.length()) > MOST_STATES;
+    return ofGroups * (ofOthers + pattern.length());
   }
 }

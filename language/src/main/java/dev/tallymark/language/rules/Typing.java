@@ -83,10 +83,7 @@ final class Typing {
 
   private void test(Item.Test test) {
     switch (test.operator()) {
-      case MATCH, NOT_MATCH -> {
-        symbols(test, "`match` needs");
-        checkPattern(test.left());
-      }
+      case MATCH, NOT_MATCH -> symbols(test, "`match` needs");
       case CONTAINS, NOT_CONTAINS -> symbols(test, "`contains` needs");
       default -> expect(test.right(), slot(test.left()), "the other side is");
     }
@@ -226,12 +223,6 @@ final class Typing {
               "this constant does not fit in 64 bits as `" + Sort.nameOf(slot.type()) + "`",
               constant.span(),
               "out of range"));
-    }
-  }
-
-  private void checkPattern(Expr pattern) {
-    if (pattern instanceof Expr.Text text) {
-      Patterns.check(text).ifPresent(findings::add);
     }
   }
 }

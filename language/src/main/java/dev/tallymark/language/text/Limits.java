@@ -9,7 +9,9 @@ public final class Limits {
   public static final int TOKENS_IN_A_STATEMENT = 10_000;
   public static final int NESTING = 100;
   public static final int COLUMNS = 1_000;
-  public static final int TYPES = 2_000;
+  public static final int COLUMNS_IN_ALL = 200_000;
+  public static final int TYPES = 500;
+  public static final int OPTIONS = 16;
 
   /** The conjunctions that the {@code ;} of one body may expand to. */
   public static final int ALTERNATIVES = 1024;
