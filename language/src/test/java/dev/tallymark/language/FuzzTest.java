@@ -1,20 +1,21 @@
 package dev.tallymark.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.List;
+
 import dev.tallymark.language.core.Program;
-import java.util.random.RandomGenerator;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /**
  * No source makes the front end throw, and whatever it accepts is well formed. {@code
@@ -24,22 +25,48 @@ class FuzzTest {
   private static final int INPUTS = Integer.getInteger("fuzz.inputs", 20_000);
   private static final Pattern TOKEN = Pattern.compile("\"[^\"\n]*\"|\\.?\\w+|:-|[<>!]=|\\s+|.");
   private static final List<String> ODD =
-      List.of("\ud800", "🚚", "\0", "\"", "\\", "/*", "\r", "99999999999999999999", "0x", "1.2.3.400", "9999999999999d", "$", "#");
+      List.of(
+          "\ud800",
+          "🚚",
+          "\0",
+          "\"",
+          "\\",
+          "/*",
+          "\r",
+          "99999999999999999999",
+          "0x",
+          "1.2.3.400",
+          "9999999999999d",
+          "$",
+          "#");
 
   @Test
   void mutatedSources() {
     var corpus = new ArrayList<List<String>>();
-    Stream.of(Examples.programs(), List.of(Examples.SCHEMA_SOURCE), Examples.files(GoldenTest.GOLDEN).stream().map(Examples::read).toList())
+    Stream.of(
+            Examples.programs(),
+            List.of(Examples.SCHEMA_SOURCE),
+            Examples.files(GoldenTest.GOLDEN).stream().map(Examples::read).toList())
         .flatMap(List::stream)
-        .forEach(s -> corpus.add(TOKEN.matcher(s.text().replaceAll("//.*", "")).results().map(MatchResult::group).toList()));
+        .forEach(
+            s ->
+                corpus.add(
+                    TOKEN
+                        .matcher(s.text().replaceAll("//.*", ""))
+                        .results()
+                        .map(MatchResult::group)
+                        .toList()));
     assertThat(accepted(random -> mutate(corpus, random))).isGreaterThan(INPUTS / 50);
   }
 
   /** Mutation seldom gets past the parser with anything tangled, and scoping is where bugs hide. */
   @Test
   void tangledRules() {
-    String declarations = ".decl a(x: number) .decl b(x: number, y: time) .state s(x: number) -s(x) @ y :- b(x, y).\n";
-    assertThat(accepted(r -> declarations + "a(" + expr(r, 1) + ") :- b(x, _), " + body(r, 3) + ".")).isGreaterThan(INPUTS / 50);
+    String declarations =
+        ".decl a(x: number) .decl b(x: number, y: time) .state s(x: number) -s(x) @ y :- b(x, y).\n";
+    assertThat(
+            accepted(r -> declarations + "a(" + expr(r, 1) + ") :- b(x, _), " + body(r, 3) + "."))
+        .isGreaterThan(INPUTS / 50);
   }
 
   private static long accepted(Function<RandomGenerator, String> inputs) {
@@ -50,7 +77,8 @@ class FuzzTest {
         Diagnostics.render(Language.schema(source).diagnostics());
         Result<Program> result = Language.check(Examples.SCHEMA, source);
         String said = Diagnostics.render(result.diagnostics());
-        assertThat(result.value().isEmpty()).isEqualTo(said.lines().anyMatch(line -> line.startsWith("error[")));
+        assertThat(result.value().isEmpty())
+            .isEqualTo(said.lines().anyMatch(line -> line.startsWith("error[")));
         result.value().ifPresent(WellFormed::check);
         accepted += result.value().isPresent() ? 1 : 0;
       } catch (RuntimeException | Error e) {
@@ -71,7 +99,9 @@ class FuzzTest {
         case 1 -> tokens.set(at, pick(tokens, random));
         case 2 -> tokens.set(at, donor.get(from));
         case 3 -> Collections.swap(tokens, at, random.nextInt(tokens.size()));
-        case 4 -> tokens.addAll(at, donor.subList(from, Math.min(donor.size(), from + random.nextInt(20))));
+        case 4 ->
+            tokens.addAll(
+                at, donor.subList(from, Math.min(donor.size(), from + random.nextInt(20))));
         case 5 -> tokens.subList(at, Math.min(tokens.size(), at + random.nextInt(200))).clear();
         default -> tokens.add(at, pick(ODD, random));
       }
@@ -80,7 +110,9 @@ class FuzzTest {
   }
 
   private static String body(RandomGenerator r, int depth) {
-    return Stream.generate(() -> goal(r, depth - 1)).limit(r.nextInt(1, 4)).collect(Collectors.joining(", "));
+    return Stream.generate(() -> goal(r, depth - 1))
+        .limit(r.nextInt(1, 4))
+        .collect(Collectors.joining(", "));
   }
 
   private static String goal(RandomGenerator r, int depth) {

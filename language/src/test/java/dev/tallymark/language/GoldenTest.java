@@ -1,12 +1,13 @@
 package dev.tallymark.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
+
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -20,7 +21,8 @@ class GoldenTest {
 
   @TestFactory
   Stream<DynamicTest> sources() {
-    return Examples.files(GOLDEN).stream().map(file -> DynamicTest.dynamicTest(file.getFileName().toString(), () -> compare(file)));
+    return Examples.files(GOLDEN).stream()
+        .map(file -> DynamicTest.dynamicTest(file.getFileName().toString(), () -> compare(file)));
   }
 
   private static void compare(Path file) throws IOException {

@@ -1,13 +1,13 @@
 package dev.tallymark.language;
 
-import java.util.stream.Collectors;
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Locale;
 import dev.tallymark.language.core.Program;
-import java.util.stream.Stream;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Lowered rules as text. A point shows the variables that it takes, and those it ranges over. */
 final class Printed {
@@ -15,7 +15,11 @@ final class Printed {
 
   static String of(Program program) {
     return program.rules().stream()
-        .map(rule -> literal(rule.head()) + (rule.body().isEmpty() ? "" : " :-\n    " + body(rule.body(), ",\n    ")) + ".\n")
+        .map(
+            rule ->
+                literal(rule.head())
+                    + (rule.body().isEmpty() ? "" : " :-\n    " + body(rule.body(), ",\n    "))
+                    + ".\n")
         .collect(Collectors.joining());
   }
 
@@ -26,13 +30,23 @@ final class Printed {
   private static String literal(Literal literal) {
     return switch (literal) {
       case Literal.Atom a -> a.relation() + "(" + terms(a.arguments()) + ")";
-      case Literal.Comparison c -> term(c.left()) + " " + operator(c.operator()) + " " + term(c.right());
+      case Literal.Comparison c ->
+          term(c.left()) + " " + operator(c.operator()) + " " + term(c.right());
       case Literal.Range r ->
-          term(r.value()) + " in range(" + terms(Stream.concat(Stream.of(r.from(), r.to()), r.step().stream()).toList()) + ")";
+          term(r.value())
+              + " in range("
+              + terms(Stream.concat(Stream.of(r.from(), r.to()), r.step().stream()).toList())
+              + ")";
       case Literal.Negation n -> "not [" + terms(n.outer()) + "] { " + body(n.body(), ", ") + " }";
       case Literal.Aggregate a ->
           "%s := %s(%s) [%s] over [%s] { %s }"
-              .formatted(term(a.result()), lower(a.fold()), terms(a.target().stream().toList()), terms(a.outer()), terms(a.over()), body(a.body(), ", "));
+              .formatted(
+                  term(a.result()),
+                  lower(a.fold()),
+                  terms(a.target().stream().toList()),
+                  terms(a.outer()),
+                  terms(a.over()),
+                  body(a.body(), ", "));
     };
   }
 
@@ -49,7 +63,8 @@ final class Printed {
     return switch (term) {
       case Term.Variable v -> v.name();
       case Term.Symbol s -> '"' + s.value() + '"';
-      case Term.Numeric n when n.type() == Type.FLOAT -> Double.toString(Double.longBitsToDouble(n.bits()));
+      case Term.Numeric n when n.type() == Type.FLOAT ->
+          Double.toString(Double.longBitsToDouble(n.bits()));
       case Term.Numeric n when n.type() == Type.UNSIGNED -> Long.toUnsignedString(n.bits()) + "u";
       case Term.Numeric n -> Long.toString(n.bits());
       case Term.Call c -> lower(c.functor()) + "(" + terms(c.arguments()) + ")";

@@ -1,20 +1,22 @@
 package dev.tallymark.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
+
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** What {@link Program} promises the analyzer, checked without the code that made it. */
 final class WellFormed {
   private final Program program;
+
   /** Every variable of the rule so far: a name is introduced by one body only. */
   private final Set<String> introduced = new HashSet<>();
 
@@ -47,8 +49,10 @@ final class WellFormed {
           columns(atom);
           assertThat(atom.arguments()).noneMatch(Term.Call.class::isInstance);
         }
-        case Literal.Comparison c -> assertThat(computed(c.left().type())).isEqualTo(computed(c.right().type()));
-        case Literal.Range r -> assertThat(computed(r.value().type())).isEqualTo(computed(r.to().type()));
+        case Literal.Comparison c ->
+            assertThat(computed(c.left().type())).isEqualTo(computed(c.right().type()));
+        case Literal.Range r ->
+            assertThat(computed(r.value().type())).isEqualTo(computed(r.to().type()));
         case Literal.Negation n -> body(n.body(), n.outer());
         case Literal.Aggregate a -> {
           Set<Term> inner = body(a.body(), a.outer());
@@ -76,7 +80,8 @@ final class WellFormed {
         return known(c.left(), bound) && known(c.right(), bound);
       }
       case Literal.Range r -> {
-        if (!Stream.concat(Stream.of(r.from(), r.to()), r.step().stream()).allMatch(t -> known(t, bound))) {
+        if (!Stream.concat(Stream.of(r.from(), r.to()), r.step().stream())
+            .allMatch(t -> known(t, bound))) {
           return false;
         }
         bound.add(r.value());
@@ -103,7 +108,10 @@ final class WellFormed {
 
   private void columns(Literal.Atom atom) {
     assertThat(atom.arguments().stream().map(a -> computed(a.type())).toList())
-        .isEqualTo(program.relation(atom.relation()).columns().stream().map(c -> computed(c.type())).toList());
+        .isEqualTo(
+            program.relation(atom.relation()).columns().stream()
+                .map(c -> computed(c.type()))
+                .toList());
   }
 
   private static Type computed(Type type) {

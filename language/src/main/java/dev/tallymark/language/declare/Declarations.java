@@ -89,7 +89,11 @@ public final class Declarations {
     }
     columnsInAll += declaration.columns().size();
     if (columnsInAll > Limits.COLUMNS_IN_ALL) {
-      findings.add(Limits.exceeded("there are more than " + Limits.COLUMNS_IN_ALL + " columns in all", declaration.span(), "split the program"));
+      findings.add(
+          Limits.exceeded(
+              "there are more than " + Limits.COLUMNS_IN_ALL + " columns in all",
+              declaration.span(),
+              "split the program"));
       broken.add(name.text());
       return Optional.empty();
     }

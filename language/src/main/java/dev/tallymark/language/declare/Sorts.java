@@ -143,8 +143,10 @@ public final class Sorts {
                 .label(
                     union.members().getFirst().span(), "this is `" + Sort.nameOf(primitive) + "`"));
       }
-      }
-    sorts.stream().filter(sort -> seen.add(sort.name())).forEach(sort -> members.addAll(sort.members()));
+    }
+    sorts.stream()
+        .filter(sort -> seen.add(sort.name()))
+        .forEach(sort -> members.addAll(sort.members()));
     return Optional.of(new Sort(union.name().text(), primitive, Set.copyOf(members)));
   }
 

@@ -3,17 +3,13 @@ package dev.tallymark.language.parse;
 import dev.tallymark.language.grammar.RulesParser;
 import dev.tallymark.language.text.Limits;
 import dev.tallymark.language.text.Refusal;
-import java.util.Arrays;
 import org.antlr.v4.runtime.DefaultErrorStrategy;
 import org.antlr.v4.runtime.NoViableAltException;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.TokenStream;
-import org.antlr.v4.runtime.atn.ParserATNSimulator;
-import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.atn.PredictionMode;
-import org.antlr.v4.runtime.dfa.DFA;
 
 /** The generated parser, made to stop at a statement's first error, and within the limits. */
 final class BoundedParser extends RulesParser {

@@ -128,7 +128,8 @@ final class Expressions {
           case RulesParser.BinaryContext c ->
               new Expr.Call(Functions.infix(c.op.getText()), exprs(c.expr()), span);
           case RulesParser.ExtremumContext c ->
-              new Expr.Call(c.op.getText().equals("min") ? Functor.MIN : Functor.MAX, exprs(c.expr()), span);
+              new Expr.Call(
+                  c.op.getText().equals("min") ? Functor.MIN : Functor.MAX, exprs(c.expr()), span);
           case RulesParser.UnaryContext c -> unary(c.op.getText(), expr(c.expr()), span);
           case RulesParser.GroupContext c -> grouped(c.body());
           case RulesParser.AggregateContext c -> aggregate(c, span);

@@ -1,14 +1,14 @@
 package dev.tallymark.language.parse;
 
+import dev.tallymark.language.grammar.RulesParser;
 import java.util.ArrayDeque;
 import java.util.List;
-import dev.tallymark.language.grammar.RulesParser;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.WritableToken;
 
 /**
- * Tells the function {@code min(a, b)} from the aggregate {@code min (a) : ...} by the comma, in one
- * sweep. Left to ANTLR, this is the grammar's only unbounded lookahead, repeated at each level.
+ * Tells the function {@code min(a, b)} from the aggregate {@code min (a) : ...} by the comma, in
+ * one sweep. Left to ANTLR, this is the grammar's only unbounded lookahead, repeated at each level.
  */
 final class Extrema {
   private Extrema() {}

@@ -122,7 +122,11 @@ final class Statements {
           default -> Directive.Kind.PRINT_SIZE;
         };
     if (node.option().size() > Limits.OPTIONS) {
-      throw new Refusal(Limits.exceeded("this directive has more than " + Limits.OPTIONS + " options", places.of(node), "give each once"));
+      throw new Refusal(
+          Limits.exceeded(
+              "this directive has more than " + Limits.OPTIONS + " options",
+              places.of(node),
+              "give each once"));
     }
     var options = node.option().stream().map(this::option).toList();
     return node.IDENT().stream()
