@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     version = "tallymark 0.1.0",
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {ExplainCommand.class})
+    subcommands = {EvalCommand.class, ExplainCommand.class})
 public final class Tallymark {
   private Tallymark() {}
 

@@ -1,0 +1,110 @@
+package dev.tallymark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class EvalCommandTest {
+  private static final Path NORTHGATE =
+      Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
+
+  @TempDir private Path directory;
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void anAnswerIsWrittenOnlyIfItIsFinalThroughTheGivenTime() throws IOException {
+    write("scan.facts", "P1\td007\t1970-01-01T00:00:01Z\tr\tarrive\t5\tann\r\n");
+    assertThat(northgate("missing", "--through", "86400999")).isZero();
+    assertThat(answers("missing")).isEmpty();
+    assertThat(northgate("missing", "--through", "86401000")).isZero();
+    assertThat(answers("missing")).containsExactly("P1\td007\t1000");
+    assertThat(northgate("missing", "--since", "1001")).isZero();
+    assertThat(answers("missing")).isEmpty();
+  }
+
+  @Test
+  void aFactAtTheEndOfALongFileStillCancelsTheFirst() throws IOException {
+    var facts = new StringBuilder("lost\td\t0\tr\tarrive\t0\tx\nfound\td\t0\tr\tarrive\t0\tx\n");
+    for (long hour = 0; hour < 20_000; hour++) {
+      facts.append("other\td\t").append(hour * 3_600_000).append("\tr\tdelivered\t0\tx\n");
+    }
+    write("scan.facts", facts + "found\td\t5\tr\tdelivered\t0\tx");
+    assertThat(northgate("missing")).isZero();
+    assertThat(answers("missing")).containsExactly("lost\td\t0");
+  }
+
+  @Test
+  void badInputIsPlacedAndLeavesNoOutput() throws IOException {
+    write("scan.facts", "P1\td\t1\tr\tout\t5\tann\nP2\td\tnoon\tr\tout\t5\tann\n");
+    assertThat(northgate("missing")).isOne();
+    assertThat(errors.toString()).contains("scan.facts:2:6: column 3 (at)", "\"noon\"");
+    write("scan.facts", "P1\td\t1\tr\n");
+    assertThat(northgate("missing")).isOne();
+    assertThat(errors.toString()).contains("scan.facts:1:9: column 5 (status) is missing");
+    assertThat(directory.resolve("out")).isEmptyDirectory();
+  }
+
+  @Test
+  void ticksNeedAnEnd() throws IOException {
+    write("region.facts", "d0\tnorth\n");
+    assertThat(northgate("no_deliveries")).isOne();
+    assertThat(errors.toString()).contains("--through");
+    assertThat(northgate("no_deliveries", "--through", "7200000")).isZero();
+    assertThat(answers("no_deliveries")).containsExactlyInAnyOrder("north\t0", "north\t3600000");
+  }
+
+  @Test
+  void filesHaveSoufflesFormats() throws IOException {
+    Path program =
+        write(
+            "p.dl",
+            """
+            .decl a(x: float, u: unsigned)
+            .input a(filename="a.txt", delimiter=", ", headers=true)
+            .output a
+            .decl some()
+            .output some
+            some() :- a(_, _).
+            """);
+    assertThat(eval(program.toString())).isOne();
+    assertThat(errors.toString()).contains("a.txt: no such file");
+    write("a.txt", "x, u\n0.1, 0xff\n1e22, 18446744073709551615\n-0.0, 0\n0, 0\n");
+    assertThat(eval(program.toString())).isZero();
+    assertThat(answers("a"))
+        .containsExactlyInAnyOrder(
+            "0.10000000000000001\t255", "1e+22\t18446744073709551615", "0\t0");
+    assertThat(answers("some")).containsExactly("()");
+  }
+
+  private int northgate(String program, String... options) {
+    var arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--schema", NORTHGATE.resolve("schema.dl").toString()));
+    arguments.add(NORTHGATE.resolve("programs/" + program + ".dl").toString());
+    return eval(arguments.toArray(String[]::new));
+  }
+
+  private int eval(String... arguments) {
+    var all = new ArrayList<>(List.of("-F", directory.toString(), "-D", directory + "/out"));
+    all.addAll(List.of(arguments));
+    return new CommandLine(new EvalCommand())
+        .setErr(new PrintWriter(errors))
+        .execute(all.toArray(String[]::new));
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private List<String> answers(String relation) throws IOException {
+    return Files.readAllLines(directory.resolve("out/" + relation + ".csv"));
+  }
+}

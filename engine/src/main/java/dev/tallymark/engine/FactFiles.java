@@ -1,0 +1,63 @@
+package dev.tallymark.engine;
+
+import dev.tallymark.engine.files.FactReader;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads {@code REL.facts}: a tuple on each line, with tabs between the values, as Soufflé does. */
+public final class FactFiles {
+  /** A file that cannot be used. The message says where and why, and is fit to show as it is. */
+  public static final class Malformed extends IOException {
+    public Malformed(String message) {
+      super(message);
+    }
+  }
+
+  private FactFiles() {}
+
+  /**
+   * The tuples of every static relation, in the form of {@link Values}. A missing file is empty.
+   */
+  public static Map<String, List<byte[]>> statics(Path directory, Schema schema)
+      throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new Malformed(directory + ": no such directory");
+    }
+    var statics = new LinkedHashMap<String, List<byte[]>>();
+    for (Relation relation : schema.statics()) {
+      Path file = path(directory, relation);
+      statics.put(relation.name(), Files.exists(file) ? read(file, relation) : List.of());
+    }
+    return statics;
+  }
+
+  public static Path path(Path directory, Relation relation) {
+    return directory.resolve(relation.name() + ".facts");
+  }
+
+  public static List<byte[]> read(Path file, Relation relation) throws IOException {
+    return read(file, relation, "\t", false);
+  }
+
+  /** With {@code headers}, the first line is skipped. */
+  public static List<byte[]> read(Path file, Relation relation, String delimiter, boolean headers)
+      throws IOException {
+    try (var reader = new FactReader(file, relation, delimiter)) {
+      if (headers) {
+        reader.skipLine();
+      }
+      var tuples = new ArrayList<byte[]>();
+      while (reader.nextLine()) {
+        tuples.add(reader.values());
+      }
+      return tuples;
+    }
+  }
+}

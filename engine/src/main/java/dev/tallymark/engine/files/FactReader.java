@@ -1,0 +1,156 @@
+package dev.tallymark.engine.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.engine.FactFiles;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Out;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/** Reads the tuples of one relation from a file, line by line. */
+public final class FactReader implements Closeable {
+  private static final int SAFE_DIGITS = 18;
+  private static final int LONGEST_QUOTE = 40;
+
+  private final Relation relation;
+  private final Type[] types;
+  private final byte[] delimiter;
+  private final Lines lines;
+  private final Out out = new Out();
+  private final int clockColumn;
+  private long clock;
+
+  public FactReader(Path file, Relation relation, String delimiter) throws IOException {
+    if (delimiter.isEmpty()) {
+      throw new FactFiles.Malformed(file + ": the delimiter is empty");
+    }
+    this.relation = relation;
+    this.delimiter = delimiter.getBytes(UTF_8);
+    types = relation.columns().stream().map(Column::type).toArray(Type[]::new);
+    clockColumn = relation.indexOf(Column.Role.CLOCK);
+    lines = new Lines(file);
+  }
+
+  public void skipLine() throws IOException {
+    lines.next();
+  }
+
+  /** Passes over empty lines, unless one could be a tuple. */
+  public boolean nextLine() throws IOException {
+    boolean mayBeEmpty = types.length == 0 || (types.length == 1 && types[0] == Type.SYMBOL);
+    while (lines.next()) {
+      if (mayBeEmpty || lines.start() < lines.end()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The line's tuple, in the form of {@link Values}. */
+  public byte[] values() throws IOException {
+    out.clear();
+    int from = lines.start();
+    for (int column = 0; column < types.length; column++) {
+      int to = fieldEnd(column, from);
+      if (types[column] == Type.SYMBOL) {
+        Values.writeSymbol(out, lines.buffer(), from, to - from);
+      } else {
+        long number = number(column, from, to);
+        clock = column == clockColumn ? number : clock;
+        Values.writeNumber(out, number);
+      }
+      from = to + delimiter.length;
+    }
+    if (from < lines.end() && types.length > 0) {
+      throw lines.problem(from, "column " + (types.length + 1) + " is one too many: " + shape());
+    }
+    return out.toBytes();
+  }
+
+  /** The clock of the fact that {@link #values} gave last. */
+  public long clock() {
+    return clock;
+  }
+
+  /** Reads nothing of the line but its clock. */
+  public long peekClock() throws IOException {
+    int from = lines.start();
+    for (int column = 0; column < clockColumn; column++) {
+      from = fieldEnd(column, from) + delimiter.length;
+    }
+    return number(clockColumn, from, fieldEnd(clockColumn, from));
+  }
+
+  public FactFiles.Malformed problem(String what) {
+    return lines.problem(lines.start(), what);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lines.close();
+  }
+
+  private int fieldEnd(int column, int from) throws IOException {
+    int end = lines.end();
+    if (from > end) {
+      throw lines.problem(end, describe(column) + " is missing: " + shape());
+    }
+    int at = lines.find(delimiter[0], from, end);
+    while (delimiter.length > 1 && at < end && !isDelimiter(at, end)) {
+      at = lines.find(delimiter[0], at + 1, end);
+    }
+    return at;
+  }
+
+  private boolean isDelimiter(int at, int end) {
+    int to = Math.min(end, at + delimiter.length);
+    return Arrays.equals(lines.buffer(), at, to, delimiter, 0, delimiter.length);
+  }
+
+  private long number(int column, int from, int to) throws IOException {
+    byte[] text = lines.buffer();
+    if (types[column] != Type.FLOAT && from < to && to - from <= SAFE_DIGITS) {
+      long value = 0;
+      int at = from;
+      for (; at < to && text[at] >= '0' && text[at] <= '9'; at++) {
+        value = 10 * value + text[at] - '0';
+      }
+      if (at == to) {
+        return value;
+      }
+    }
+    return unusualNumber(column, from, to);
+  }
+
+  private long unusualNumber(int column, int from, int to) throws IOException {
+    String field = new String(lines.buffer(), from, to - from, UTF_8);
+    OptionalLong value = Notation.parse(field, types[column]);
+    if (value.isPresent()) {
+      return value.getAsLong();
+    }
+    String found =
+        relation.columns().get(column).role() == Column.Role.PRIVATE
+            ? ""
+            : ", not \"" + field.substring(0, Math.min(field.length(), LONGEST_QUOTE)) + "\"";
+    throw lines.problem(
+        from, describe(column) + " must be " + Notation.expected(types[column]) + found);
+  }
+
+  private String describe(int column) {
+    return "column " + (column + 1) + " (" + relation.columns().get(column).name() + ")";
+  }
+
+  private String shape() {
+    String separator = new String(delimiter, UTF_8);
+    return "%s has %d, separated by %s"
+        .formatted(
+            relation.name(), types.length, separator.equals("\t") ? "tabs" : '"' + separator + '"');
+  }
+}

@@ -1,0 +1,92 @@
+package dev.tallymark.engine.files;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Type;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/** How numbers and times are written in files. */
+public final class Notation {
+  private static final Pattern INTEGER = Pattern.compile("[-+]?[0-9]++");
+  private static final Pattern REAL =
+      Pattern.compile("[-+]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:e[-+]?[0-9]++)?");
+  private static final MathContext ENOUGH_DIGITS = new MathContext(17, RoundingMode.HALF_EVEN);
+
+  private Notation() {}
+
+  /** The 64 bits of a value that is not a symbol, if the text is one. */
+  public static OptionalLong parse(String field, Type type) {
+    String text = field.strip();
+    try {
+      return OptionalLong.of(
+          switch (type) {
+            case NUMBER -> Long.parseLong(text);
+            case TIME -> INTEGER.matcher(text).matches() ? Long.parseLong(text) : instant(text);
+            case UNSIGNED -> unsigned(text);
+            case FLOAT -> Values.bits(real(text.toLowerCase(Locale.ROOT)));
+            case SYMBOL -> throw new IllegalArgumentException("a symbol is its own notation");
+          });
+    } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  public static String expected(Type type) {
+    return switch (type) {
+      case NUMBER -> "a whole number of at most 64 bits";
+      case TIME -> "a time, in milliseconds or like 2027-01-04T09:30:00Z";
+      case UNSIGNED -> "a whole number from 0 to 2^64 - 1";
+      case FLOAT -> "a float";
+      case SYMBOL -> "a symbol";
+    };
+  }
+
+  /** As C's {@code %.17g}, which is how Soufflé prints. */
+  static String format(double value) {
+    if (!Double.isFinite(value)) {
+      return Double.isNaN(value) ? "nan" : value > 0 ? "inf" : "-inf";
+    }
+    BigDecimal rounded = new BigDecimal(value).round(ENOUGH_DIGITS).stripTrailingZeros();
+    int exponent = rounded.precision() - rounded.scale() - 1;
+    if (exponent >= -4 && exponent < ENOUGH_DIGITS.getPrecision()) {
+      return rounded.toPlainString();
+    }
+    return rounded.scaleByPowerOfTen(-exponent).toPlainString()
+        + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+
+  private static long instant(String text) {
+    OffsetDateTime time =
+        text.contains("T")
+            ? OffsetDateTime.parse(text)
+            : LocalDate.parse(text).atStartOfDay().atOffset(ZoneOffset.UTC);
+    return time.toInstant().toEpochMilli();
+  }
+
+  private static long unsigned(String text) {
+    int radix = text.startsWith("0x") ? 16 : text.startsWith("0b") ? 2 : 10;
+    return Long.parseUnsignedLong(radix == 10 ? text : text.substring(2), radix);
+  }
+
+  private static double real(String text) {
+    return switch (text) {
+      case "nan", "-nan" -> Double.NaN;
+      case "inf", "infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> {
+        if (!REAL.matcher(text).matches()) {
+          throw new NumberFormatException(text);
+        }
+        yield Double.parseDouble(text);
+      }
+    };
+  }
+}

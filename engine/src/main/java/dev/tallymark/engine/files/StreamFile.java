@@ -1,0 +1,96 @@
+package dev.tallymark.engine.files;
+
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.FactFiles;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A stream's facts in a file, given out in blocks. A first pass over the clocks tells how far the
+ * stream can be closed after each block. So a file that is roughly in time order is evaluated as a
+ * fleet would, with little state, and one in any other order is merely closed late.
+ */
+final class StreamFile implements Closeable {
+  private static final int BLOCK = 4096;
+
+  private final int number;
+  private final FactReader reader;
+
+  // For each block, the earliest clock in it or after it. Empty without a first pass.
+  private final long[] earliest;
+  private int block;
+  private boolean ended;
+
+  /** {@code survey} says whether closes are of any use. */
+  StreamFile(Path file, Relation stream, int number, boolean survey) throws IOException {
+    this.number = number;
+    earliest = survey && Files.isRegularFile(file) ? survey(file, stream) : new long[0];
+    reader = new FactReader(file, stream, "\t");
+  }
+
+  int number() {
+    return number;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** No fact that is still to come has a clock at or before this. */
+  long closed() {
+    if (ended || (block > 0 && block == earliest.length)) {
+      return Time.FOR_EVER;
+    }
+    return block >= earliest.length || earliest[block] == Time.NEVER
+        ? Time.NEVER
+        : earliest[block] - 1;
+  }
+
+  void feedBlock(Engine engine) throws IOException {
+    long closed = closed();
+    for (int i = 0; i < BLOCK; i++) {
+      if (!reader.nextLine()) {
+        ended = true;
+        return;
+      }
+      engine.fact(number, reader.values());
+      if (reader.clock() <= closed && closed != Time.NEVER) {
+        throw reader.problem("the file changed while it was being read");
+      }
+    }
+    block++;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+  }
+
+  private static long[] survey(Path file, Relation stream) throws IOException {
+    var blocks = new LongArrayList();
+    try (var reader = new FactReader(file, stream, "\t")) {
+      long least = Time.FOR_EVER;
+      for (long line = 1; reader.nextLine(); line++) {
+        least = Math.min(least, reader.peekClock());
+        if (line % BLOCK == 0) {
+          blocks.add(least);
+          least = Time.FOR_EVER;
+        }
+      }
+      blocks.add(least);
+    } catch (FactFiles.Malformed e) {
+      // The second pass reads every column, so it will report the file's first fault.
+      return new long[0];
+    }
+    long[] earliest = blocks.toLongArray();
+    for (int i = earliest.length - 2; i >= 0; i--) {
+      earliest[i] = Math.min(earliest[i], earliest[i + 1]);
+    }
+    return earliest;
+  }
+}

@@ -1,0 +1,2 @@
+/** Evaluation on files, in Soufflé's formats. */
+package dev.tallymark.engine.files;
