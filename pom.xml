@@ -60,6 +60,12 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <!-- Vert.x would bring one older than databind needs. -->
+        <groupId>tools.jackson.core</groupId>
+        <artifactId>jackson-core</artifactId>
+        <version>3.3.0</version>
+      </dependency>
+      <dependency>
         <groupId>tools.jackson.core</groupId>
         <artifactId>jackson-databind</artifactId>
         <version>3.3.0</version>

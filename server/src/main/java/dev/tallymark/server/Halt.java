@@ -1,0 +1,26 @@
+package dev.tallymark.server;
+
+import org.slf4j.LoggerFactory;
+
+/** Ends the process at once: a node stops rather than go on from a doubtful state. */
+public final class Halt {
+  /** EX_SOFTWARE, of sysexits.h. */
+  public static final int EXIT_CODE = 70;
+
+  private Halt() {}
+
+  public static void now(Throwable cause) {
+    try {
+      LoggerFactory.getLogger(Halt.class).error("HALTING: this process cannot be trusted", cause);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+
+  /** A broken invariant and a lack of memory are both errors, wherever they surface. */
+  public static void ifFatal(Throwable thrown) {
+    if (thrown instanceof Error) {
+      now(thrown);
+    }
+  }
+}

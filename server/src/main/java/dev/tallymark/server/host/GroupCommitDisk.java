@@ -1,0 +1,85 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store as the state machines see it. Syncs run on another thread, one at a time, and all who ask
+ * while one is under way share the next.
+ */
+final class GroupCommitDisk implements Disk {
+  private final Store store;
+  private final Executor diskThread;
+  private final Executor nodeThread;
+  private List<Runnable> waiting = new ArrayList<>();
+  private boolean dirty;
+  private boolean syncing;
+
+  GroupCommitDisk(Store store, Executor diskThread, Executor nodeThread) {
+    this.store = store;
+    this.diskThread = diskThread;
+    this.nodeThread = nodeThread;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return store.get(key);
+  }
+
+  @Override
+  public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+    return store.scan(from, to, maxItems, maxBytes);
+  }
+
+  @Override
+  public void write(Batch batch) {
+    if (!batch.edits().isEmpty()) {
+      dirty = true;
+      store.write(batch);
+    }
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    waiting.add(done);
+    if (!syncing) {
+      syncing = true;
+      // Not at once: whatever else this turn of the loop writes can share the sync.
+      nodeThread.execute(this::begin);
+    }
+  }
+
+  private void begin() {
+    List<Runnable> group = waiting;
+    waiting = new ArrayList<>();
+    if (!dirty) {
+      finish(group);
+      return;
+    }
+    dirty = false;
+    diskThread.execute(
+        () -> {
+          try {
+            store.sync();
+            nodeThread.execute(() -> finish(group));
+          } catch (Failure failure) {
+            nodeThread.execute(
+                () -> {
+                  throw failure;
+                });
+          }
+        });
+  }
+
+  private void finish(List<Runnable> group) {
+    group.forEach(Runnable::run);
+    syncing = !waiting.isEmpty();
+    if (syncing) {
+      nodeThread.execute(this::begin);
+    }
+  }
+}

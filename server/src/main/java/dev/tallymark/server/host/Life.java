@@ -1,0 +1,54 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Disk;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The time from making a node's state machines to dropping them. It is the only way in to them, so
+ * once it has ended none of their timers, listeners or callbacks runs again.
+ */
+public final class Life {
+  private final Consumer<Disk.Failure> diskFailed;
+  private final Consumer<Throwable> halt;
+  private final Set<Runnable> mourners = new LinkedHashSet<>();
+  private boolean ended;
+
+  Life(Consumer<Disk.Failure> diskFailed, Consumer<Throwable> halt) {
+    this.diskFailed = diskFailed;
+    this.halt = halt;
+  }
+
+  /** Runs code of the state machines, unless they are gone. Throws nothing. */
+  public void enter(Runnable task) {
+    if (ended) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Disk.Failure failure) {
+      end();
+      diskFailed.accept(failure);
+    } catch (Throwable unexpected) {
+      halt.accept(unexpected);
+      end();
+    }
+  }
+
+  public boolean ended() {
+    return ended;
+  }
+
+  /** Returns how to take the wish back. */
+  public Runnable whenEnded(Runnable mourner) {
+    mourners.add(mourner);
+    return () -> mourners.remove(mourner);
+  }
+
+  private void end() {
+    ended = true;
+    List.copyOf(mourners).forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tallymark.server.host;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Disk.Failure;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's data directory: {@code store}, and beside it any that were found damaged. */
+public record RocksPlace(Path data, RocksSettings settings) implements Store.Place {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksPlace.class);
+
+  @Override
+  public Store open() {
+    RocksDB.loadLibrary();
+    Path store = data.toAbsolutePath().resolve("store");
+    try {
+      createDurably(store);
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.FULL, e.toString());
+    }
+    return RocksStore.open(store, settings);
+  }
+
+  @Override
+  public void setAside() {
+    Path store = data.resolve("store");
+    Path aside = data.resolve("damaged-" + System.currentTimeMillis());
+    try {
+      if (Files.exists(store)) {
+        Files.move(store, aside);
+        sync(data);
+        LOG.warn("the damaged store is now {}; delete it once this node has caught up", aside);
+      }
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.FULL, e.toString());
+    }
+  }
+
+  // RocksDB syncs its own directory, but not that directory's name in the one above.
+  private static void createDurably(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDurably(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

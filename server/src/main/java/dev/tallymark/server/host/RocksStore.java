@@ -1,0 +1,127 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Disk.Failure;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One open RocksDB. A write reaches the operating system at once, and the disk with a sync. */
+final class RocksStore implements Store {
+  private final Options options;
+  private final RocksDB db;
+  private final WriteOptions unsynced = new WriteOptions();
+
+  private RocksStore(Options options, RocksDB db) {
+    this.options = options;
+    this.db = db;
+  }
+
+  static RocksStore open(Path directory, RocksSettings settings) {
+    Options options = settings.options();
+    try {
+      return new RocksStore(options, RocksDB.open(options, directory.toString()));
+    } catch (RocksDBException e) {
+      options.close();
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return db.get(key);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public List<Disk.Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+    var items = new ArrayList<Disk.Item>();
+    if (maxItems <= 0 || Arrays.compareUnsigned(from, to) >= 0) {
+      return items;
+    }
+    try (var end = new Slice(to);
+        var bounded = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator cursor = db.newIterator(bounded)) {
+      long bytes = 0;
+      for (cursor.seek(from); cursor.isValid(); cursor.next()) {
+        var item = new Disk.Item(cursor.key(), cursor.value());
+        items.add(item);
+        bytes += item.key().length + item.value().length;
+        if (items.size() >= maxItems || bytes >= maxBytes) {
+          break;
+        }
+      }
+      // Else a damaged block would pass for the end of the range.
+      cursor.status();
+      return items;
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void write(Batch batch) {
+    try (var edits = new WriteBatch()) {
+      for (Batch.Edit edit : batch.edits()) {
+        switch (edit) {
+          case Batch.Put(var key, var value) -> edits.put(key, value);
+          case Batch.Delete(var key) -> edits.delete(key);
+          case Batch.DeleteRange(var from, var to) -> {
+            // RocksDB takes a backward range for an error, and refuses every write after it.
+            if (Arrays.compareUnsigned(from, to) < 0) {
+              edits.deleteRange(from, to);
+            }
+          }
+        }
+      }
+      db.write(unsynced, edits);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void sync() {
+    try {
+      db.syncWal();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    db.close();
+    unsynced.close();
+    options.close();
+  }
+
+  /**
+   * Only clear damage condemns a store. All else (no space, no permission, no file handles, a lock)
+   * may pass, and the data may be the last copy.
+   */
+  private static Failure failure(RocksDBException e) {
+    String message = String.valueOf(e.getMessage());
+    Status status = e.getStatus();
+    boolean damaged =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || message.contains("No such file or directory")
+            || message.contains("Input/output error");
+    return new Failure(damaged ? Failure.Kind.CORRUPT : Failure.Kind.FULL, message);
+  }
+}

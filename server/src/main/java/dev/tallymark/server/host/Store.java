@@ -1,0 +1,31 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Disk.Failure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A store with calls that block. Any of them may throw a {@link Failure}. */
+public interface Store extends AutoCloseable {
+  /** Where a node's store is kept. */
+  interface Place {
+    /** Makes an empty store if there is none. All that is in an opened store is durable. */
+    Store open();
+
+    /** Keeps a damaged store for the operator, so that the next one opened is empty. */
+    void setAside();
+  }
+
+  byte @Nullable [] get(byte[] key);
+
+  List<Disk.Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes);
+
+  void write(Batch batch);
+
+  /** Makes all that was written before durable. May run beside the other calls. */
+  void sync();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,135 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.server.wire.Loop;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hands a node's state machines their host, and makes them anew when the disk fails them, exactly
+ * as if the process had crashed. So recovery has one path, and it is the one that is simulated.
+ */
+public final class Supervisor<R> {
+  @FunctionalInterface
+  public interface Sender {
+    void send(String to, Topic topic, byte[] body);
+  }
+
+  public record Running<R>(Life life, Machines<R> machines) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long LAST_RETRY_MILLIS = 5_000;
+  private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final String name;
+  private final Loop loop;
+  private final Sender sender;
+  private final Store.Place place;
+  private final Function<Host, Machines<R>> make;
+  private final Consumer<Throwable> halt;
+  private final Executor diskThread;
+  private @Nullable Running<R> running;
+  private @Nullable Mailbox mailbox;
+  private String whyNot = "it is opening its disk";
+  private long retryMillis = FIRST_RETRY_MILLIS;
+  private long failedAtNanos = System.nanoTime();
+
+  public Supervisor(
+      String name,
+      Loop loop,
+      Sender sender,
+      Store.Place place,
+      Function<Host, Machines<R>> make,
+      Consumer<Throwable> halt) {
+    this.name = name;
+    this.loop = loop;
+    this.sender = sender;
+    this.place = place;
+    this.make = make;
+    this.halt = halt;
+    diskThread =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform()
+                .name("disk")
+                .daemon()
+                .uncaughtExceptionHandler((_, thrown) -> halt.accept(thrown))
+                .factory());
+  }
+
+  public void start() {
+    open(false);
+  }
+
+  public Optional<Running<R>> running() {
+    return Optional.ofNullable(running).filter(it -> !it.life().ended());
+  }
+
+  /** Why nothing is running, in words for an operator. */
+  public String whyNot() {
+    return whyNot;
+  }
+
+  public void deliver(Envelope envelope) {
+    if (mailbox != null) {
+      mailbox.deliver(envelope);
+    }
+  }
+
+  private void open(boolean damaged) {
+    diskThread.execute(
+        () -> {
+          try {
+            if (damaged) {
+              place.setAside();
+            }
+            Store store = place.open();
+            loop.execute(() -> begin(store));
+          } catch (Failure failure) {
+            loop.execute(() -> retry(failure));
+          }
+        });
+  }
+
+  private void begin(Store store) {
+    var life = new Life(failure -> drop(store, failure), halt);
+    var disk = new GroupCommitDisk(store, diskThread, task -> loop.execute(() -> life.enter(task)));
+    mailbox = new Mailbox(sender, life);
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var host = new Host(name, new LoopClock(loop, life), random, mailbox, disk);
+    life.enter(() -> running = new Running<>(life, make.apply(host)));
+  }
+
+  private void drop(Store store, Failure failure) {
+    running = null;
+    mailbox = null;
+    // On the disk's thread, so that it follows any sync that is still under way.
+    diskThread.execute(store::close);
+    retry(failure);
+  }
+
+  private void retry(Failure failure) {
+    boolean damaged = failure.kind() == Failure.Kind.CORRUPT;
+    whyNot =
+        (damaged ? "its store is damaged: " : "its disk is full or failing: ")
+            + failure.getMessage();
+    long now = System.nanoTime();
+    long wait = now - failedAtNanos > SETTLED_NANOS ? FIRST_RETRY_MILLIS : retryMillis;
+    failedAtNanos = now;
+    retryMillis = Math.min(2 * wait, LAST_RETRY_MILLIS);
+    LOG.error("{} starts again in {} ms, because {}", name, wait, whyNot);
+    loop.after(wait, () -> open(damaged));
+  }
+}

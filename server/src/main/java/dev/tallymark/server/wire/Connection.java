@@ -1,0 +1,193 @@
+package dev.tallymark.server.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Network;
+import dev.tallymark.seal.In;
+import dev.tallymark.server.Halt;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.NetSocket;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frames in both directions over one socket, once each end has proved that it knows the fleet's
+ * secret. It drops what it cannot hold, and closes when the other end has fallen silent.
+ *
+ * <p>An idle connection costs nothing. Whoever has been sent something and has nothing to say
+ * answers with an empty frame, so only a dead or stalled peer leaves a sender without any reply.
+ */
+public final class Connection {
+  public interface Listener {
+    void opened(Connection connection);
+
+    void received(Connection connection, byte[] frame);
+
+    /** Called once, whether or not it ever opened. */
+    void closed(Connection connection);
+  }
+
+  static final int MAX_UNSENT_BYTES = 32 << 20;
+  static final int SILENT_TICKS = 6;
+
+  private static final int MAX_FRAME_BYTES = Network.MAX_BODY_BYTES + 1024;
+  private static final int MAX_GREETING_BYTES = 512;
+
+  // Always allowed, so that stalled peers that have used up the budget do not silence the others.
+  private static final int OWN_UNSENT_BYTES = 64 << 10;
+
+  private enum State {
+    AWAITING_HELLO,
+    AWAITING_PROOF,
+    OPEN,
+    CLOSED
+  }
+
+  private final Switchboard board;
+  private final NetSocket socket;
+  private final boolean dialed;
+  private final Listener listener;
+  private final byte[] hello;
+  private final Frames frames = new Frames(MAX_GREETING_BYTES, this::frame);
+  private State state = State.AWAITING_HELLO;
+  private byte[] expectedProof = {};
+  private String peer = "";
+  private @Nullable Buffer gathered;
+  private long unsentBytes;
+  private boolean owesReply;
+  private boolean awaitsReply = true;
+  private int silentTicks;
+
+  Connection(Switchboard board, NetSocket socket, boolean dialed, Listener listener) {
+    this.board = board;
+    this.socket = socket;
+    this.dialed = dialed;
+    this.listener = listener;
+    hello = board.credentials().hello();
+    socket.handler(this::read).closeHandler(_ -> close()).exceptionHandler(this::failed);
+    gather(hello);
+  }
+
+  /** The name that the other end has proved. */
+  public String peer() {
+    return peer;
+  }
+
+  public Loop loop() {
+    return board.loop();
+  }
+
+  /** On its loop. False if the frame was dropped. */
+  public boolean send(byte[] frame) {
+    boolean room =
+        unsentBytes < OWN_UNSENT_BYTES
+            || (unsentBytes < MAX_UNSENT_BYTES && board.unsent().hasRoomFor(frame.length));
+    if (state != State.OPEN || !room) {
+      return false;
+    }
+    awaitsReply = true;
+    gather(frame);
+    return true;
+  }
+
+  public void close() {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      board.abandon(this, socket);
+      listener.closed(this);
+    }
+  }
+
+  /** Ticks are counted instead of time, so that a process that was paused blames nobody. */
+  void tick() {
+    if (awaitsReply && ++silentTicks > SILENT_TICKS) {
+      close();
+    } else if (owesReply && state == State.OPEN && unsentBytes == 0) {
+      gather(new byte[0]);
+    }
+  }
+
+  // All that one turn of the loop sends leaves in one write.
+  private void gather(byte[] frame) {
+    int bytes = Frames.HEADER_BYTES + frame.length;
+    if (gathered == null) {
+      gathered = Buffer.buffer(bytes);
+      board.loop().execute(this::flush);
+    }
+    gathered.appendInt(frame.length).appendBytes(frame);
+    unsentBytes += bytes;
+    board.unsent().take(bytes);
+    owesReply = false;
+  }
+
+  private void flush() {
+    Buffer out = requireNonNull(gathered);
+    gathered = null;
+    int bytes = out.length();
+    socket
+        .write(out)
+        .onComplete(
+            _ -> {
+              unsentBytes -= bytes;
+              board.unsent().release(bytes);
+            });
+  }
+
+  private void read(Buffer chunk) {
+    // Before that, a stranger could stay for ever by trickling bytes.
+    if (state == State.OPEN) {
+      heard();
+    }
+    if (!frames.accept(chunk)) {
+      close();
+    }
+    owesReply |= frames.midFrame();
+  }
+
+  private void heard() {
+    awaitsReply = false;
+    silentTicks = 0;
+  }
+
+  private void frame(byte[] frame) {
+    switch (state) {
+      case AWAITING_HELLO -> greeted(frame);
+      case AWAITING_PROOF -> check(frame);
+      case OPEN -> {
+        if (frame.length > 0) {
+          owesReply = true;
+          listener.received(this, frame);
+        }
+      }
+      case CLOSED -> {}
+    }
+  }
+
+  private void greeted(byte[] theirHello) {
+    try {
+      peer = new In(theirHello).text();
+    } catch (In.Malformed _) {
+      close();
+      return;
+    }
+    state = State.AWAITING_PROOF;
+    expectedProof = board.credentials().proof(!dialed, theirHello, hello);
+    gather(board.credentials().proof(dialed, hello, theirHello));
+  }
+
+  private void check(byte[] proof) {
+    if (!MessageDigest.isEqual(proof, expectedProof)) {
+      close();
+      return;
+    }
+    state = State.OPEN;
+    heard();
+    frames.allow(MAX_FRAME_BYTES);
+    listener.opened(this);
+  }
+
+  private void failed(Throwable cause) {
+    Halt.ifFatal(cause);
+    close();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tallymark.server.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.seal.Out;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** A process's name, and the secret by which it shows that it belongs to the fleet. */
+public final class Credentials {
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int CHALLENGE_BYTES = 16;
+
+  private final String name;
+  private final SecretKeySpec key;
+  private final SecureRandom random = new SecureRandom();
+
+  public Credentials(String name, String secret) {
+    this.name = name;
+    key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** The first frame of a connection: the name, and a challenge that is never used again. */
+  byte[] hello() {
+    byte[] challenge = new byte[CHALLENGE_BYTES];
+    random.nextBytes(challenge);
+    return new Out().text(name).raw(challenge).toBytes();
+  }
+
+  /** The second frame. It says which end made it, so that it cannot be played back to its maker. */
+  byte[] proof(boolean dialed, byte[] proversHello, byte[] checkersHello) {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(key);
+      return mac.doFinal(new Out().flag(dialed).bytes(proversHello).bytes(checkersHello).toBytes());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tallymark.server.wire;
+
+import dev.tallymark.server.Budget;
+import io.vertx.core.Future;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
+import io.vertx.core.net.NetServer;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetSocket;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Makes and accepts the connections of one loop, and keeps their time. */
+public final class Switchboard {
+  public static final int TICK_MILLIS = 1_000;
+
+  private static final int CONNECT_MILLIS = 2_000;
+
+  // Every depot may call at once, when a tally node comes back.
+  private static final int BACKLOG = 4_096;
+
+  private final Loop loop;
+  private final Credentials credentials;
+  private final Budget unsent;
+  private final int tickMillis;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final NetClient client;
+
+  public Switchboard(Loop loop, Credentials credentials, Budget unsent, int tickMillis) {
+    this.loop = loop;
+    this.credentials = credentials;
+    this.unsent = unsent;
+    this.tickMillis = tickMillis;
+    var options =
+        new NetClientOptions()
+            .setConnectTimeout(CONNECT_MILLIS)
+            .setTcpNoDelay(true)
+            .setTcpKeepAlive(true);
+    client = loop.vertx().createNetClient(options);
+    loop.after(tickMillis, this::tick);
+  }
+
+  /** On its loop. Loops that listen at one address share its callers. */
+  public Future<NetServer> listen(Address address, Connection.Listener listener) {
+    var options =
+        new NetServerOptions().setAcceptBacklog(BACKLOG).setTcpNoDelay(true).setTcpKeepAlive(true);
+    return loop.vertx()
+        .createNetServer(options)
+        .connectHandler(socket -> connections.add(new Connection(this, socket, false, listener)))
+        .listen(address.port(), address.listenHost());
+  }
+
+  /** Vert.x looks names up without blocking. */
+  void dial(Address address, Connection.Listener listener, Runnable unreachable) {
+    client
+        .connect(address.port(), address.host())
+        .onComplete(
+            socket -> connections.add(new Connection(this, socket, true, listener)),
+            _ -> unreachable.run());
+  }
+
+  // Vert.x's own close waits for what is unsent, which a dead peer never takes.
+  void abandon(Connection connection, NetSocket socket) {
+    connections.remove(connection);
+    ((NetSocketInternal) socket).channelHandlerContext().close();
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Credentials credentials() {
+    return credentials;
+  }
+
+  Budget unsent() {
+    return unsent;
+  }
+
+  private void tick() {
+    loop.after(tickMillis, this::tick);
+    List.copyOf(connections).forEach(Connection::tick);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tallymark.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.seal.Out;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+  @TempDir Path data;
+
+  private Store.Place place() {
+    return new RocksPlace(data.resolve("not/yet"), RocksSettings.DEPOT);
+  }
+
+  private static byte[] bytes(int... values) {
+    var out = new Out();
+    IntStream.of(values).forEach(out::octet);
+    return out.toBytes();
+  }
+
+  private static List<byte[]> keys(Store store, int maxItems, int maxBytes) {
+    return store.scan(bytes(0), bytes(255), maxItems, maxBytes).stream()
+        .map(Disk.Item::key)
+        .toList();
+  }
+
+  @Test
+  void editsApplyInOrderAndScansKeepTheirLimits() {
+    try (Store store = place().open()) {
+      var batch = new Batch();
+      IntStream.of(200, 1, 2, 3, 255).forEach(key -> batch.put(bytes(key), bytes(0, 0, 0)));
+      store.write(
+          batch
+              .deleteRange(bytes(2), bytes(4))
+              .put(bytes(3), bytes())
+              .deleteRange(bytes(9), bytes(1)));
+      assertThat(store.get(bytes(2))).isNull();
+      assertThat(store.get(bytes(3))).isEmpty();
+      assertThat(keys(store, 2, 99)).containsExactly(bytes(1), bytes(3));
+      assertThat(keys(store, 9, 4)).containsExactly(bytes(1));
+      assertThat(keys(store, 9, 5)).containsExactly(bytes(1), bytes(3));
+      store.sync();
+    }
+    try (Store store = place().open()) {
+      assertThat(keys(store, 9, 99)).containsExactly(bytes(1), bytes(3), bytes(200));
+    }
+  }
+
+  @Test
+  void aDamagedBlockIsReportedAndNeverReadAsAShorterRange() throws IOException {
+    var random = new SplittableRandom(1);
+    try (Store store = place().open()) {
+      for (int key = 0; key < 200; key++) {
+        byte[] value = new byte[1_000];
+        random.nextBytes(value);
+        store.write(new Batch().put(bytes(key), value));
+      }
+    }
+    place().open().close();
+    try (var table = FileChannel.open(file(".sst"), StandardOpenOption.WRITE)) {
+      table.write(ByteBuffer.allocate(16), 100_000);
+    }
+    assertDamaged();
+    place().setAside();
+    try (Store store = place().open()) {
+      assertThat(keys(store, 9, 99)).isEmpty();
+    }
+    assertThat(file(".sst").toString()).contains("damaged-");
+  }
+
+  @Test
+  void aMissingFileIsDamage() throws IOException {
+    try (Store store = place().open()) {
+      store.write(new Batch().put(bytes(1), bytes(1)));
+    }
+    place().open().close();
+    Files.delete(file(".sst"));
+    assertDamaged();
+  }
+
+  @Test
+  void aStoreThatIsMerelyOutOfReachIsNotCondemned() {
+    try (Store _ = place().open()) {
+      assertThatThrownBy(place()::open)
+          .isInstanceOfSatisfying(
+              Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.FULL));
+    }
+  }
+
+  private void assertDamaged() {
+    assertThatThrownBy(
+            () -> {
+              try (Store store = place().open()) {
+                keys(store, 999, 1 << 20);
+              }
+            })
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.CORRUPT));
+  }
+
+  private Path file(String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(data)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
+}

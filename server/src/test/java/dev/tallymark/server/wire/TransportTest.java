@@ -1,0 +1,154 @@
+package dev.tallymark.server.wire;
+
+import static dev.tallymark.server.Waits.until;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Network;
+import dev.tallymark.node.Topic;
+import dev.tallymark.server.Budget;
+import dev.tallymark.server.Waits;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+  private static final int TICK_MILLIS = 300;
+
+  private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+  private final List<Peer> peers = new ArrayList<>();
+
+  private final class Peer {
+    final Loop loop = new Loop(Loop.threads(1));
+    final Budget unsent = new Budget(1L << 30);
+    final List<Envelope> inbox = new CopyOnWriteArrayList<>();
+    final Transport transport;
+
+    Peer(String name, String secret, Address address) throws IOException {
+      var board = new Switchboard(loop, new Credentials(name, secret), unsent, TICK_MILLIS);
+      transport =
+          new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), (_, _) -> {});
+      loop.listen(address, () -> transport.start(address, inbox::add));
+      peers.add(this);
+    }
+
+    void send(String to, byte[] body) {
+      CompletableFuture.runAsync(() -> transport.send(to, Topic.FLOW, body), loop).join();
+    }
+
+    void reach(String name, Peer other) throws Exception {
+      other.inbox.clear();
+      until(
+          () -> {
+            send(name, new byte[1]);
+            return !other.inbox.isEmpty();
+          });
+    }
+  }
+
+  private Peer listed(String name, String secret) throws IOException {
+    Address address = addresses.containsKey(name) ? addresses.get(name) : Waits.freeAddress();
+    addresses.put(name, address);
+    return new Peer(name, secret, address);
+  }
+
+  @AfterEach
+  void stop() {
+    peers.forEach(peer -> peer.loop.vertx().close().await());
+  }
+
+  @Test
+  void theFirstMessagesWaitForTheCallAndRepliesReuseIt() throws Exception {
+    var unlisted = new Peer("a", "s", Waits.freeAddress());
+    Peer b = listed("b", "s");
+    for (int i = 0; i < 100; i++) {
+      unlisted.send("b", new byte[] {(byte) i});
+    }
+    until(() -> b.inbox.size() == 100);
+    assertThat(b.inbox).map(it -> it.body()[0]).isSorted();
+    b.send("a", new byte[Network.MAX_BODY_BYTES]);
+    until(() -> unlisted.inbox.size() == 1);
+    assertThat(unlisted.inbox.getFirst().body().length).isEqualTo(Network.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void aPeerThatComesBackIsReachedAgain() throws Exception {
+    Peer a = listed("a", "s");
+    Peer b = listed("b", "s");
+    a.reach("b", b);
+    b.loop.vertx().close().await();
+    a.send("b", new byte[1]);
+    a.reach("b", listed("b", "s"));
+  }
+
+  @Test
+  void withoutTheSecretNothingIsHeardOrTold() throws Exception {
+    Peer member = listed("a", "s");
+    Peer stranger = listed("b", "guess");
+    for (int i = 0; i < 30; i++) {
+      stranger.send("a", new byte[1]);
+      member.send("b", new byte[1]);
+      Thread.sleep(10);
+    }
+    listed("c", "s").reach("a", member);
+    assertThat(member.inbox).allMatch(envelope -> envelope.from().equals("c"));
+    assertThat(stranger.inbox).isEmpty();
+  }
+
+  @Test
+  void aCallerThatProvesNothingIsHungUpOn() throws Exception {
+    listed("a", "s");
+    try (var socket = new Socket(Address.LOOPBACK, requireNonNull(addresses.get("a")).port())) {
+      socket.setSoTimeout(30_000);
+      assertThat(socket.getInputStream().readAllBytes().length).as("only a hello").isBetween(5, 64);
+    }
+  }
+
+  @Test
+  void aStalledPeerCostsBoundedMemoryAndThenNone() throws Exception {
+    Peer a = listed("a", "s");
+    Peer b = listed("b", "s");
+    a.reach("b", b);
+    var resume = new CountDownLatch(1);
+    b.loop.execute(() -> await(resume));
+    try {
+      for (int i = 0; i < 100; i++) {
+        a.send("b", new byte[1 << 20]);
+        assertThat(a.unsent.hasRoomFor((1L << 30) - Connection.MAX_UNSENT_BYTES - (8 << 20)))
+            .isTrue();
+      }
+      until(() -> a.unsent.hasRoomFor(1L << 30));
+    } finally {
+      resume.countDown();
+    }
+    a.reach("b", b);
+  }
+
+  @Test
+  void aPeerThatOnlyListensIsNotTakenForDead() throws Exception {
+    var a = new Peer("a", "s", Waits.freeAddress());
+    Peer b = listed("b", "s");
+    a.reach("b", b);
+    addresses.remove("b");
+    Thread.sleep((Connection.SILENT_TICKS + 3) * TICK_MILLIS);
+    a.reach("b", b);
+  }
+
+  private static void await(CountDownLatch latch) {
+    try {
+      latch.await();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
