@@ -1,0 +1,118 @@
+package dev.tallymark.server;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.explain.Explanation;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.server.http.Examiner;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Compiles a program just as every node will, before the catalog hears of it. A program that broke
+ * the compiler there would stop the whole fleet, so here it breaks only its own request.
+ */
+final class CompilingExaminer implements Examiner {
+  private static final Logger LOG = LoggerFactory.getLogger(CompilingExaminer.class);
+  private static final int THREADS = 2;
+
+  // Well below a node's own, so that what fits here fits there.
+  private static final long STACK_BYTES = 2 << 20;
+
+  private final Schema schema;
+  private final Layout layout;
+  private final Executor threads =
+      Executors.newFixedThreadPool(
+          THREADS,
+          Thread.ofPlatform().name("compile-", 0).daemon().stackSize(STACK_BYTES).factory());
+
+  CompilingExaminer(Schema schema, int shards) {
+    this.schema = schema;
+    layout = new Layout.Fleet(shards);
+  }
+
+  @Override
+  public void examine(Source source, Consumer<Verdict> done) {
+    threads.execute(() -> done.accept(verdict(compile(source))));
+  }
+
+  private Result<Explanation> compile(Source source) {
+    try {
+      List<Diagnostic> inputs =
+          Language.check(schema, source).value().map(CompilingExaminer::inputs).orElse(List.of());
+      if (!inputs.isEmpty()) {
+        return Result.refused(inputs);
+      }
+      return Compiler.explain(schema, source, layout);
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
+      LOG.error("the compiler failed on {}", source.name(), bug);
+      var diagnostic =
+          Diagnostic.error(
+                  "compiler-failed", "the compiler failed on this program", Span.NOWHERE, "")
+              .help(
+                  "this is a defect in Tallymark, and the node's log has the details; simpler rules may pass");
+      return Result.refused(List.of(diagnostic));
+    }
+  }
+
+  private static List<Diagnostic> inputs(Program program) {
+    return program.relations().values().stream()
+        .filter(relation -> relation.kind() instanceof Relation.Input)
+        .map(
+            relation ->
+                Diagnostic.error(
+                        "input-in-fleet",
+                        "`.input` reads a file, which only `eval` can do",
+                        relation.span(),
+                        "this is an input")
+                    .help(
+                        "write its tuples as facts in the program, or have it added to the schema as `.static`"))
+        .toList();
+  }
+
+  private static Verdict verdict(Result<Explanation> result) {
+    if (result.value().isPresent()) {
+      return new Accepted((ObjectNode) Json.tree(result.value().get()));
+    }
+    ArrayNode diagnostics = Json.MAPPER.createArrayNode();
+    result.diagnostics().forEach(diagnostic -> diagnostics.add(json(diagnostic)));
+    return new Refused(Diagnostics.render(result.diagnostics()), diagnostics);
+  }
+
+  private static JsonNode json(Diagnostic diagnostic) {
+    ObjectNode json =
+        Json.object()
+            .put("severity", diagnostic.severity().name().toLowerCase(Locale.ROOT))
+            .put("code", diagnostic.code())
+            .put("message", diagnostic.message());
+    diagnostic.labels().stream().findFirst().ifPresent(first -> place(json, first.span()));
+    ArrayNode labels = json.putArray("labels");
+    diagnostic
+        .labels()
+        .forEach(label -> place(labels.addObject().put("text", label.text()), label.span()));
+    diagnostic.notes().forEach(json.putArray("notes")::add);
+    diagnostic.help().ifPresent(help -> json.put("help", help));
+    return json;
+  }
+
+  private static void place(ObjectNode json, Span span) {
+    json.put("line", Diagnostics.line(span)).put("column", Diagnostics.column(span));
+  }
+}

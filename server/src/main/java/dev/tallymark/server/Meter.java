@@ -1,0 +1,72 @@
+package dev.tallymark.server;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.LinkText;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a node has sent and what it costs: {@code GET /v1/stats}. */
+final class Meter {
+  private static final Path MEMORY = Path.of("/proc/self/smaps_rollup");
+
+  private final Vertx vertx;
+  private final boolean atDepot;
+  private long messages;
+  private long bytes;
+  private long seals;
+  private long bytesOffSite;
+
+  Meter(Vertx vertx, boolean atDepot) {
+    this.vertx = vertx;
+    this.atDepot = atDepot;
+  }
+
+  void sent(Envelope envelope, int frameBytes) {
+    messages++;
+    bytes += frameBytes;
+    seals += LinkText.isSeal(envelope.topic(), envelope.body()) ? 1 : 0;
+    bytesOffSite += atDepot && envelope.topic() != Topic.PAIR ? frameBytes : 0;
+  }
+
+  Future<JsonNode> read() {
+    ObjectNode json =
+        Json.object()
+            .put("messages", messages)
+            .put("bytes", bytes)
+            .put("seals", seals)
+            .put("bytes_off_site", bytesOffSite);
+    // On a worker, because the kernel walks every page to find the PSS.
+    return vertx.executeBlocking(
+        () ->
+            json.put(
+                    "cpu_ms",
+                    ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis())
+                .put("pss_bytes", proportionalBytes())
+                .put(
+                    "heap_used_bytes",
+                    Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+  }
+
+  /** Memory, with each shared page divided among those who share it. 0 where nothing tells. */
+  private static long proportionalBytes() {
+    try {
+      return Files.readAllLines(MEMORY).stream()
+          .filter(line -> line.startsWith("Pss:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

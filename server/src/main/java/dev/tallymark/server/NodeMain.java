@@ -1,0 +1,28 @@
+package dev.tallymark.server;
+
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Inputs;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The process of one node. It has a main method of its own so that it loads no command line. */
+public final class NodeMain {
+  private NodeMain() {}
+
+  /** The fleet's directory, the node's name and its data directory. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    run(new FleetDir(Path.of(arguments[0])), arguments[1], Path.of(arguments[2]));
+  }
+
+  public static void run(FleetDir dir, String name, Path data)
+      throws IOException, InterruptedException {
+    Daemon.run(
+        dir,
+        name,
+        () -> {
+          FleetConfig config = dir.config();
+          new NodeServer(config, Inputs.genesis(dir, config), name, data).start();
+        });
+  }
+}

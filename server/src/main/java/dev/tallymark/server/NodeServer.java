@@ -1,0 +1,75 @@
+package dev.tallymark.server;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.host.Machines;
+import dev.tallymark.server.host.RocksPlace;
+import dev.tallymark.server.host.RocksSettings;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.server.http.Api;
+import dev.tallymark.server.http.Routes;
+import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Credentials;
+import dev.tallymark.server.wire.Loop;
+import dev.tallymark.server.wire.Switchboard;
+import dev.tallymark.server.wire.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * One node on real sockets and a real disk. Its sockets, HTTP and state machines share a thread.
+ */
+final class NodeServer {
+  private static final double UNSENT_SHARE_OF_HEAP = 0.25;
+
+  private final Endpoint self;
+  private final Genesis genesis;
+  private final Path data;
+  private final Loop loop = new Loop(Loop.threads(1));
+  private final Meter meter;
+  private final Transport transport;
+
+  NodeServer(FleetConfig config, Genesis genesis, String name, Path data) {
+    this.genesis = genesis;
+    this.data = data;
+    self = config.process(name);
+    var addresses = new HashMap<String, Address>();
+    config.processes().forEach(process -> addresses.put(process.name(), process.peer()));
+    var credentials = new Credentials(name, config.secret());
+    var board =
+        new Switchboard(
+            loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
+    meter = new Meter(loop.vertx(), self.depot().isPresent());
+    transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
+  }
+
+  /** Returns once it listens. It serves when its health says so. */
+  void start() throws IOException {
+    if (self.depot().isPresent()) {
+      String depot = self.depot().get();
+      var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis));
+      listen(supervisor, Api.depot(loop, self.name(), depot, genesis, supervisor));
+    } else {
+      var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
+      var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());
+      listen(supervisor, Api.tally(loop, self.name(), genesis, supervisor, examiner));
+    }
+  }
+
+  private <R> Supervisor<R> supervise(RocksSettings settings, Function<Host, Machines<R>> make) {
+    return new Supervisor<>(
+        self.name(), loop, transport::send, new RocksPlace(data, settings), make, Halt::now);
+  }
+
+  private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
+    Api.addStats(routes, genesis, supervisor, meter::read);
+    loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
+    loop.listen(self.http(), () -> routes.listen(self.http()));
+    supervisor.start();
+  }
+}

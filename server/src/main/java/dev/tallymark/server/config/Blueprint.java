@@ -1,0 +1,99 @@
+package dev.tallymark.server.config;
+
+import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The shape of a fleet, from which its nodes are named and placed.
+ *
+ * @param spares for each depot
+ * @param hosts a depot's nodes take the next ones in turn
+ */
+public record Blueprint(
+    int depots,
+    int spares,
+    int tallies,
+    int shards,
+    OptionalLong closeAllowanceMillis,
+    boolean proxy,
+    List<String> hosts,
+    List<String> tallyHosts) {
+  private static final int MAX_SPARES = 4;
+
+  public Blueprint {
+    require(depots >= 1, "A fleet needs at least one depot.");
+    require(tallies >= 1, "A fleet needs at least one tally node.");
+    require(shards >= 1, "A fleet needs at least one shard.");
+    require(
+        0 <= spares && spares <= MAX_SPARES, "A depot can have 0 to " + MAX_SPARES + " spares.");
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new BadConfig(otherwise);
+    }
+  }
+
+  public static String depotName(int number) {
+    return String.format(Locale.ROOT, "d%03d", number);
+  }
+
+  public static String memberName(String depot, int number) {
+    return depot + "-" + (char) ('a' + number);
+  }
+
+  public List<String> depotNames() {
+    return IntStream.range(0, depots).mapToObj(Blueprint::depotName).toList();
+  }
+
+  /** Each process takes two ports. */
+  public int ports() {
+    return 2 * (depots * (2 + spares) + tallies + (proxy ? 1 : 0));
+  }
+
+  /** {@code nextPort} gives a port of a host that it has not given before. */
+  public FleetConfig place(Tokens tokens, ToIntFunction<String> nextPort) {
+    var tallyNodes = new ArrayList<Endpoint>();
+    for (int i = 0; i < tallies; i++) {
+      tallyNodes.add(
+          Endpoint.on(tallyHosts.get(i % tallyHosts.size()), "t" + i, Optional.empty(), nextPort));
+    }
+    var nodes = new ArrayList<Endpoint>();
+    for (String depot : depotNames()) {
+      for (int member = 0; member < 2 + spares; member++) {
+        String host = hosts.get(nodes.size() % hosts.size());
+        nodes.add(Endpoint.on(host, memberName(depot, member), Optional.of(depot), nextPort));
+      }
+    }
+    nodes.addAll(tallyNodes);
+    return new FleetConfig(
+        Tokens.fresh(),
+        closeAllowanceMillis,
+        tokens.hashes(),
+        IntStream.range(0, shards).mapToObj(shard -> twins(tallyNodes, 2 * shard)).toList(),
+        proxy
+            ? Optional.of(
+                Endpoint.on(Address.LOOPBACK, Transport.PROXY, Optional.empty(), nextPort))
+            : Optional.empty(),
+        nodes);
+  }
+
+  /** The node at a place in the ring, and the next on another host, or failing that the next. */
+  private static List<String> twins(List<Endpoint> ring, int place) {
+    Endpoint first = ring.get(place % ring.size());
+    Optional<Endpoint> second =
+        IntStream.range(1, ring.size())
+            .mapToObj(step -> ring.get((place + step) % ring.size()))
+            .min(Comparator.comparing(node -> node.host().equals(first.host())));
+    return Stream.concat(Stream.of(first), second.stream()).map(Endpoint::name).toList();
+  }
+}

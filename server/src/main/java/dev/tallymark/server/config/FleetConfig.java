@@ -1,0 +1,79 @@
+package dev.tallymark.server.config;
+
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What every process of a fleet is told: {@code config/fleet.json}.
+ *
+ * @param secret what a connection between processes must prove that it knows
+ * @param closeAllowanceMillis empty with a manual clock
+ * @param nodes a depot's are in the order owner, replica, spares
+ */
+public record FleetConfig(
+    String secret,
+    OptionalLong closeAllowanceMillis,
+    Tokens tokenHashes,
+    List<List<String>> shards,
+    Optional<Endpoint> proxy,
+    List<Endpoint> nodes) {
+
+  /** The proxy, if there is one, and then the nodes. */
+  public List<Endpoint> processes() {
+    return Stream.concat(proxy.stream(), nodes.stream()).toList();
+  }
+
+  public Endpoint process(String name) {
+    return processes().stream()
+        .filter(process -> process.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new BadConfig("The fleet has no node `" + name + "`."));
+  }
+
+  public List<String> tallies() {
+    return nodes.stream().filter(node -> node.depot().isEmpty()).map(Endpoint::name).toList();
+  }
+
+  /** The names of each depot's nodes. */
+  public SortedMap<String, List<String>> sites() {
+    var sites = new TreeMap<String, List<String>>();
+    for (Endpoint node : nodes) {
+      node.depot()
+          .ifPresent(
+              depot -> sites.computeIfAbsent(depot, _ -> new ArrayList<>()).add(node.name()));
+    }
+    return sites;
+  }
+
+  /** Version 0 of the catalog. */
+  public Fleet founding() {
+    var sites = new TreeMap<String, Site>();
+    sites().forEach((depot, names) -> sites.put(depot, foundingSite(depot, names)));
+    var grants = new TreeMap<String, Grant>();
+    grants.put(tokenHashes.admin(), new Grant.Admin());
+    grants.put(tokenHashes.analyst(), new Grant.Analyst());
+    tokenHashes.depots().forEach((depot, hash) -> grants.put(hash, new Grant.Depot(depot)));
+    return new Fleet(0, sites, tallies(), shards, new TreeMap<>(), grants);
+  }
+
+  private static Site foundingSite(String depot, List<String> names) {
+    List<String> spares = List.copyOf(names.subList(2, names.size()));
+    return new Site(
+        depot,
+        0,
+        names.get(0),
+        names.get(1),
+        spares,
+        OptionalLong.empty(),
+        OptionalLong.of(Time.NEVER));
+  }
+}

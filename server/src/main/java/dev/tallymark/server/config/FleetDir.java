@@ -1,0 +1,92 @@
+package dev.tallymark.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import tools.jackson.core.JacksonException;
+
+/** The directory of a fleet on one machine. docs/operating.md lists what is in it. */
+public record FleetDir(Path root) {
+  public FleetDir {
+    root = root.toAbsolutePath().normalize();
+  }
+
+  public Path fleetFile() {
+    return root.resolve("config/fleet.json");
+  }
+
+  public Path schemaFile() {
+    return root.resolve("config/schema.dl");
+  }
+
+  public Path statics() {
+    return root.resolve("config/static");
+  }
+
+  public Path tokensFile() {
+    return root.resolve("tokens.json");
+  }
+
+  public Path clusterFile() {
+    return root.resolve("cluster.json");
+  }
+
+  public Path defaultData() {
+    return root.resolve("data");
+  }
+
+  public Path run(String file) {
+    return root.resolve("run").resolve(file);
+  }
+
+  public Path pidFile(String name) {
+    return run(name + ".pid");
+  }
+
+  public Path log(String name) {
+    return root.resolve("logs").resolve(name + ".log");
+  }
+
+  public boolean isConfigured() {
+    return Files.exists(fleetFile());
+  }
+
+  public FleetConfig config() throws IOException {
+    if (!isConfigured()) {
+      throw new BadConfig("There is no fleet in " + root + ": it has no config/fleet.json.");
+    }
+    return read(fleetFile(), FleetConfig.class);
+  }
+
+  public static <T> T read(Path file, Class<T> type) throws IOException {
+    try {
+      return Json.MAPPER.readValue(Files.readAllBytes(file), type);
+    } catch (JacksonException e) {
+      throw new BadConfig(file + " is damaged: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Whole or not at all, durably, and for its owner's eyes alone. */
+  public static void write(Path file, byte[] content) throws IOException {
+    Path directory = Files.createDirectories(requireNonNull(file.getParent()));
+    var owner = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    Path draft = Files.createTempFile(directory, ".", ".draft", owner);
+    Files.write(draft, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    try (var entries = FileChannel.open(directory)) {
+      entries.force(true);
+    }
+  }
+
+  public static void writeJson(Path file, Object value) throws IOException {
+    write(file, Json.pretty(value).getBytes(UTF_8));
+  }
+}

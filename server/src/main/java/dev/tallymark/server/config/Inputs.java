@@ -1,0 +1,58 @@
+package dev.tallymark.server.config;
+
+import dev.tallymark.engine.FactFiles;
+import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Genesis;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** The operator's schema and static data. */
+public final class Inputs {
+  private Inputs() {}
+
+  public static Genesis genesis(FleetDir dir, FleetConfig config) throws IOException {
+    Schema schema = schema(dir.schemaFile());
+    return new Genesis(
+        schema, statics(schema, dir.statics()), config.closeAllowanceMillis(), config.founding());
+  }
+
+  public static Schema schema(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new BadConfig("There is no schema file " + file + ".");
+    }
+    Result<Schema> result;
+    try {
+      result = Language.schema(new Source(file.toString(), Files.readString(file)));
+    } catch (CharacterCodingException _) {
+      throw new BadConfig(file + " is not UTF-8 text.");
+    }
+    Schema schema =
+        result
+            .value()
+            .orElseThrow(
+                () -> new BadConfig(Diagnostics.render(result.diagnostics()).stripTrailing()));
+    if (schema.streams().isEmpty()) {
+      throw new BadConfig(
+          file + " declares no `.stream`, so the depots would have nothing to hold.");
+    }
+    return schema;
+  }
+
+  /** A relation with no file is empty. */
+  public static Map<String, List<byte[]>> statics(Schema schema, Path directory)
+      throws IOException {
+    try {
+      return schema.statics().isEmpty() ? Map.of() : FactFiles.statics(directory, schema);
+    } catch (FactFiles.Malformed e) {
+      throw new BadConfig(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A program's answers, what they wait for, and the evidence behind them. */
+final class AnswerCalls {
+  private static final int SEAL_RETRY_MILLIS = 50;
+  private static final int SEAL_TRIES = 100;
+
+  /** What a depot that has never closed is said to have closed through. */
+  private static final long NEVER_CLOSED = -1;
+
+  private final Schema schema;
+  private final Supervisor<Tally> supervisor;
+
+  AnswerCalls(Schema schema, Supervisor<Tally> supervisor) {
+    this.schema = schema;
+    this.supervisor = supervisor;
+  }
+
+  void answers(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
+    Optional<String> cursor = exchange.header("Last-Event-ID").filter(id -> !id.isEmpty());
+    ProgramCalls.find(session, program -> new AnswerStream(session, schema).start(program, cursor));
+  }
+
+  void waiting(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
+    ProgramCalls.find(
+        session,
+        program ->
+            session.<Optional<List<Tally.Waiting>>>await(
+                (machines, done) -> machines.role().waiting(program, done),
+                waiting -> exchange.reply(200, json(waiting))));
+  }
+
+  private static JsonNode json(Optional<List<Tally.Waiting>> waiting) {
+    ObjectNode body = Json.object();
+    ArrayNode depots = body.putArray("depots");
+    for (Tally.Waiting one :
+        waiting.orElseThrow(() -> Problem.unavailable("a shard did not answer"))) {
+      depots
+          .addObject()
+          .put("depot", one.depot())
+          .put("stream", one.stream())
+          .put("through", one.through() == Time.NEVER ? NEVER_CLOSED : one.through())
+          .put("needed", one.needed());
+    }
+    return body;
+  }
+
+  void seal(Exchange exchange) {
+    seal(ProgramCalls.serving(exchange, supervisor), exchange.path("id"), SEAL_TRIES);
+  }
+
+  private void seal(Session<Tally> session, String id, int tries) {
+    switch (session.ask(machines -> machines.role().evidence(id))) {
+      case Tally.Marks(var marks) -> session.exchange().reply(200, json(id, marks));
+      case Tally.NoSuchSeal _ ->
+          throw new Problem(
+              404, "No node made a seal with this id. Take it from an answer's `seal.id`.");
+      case Tally.Gone _ ->
+          throw new Problem(410, "This seal's program has been removed, and its evidence with it.");
+      case Tally.NotHereYet _ -> {
+        if (tries == 0) {
+          throw Problem.unavailable("this seal's evidence has not reached it yet");
+        }
+        session.exchange().after(SEAL_RETRY_MILLIS, () -> seal(session, id, tries - 1));
+      }
+    }
+  }
+
+  private static JsonNode json(String id, List<Tally.Witness> witnesses) {
+    ObjectNode body = Json.object().put("id", id);
+    ArrayNode marks = body.putArray("marks");
+    for (Tally.Witness witness : witnesses) {
+      marks
+          .addObject()
+          .put("depot", witness.depot())
+          .put("stream", witness.stream())
+          .put("through", witness.mark().through())
+          .put("count", witness.mark().count());
+    }
+    return body;
+  }
+}

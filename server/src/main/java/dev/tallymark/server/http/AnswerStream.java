@@ -1,0 +1,89 @@
+package dev.tallymark.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscriber's server-sent events. It polls only while the socket takes what it is given, so a
+ * slow subscriber costs one batch of memory and nobody else's time.
+ */
+final class AnswerStream {
+  private static final int BATCH_EVENTS = 256;
+  private static final int KEEP_ALIVE_MILLIS = 15_000;
+
+  private final Session<Tally> session;
+  private final Exchange exchange;
+  private final Schema schema;
+  private Tally.@Nullable Subscription subscription;
+  private boolean scheduled;
+  private boolean spoke;
+
+  AnswerStream(Session<Tally> session, Schema schema) {
+    this.session = session;
+    this.schema = schema;
+    exchange = session.exchange();
+  }
+
+  void start(Deployment program, Optional<String> cursor) {
+    subscription =
+        session
+            .ask(machines -> subscribe(machines.role(), program, cursor))
+            .orElseThrow(
+                () ->
+                    new Problem(
+                        400,
+                        "Last-Event-ID is not an id that this program sent. Leave it out to start from the first answer."));
+    session.whenFinished(subscription::cancel);
+    exchange.response().putHeader("X-Accel-Buffering", "no").drainHandler(_ -> wake());
+    exchange.beginStream("text/event-stream; charset=utf-8");
+    exchange.every(KEEP_ALIVE_MILLIS, this::keepAlive);
+    pump();
+  }
+
+  private Optional<Tally.Subscription> subscribe(
+      Tally tally, Deployment program, Optional<String> cursor) {
+    try {
+      return Optional.of(tally.subscribe(program, cursor, this::wake));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void wake() {
+    if (!scheduled) {
+      scheduled = true;
+      exchange.after(0, this::pump);
+    }
+  }
+
+  private void pump() {
+    scheduled = false;
+    Tally.Subscription source = requireNonNull(subscription);
+    if (session.ask(_ -> source.ended())) {
+      exchange.end();
+      return;
+    }
+    if (exchange.response().writeQueueFull()) {
+      return;
+    }
+    List<Tally.Event> events = session.ask(_ -> source.poll(BATCH_EVENTS));
+    if (!events.isEmpty()) {
+      spoke = true;
+      exchange.response().write(Events.text(schema, events));
+      wake();
+    }
+  }
+
+  private void keepAlive() {
+    if (!spoke && !exchange.response().writeQueueFull()) {
+      exchange.response().write(": keep-alive\n\n");
+    }
+    spoke = false;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.server.Budget;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.server.wire.Loop;
+import dev.tallymark.tally.Tally;
+import io.vertx.core.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** The calls of each role, and who may make them. docs/api.md describes them. */
+public final class Api {
+  private static final String FACTS = "/v1/facts/:stream";
+  private static final String CLOSE = "/v1/close";
+  private static final String PROGRAMS = "/v1/programs";
+  private static final String PROGRAM = PROGRAMS + "/:name";
+  private static final String ANSWERS = PROGRAM + "/answers";
+  private static final String WAITING = PROGRAM + "/waiting";
+  private static final String SEAL = "/v1/seals/:id";
+
+  // Three of the largest bodies at once, and small ones beside them.
+  private static final long BODY_BUDGET_BYTES = 3L * DepotCalls.MAX_FACTS_BYTES + (4 << 20);
+
+  private Api() {}
+
+  public static Routes depot(
+      Loop loop, String name, String depot, Genesis genesis, Supervisor<Depot> supervisor) {
+    var routes = new Routes(loop);
+    var gate = new Gate(supervisor, genesis.fleet());
+    var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies());
+    routes.add("GET", "/v1/health", health(name, supervisor, Depot::health));
+    routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
+    routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
+    routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
+
+    Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
+    Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, SEAL)
+        .forEach(path -> routes.add("GET", path, elsewhere));
+    routes.add("PUT", PROGRAM, elsewhere);
+    routes.add("DELETE", PROGRAM, elsewhere);
+    return routes;
+  }
+
+  public static Routes tally(
+      Loop loop, String name, Genesis genesis, Supervisor<Tally> supervisor, Examiner examiner) {
+    var routes = new Routes(loop);
+    var gate = new Gate(supervisor, genesis.fleet());
+    boolean wallClock = genesis.closeAllowanceMillis().isPresent();
+    var programs = new ProgramCalls(wallClock, supervisor, bodies(), examiner);
+    var answers = new AnswerCalls(genesis.schema(), supervisor);
+    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health));
+    routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
+    routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
+    routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
+    routes.add("DELETE", PROGRAM, gate.forAnalysts(programs::delete));
+    routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
+    routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
+    routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
+
+    Consumer<Exchange> elsewhere = gate.forAnyDepot(misdirected("a tally node", "the depot"));
+    routes.add("POST", FACTS, elsewhere);
+    routes.add("GET", FACTS, elsewhere);
+    routes.add("POST", CLOSE, elsewhere);
+    return routes;
+  }
+
+  /** For either role. It answers while the node cannot serve, too. */
+  public static void addStats(
+      Routes routes, Genesis genesis, Supervisor<?> supervisor, Supplier<Future<JsonNode>> stats) {
+    Consumer<Exchange> reply =
+        exchange -> stats.get().onSuccess(json -> exchange.step(() -> exchange.reply(200, json)));
+    routes.add("GET", "/v1/stats", new Gate(supervisor, genesis.fleet()).forAdmin(reply));
+  }
+
+  private static Bodies bodies() {
+    return new Bodies(new Budget(BODY_BUDGET_BYTES));
+  }
+
+  private static <R> Consumer<Exchange> health(
+      String name, Supervisor<R> supervisor, Function<R, Health> health) {
+    return exchange -> {
+      new Session<>(exchange, supervisor).requireServing(health);
+      exchange.reply(200, Json.object().put("status", "serving").put("name", name));
+    };
+  }
+
+  private static Consumer<Exchange> misdirected(String here, String there) {
+    return _ -> {
+      throw new Problem(404, "This is " + here + ". Make this call at " + there + ".");
+    };
+  }
+}

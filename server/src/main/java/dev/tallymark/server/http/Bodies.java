@@ -1,0 +1,124 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.server.Budget;
+import dev.tallymark.server.Json;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads requests' bodies, within a limit for each and a budget for all that are under way. */
+public final class Bodies {
+  private static final int STALL_MILLIS = 30_000;
+
+  // What a request costs even with no body, so that their number is bounded too.
+  private static final int REQUEST_BYTES = 2 << 10;
+
+  private final Budget budget;
+
+  public Bodies(Budget budget) {
+    this.budget = budget;
+  }
+
+  /** For a small body that is one JSON object. */
+  public void object(Exchange exchange, int limit, Consumer<JsonNode> then) {
+    whole(exchange, limit, bytes -> then.accept(parseObject(bytes)));
+  }
+
+  void whole(Exchange exchange, int limit, Consumer<byte[]> then) {
+    var body = new ByteArrayOutputStream();
+    stream(exchange, limit, body::writeBytes, () -> then.accept(body.toByteArray()));
+  }
+
+  /** Hands on each piece as it comes. The bytes count until the exchange is finished. */
+  void stream(Exchange exchange, int limit, Consumer<byte[]> piece, Runnable end) {
+    if (!exchange.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
+      throw new Problem(415, "Send the body as it is, with no Content-Encoding.");
+    }
+    long declared =
+        exchange.header("Content-Length").map(String::strip).map(Long::parseLong).orElse(0L);
+    if (declared > limit) {
+      throw tooLarge(limit);
+    }
+    if (!budget.hasRoomFor(REQUEST_BYTES + declared)) {
+      throw Problem.overloaded();
+    }
+    new Upload(exchange, limit, piece, end).start();
+  }
+
+  private static JsonNode parseObject(byte[] bytes) {
+    try {
+      if (Json.MAPPER.readTree(bytes) instanceof ObjectNode object) {
+        return object;
+      }
+    } catch (JacksonException _) {
+      // The same advice serves.
+    }
+    throw new Problem(400, "The body must be one JSON object, with no member named twice.");
+  }
+
+  private static Problem tooLarge(int limit) {
+    return new Problem(
+        413,
+        "The body is over the limit of "
+            + limit
+            + " bytes. Nothing was stored. Send less at a time.");
+  }
+
+  // The budget is taken as bytes arrive, so a client that stalls holds only what it has sent.
+  private final class Upload {
+    private final Exchange exchange;
+    private final int limit;
+    private final Consumer<byte[]> piece;
+    private final Runnable end;
+    private long received;
+    private long receivedAtLastLook = -1;
+
+    Upload(Exchange exchange, int limit, Consumer<byte[]> piece, Runnable end) {
+      this.exchange = exchange;
+      this.limit = limit;
+      this.piece = piece;
+      this.end = end;
+    }
+
+    void start() {
+      HttpServerRequest request = exchange.request();
+      budget.take(REQUEST_BYTES);
+      exchange.whenFinished(
+          () -> {
+            budget.release(REQUEST_BYTES + received);
+            if (!request.isEnded()) {
+              // Lets go of what was gathered, while the rest is drained.
+              request.handler(null).endHandler(null);
+            }
+          });
+      exchange.every(STALL_MILLIS, this::look);
+      request.handler(chunk -> exchange.step(() -> arrived(chunk)));
+      request.endHandler(_ -> exchange.step(end));
+      request.exceptionHandler(_ -> exchange.refuse(new Problem(400, "The body broke off.")));
+      exchange.inviteBody();
+    }
+
+    private void arrived(Buffer chunk) {
+      if (received + chunk.length() > limit) {
+        throw tooLarge(limit);
+      }
+      if (!budget.hasRoomFor(chunk.length())) {
+        throw Problem.overloaded();
+      }
+      budget.take(chunk.length());
+      received += chunk.length();
+      piece.accept(chunk.getBytes());
+    }
+
+    private void look() {
+      if (received == receivedAtLastLook && !exchange.request().isEnded()) {
+        throw new Problem(408, "The body stopped coming. Nothing was stored. Send it again.");
+      }
+      receivedAtLastLook = received;
+    }
+  }
+}

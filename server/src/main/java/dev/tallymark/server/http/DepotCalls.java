@@ -1,0 +1,180 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What scanners and auditors ask of a depot. */
+final class DepotCalls {
+  static final int MAX_FACTS_BYTES = 16 << 20;
+
+  private static final int MAX_CLOSE_BYTES = 64 << 10;
+
+  private final String depot;
+  private final Schema schema;
+  private final Supervisor<Depot> supervisor;
+  private final Bodies bodies;
+
+  DepotCalls(String depot, Schema schema, Supervisor<Depot> supervisor, Bodies bodies) {
+    this.depot = depot;
+    this.schema = schema;
+    this.supervisor = supervisor;
+    this.bodies = bodies;
+  }
+
+  void append(Exchange exchange) {
+    int stream = stream(exchange.path("stream"), 404);
+    // Each stream is followed by its companion.
+    if (stream % 2 == 1) {
+      String source = schema.streams().get(stream - 1).name();
+      throw new Problem(
+          400, "Only the depot writes this stream. Post to `" + source + "?late=keep`.");
+    }
+    Optional<String> late = exchange.query("late");
+    if (late.isPresent() && !late.get().equals("keep")) {
+      throw new Problem(400, "`late` can only be `keep`. Leave it out to have late facts refused.");
+    }
+    var facts = new FactLines(schema.streams().get(stream), depot);
+    bodies.stream(
+        exchange,
+        MAX_FACTS_BYTES,
+        facts::accept,
+        () -> store(exchange, stream, facts, late.isPresent()));
+  }
+
+  private void store(Exchange exchange, int stream, FactLines facts, boolean keepLate) {
+    List<byte[]> rows = facts.finish();
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().append(stream, rows, keepLate, done),
+            reply -> {
+              if (reply instanceof Depot.Late(var late)) {
+                throw late(facts.linesOf(late));
+              }
+              if (!(reply instanceof Depot.Acked(int count, var late))) {
+                throw problem(reply);
+              }
+              ObjectNode body = Json.object().put("acked", count);
+              if (keepLate) {
+                facts.linesOf(late).forEach(body.putArray("late")::add);
+              }
+              exchange.reply(200, body);
+            });
+  }
+
+  private static Problem late(List<Integer> lines) {
+    String detail =
+        "The facts on the lines in `late` are at or before the stream's close. Nothing was stored."
+            + " Send the others again, or all of them with `?late=keep`.";
+    return new Problem(409, detail).with("late", lines);
+  }
+
+  void close(Exchange exchange) {
+    bodies.object(exchange, MAX_CLOSE_BYTES, body -> close(exchange, body));
+  }
+
+  private void close(Exchange exchange, JsonNode body) {
+    // A close cannot be taken back, so a misspelt `streams` must not close them all.
+    if (!List.of("through", "streams").containsAll(body.propertyNames())) {
+      throw new Problem(400, "A close has `through` and perhaps `streams`, and nothing else.");
+    }
+    long through =
+        Times.of(body.path("through"))
+            .orElseThrow(() -> new Problem(400, "`through` must be " + Times.FORMS + "."));
+    if (through < -Times.MAX_CLOCK) {
+      throw new Problem(400, "`through` is more than 2^53 ms before 1970.");
+    }
+    List<Integer> streams = streams(body.path("streams"));
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().close(through, streams, done),
+            reply -> {
+              if (!(reply instanceof Depot.Closed(long closed))) {
+                throw problem(reply);
+              }
+              exchange.reply(200, Json.object().put("through", closed));
+            });
+  }
+
+  private List<Integer> streams(JsonNode names) {
+    if (names.isMissingNode() || names.isNull()) {
+      return IntStream.range(0, schema.streams().size()).boxed().toList();
+    }
+    if (!names.isArray() || names.isEmpty() || !names.valueStream().allMatch(JsonNode::isString)) {
+      throw new Problem(400, "`streams` must list streams by name. Leave it out to close all.");
+    }
+    return names
+        .valueStream()
+        .map(name -> stream(name.stringValue(), 400))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  void audit(Exchange exchange) {
+    int stream = stream(exchange.path("stream"), 404);
+    page(new Session<>(exchange, supervisor), stream, Optional.empty());
+  }
+
+  private void page(Session<Depot> session, int stream, Optional<byte[]> from) {
+    session.<Optional<Depot.Page>>await(
+        (machines, done) -> machines.role().facts(stream, from, done),
+        page -> {
+          if (page.isEmpty()) {
+            throw Problem.unavailable("it cannot be sure that it has every acknowledged fact");
+          }
+          if (from.isEmpty()) {
+            session.exchange().beginStream("application/x-ndjson");
+          }
+          send(session, stream, page.get());
+        });
+  }
+
+  // The next page is read only when the socket has taken this one.
+  private void send(Session<Depot> session, int stream, Depot.Page page) {
+    Exchange exchange = session.exchange();
+    var text = new JsonText();
+    page.rows().forEach(row -> text.row(schema.streams().get(stream), row).raw("\n"));
+    Future<Void> written = exchange.response().write(text.finish());
+    Optional<byte[]> next = page.next();
+    if (next.isEmpty()) {
+      exchange.end();
+    } else {
+      written.onSuccess(_ -> exchange.after(0, () -> page(session, stream, next)));
+    }
+  }
+
+  private int stream(String name, int status) {
+    int number = schema.streamNumber(name);
+    if (number < 0) {
+      String known =
+          schema.streams().stream().map(Relation::name).collect(Collectors.joining(", "));
+      throw new Problem(status, "There is no stream `" + name + "`. The schema has " + known + ".");
+    }
+    return number;
+  }
+
+  private static Problem problem(Depot.Reply reply) {
+    return switch (reply) {
+      case Depot.Refused(var reason) -> new Problem(400, "Nothing was done: " + reason + ".");
+      case Depot.Overloaded _ -> Problem.overloaded();
+      case Depot.Unavailable(var reason) ->
+          new Problem(
+              503,
+              "It may or may not have taken effect: "
+                  + reason
+                  + ". Send it again, to either member.");
+      case Depot.Acked _, Depot.Late _, Depot.Closed _ ->
+          throw new IllegalStateException("the reply to another call: " + reply);
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+
+/** Answers and progress, as server-sent events. */
+final class Events {
+  private Events() {}
+
+  static String text(Schema schema, List<Tally.Event> events) {
+    var text = new JsonText();
+    for (Tally.Event event : events) {
+      text.raw(event instanceof Tally.Answer ? "event: answer\n" : "event: progress\n");
+      if (!event.cursor().isEmpty()) {
+        text.raw("id: ").raw(event.cursor()).raw("\n");
+      }
+      JsonGenerator json = text.raw("data: ").json().writeStartObject();
+      switch (event) {
+        case Tally.Answer answer -> answer(text, schema, answer);
+        case Tally.Progress progress -> json.writeNumberProperty("through", progress.through());
+      }
+      json.writeEndObject();
+      text.raw("\n\n");
+    }
+    return text.finish();
+  }
+
+  private static void answer(JsonText text, Schema schema, Tally.Answer answer) {
+    JsonGenerator json = text.json();
+    json.writeStringProperty("relation", answer.relation().name()).writeName("row");
+    text.row(answer.relation(), answer.values());
+    json.writeBooleanProperty("final", true).writeObjectPropertyStart("seal").writeName("id");
+    answer.seal().ifPresentOrElse(json::writeString, json::writeNull);
+    json.writeArrayPropertyStart("needs");
+    answer.need().parts().forEach(part -> need(json, schema, part));
+    json.writeEndArray().writeEndObject();
+  }
+
+  private static void need(JsonGenerator json, Schema schema, Need.Part part) {
+    json.writeStartObject()
+        .writeStringProperty("stream", schema.streams().get(part.stream()).name())
+        .writeNumberProperty("through", part.through())
+        .writeName("depots");
+    switch (part.depots()) {
+      case Depots.All _ -> json.writeString("all");
+      case Depots.Named(var names) ->
+          json.writeArray(names.toArray(String[]::new), 0, names.size());
+    }
+    json.writeEndObject();
+  }
+}

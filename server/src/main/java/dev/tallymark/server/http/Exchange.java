@@ -1,0 +1,158 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.server.wire.Loop;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** One request and its reply. Once it is finished, by either side, all further replies are void. */
+public final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final int LINGER_MILLIS = 2_000;
+
+  private final RoutingContext context;
+  private final Loop loop;
+  private final List<Runnable> cleanups = new ArrayList<>();
+  private boolean awaitsContinue;
+  private boolean finished;
+
+  Exchange(RoutingContext context, Loop loop) {
+    this.context = context;
+    this.loop = loop;
+    awaitsContinue = "100-continue".equalsIgnoreCase(context.request().getHeader("Expect"));
+    context.addEndHandler(_ -> finish());
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  HttpServerRequest request() {
+    return context.request();
+  }
+
+  HttpServerResponse response() {
+    return context.response();
+  }
+
+  String path(String parameter) {
+    return context.pathParam(parameter);
+  }
+
+  Optional<String> header(String name) {
+    return Optional.ofNullable(request().getHeader(name));
+  }
+
+  Optional<String> query(String name) {
+    List<String> values;
+    try {
+      values = request().params().getAll(name);
+    } catch (IllegalArgumentException _) {
+      throw new Problem(400, "The query is not properly percent-encoded.");
+    }
+    if (values.size() > 1) {
+      throw new Problem(400, "Give `" + name + "` only once.");
+    }
+    return values.stream().findFirst();
+  }
+
+  /** Tells a client that has asked that its body is wanted. */
+  void inviteBody() {
+    if (awaitsContinue) {
+      awaitsContinue = false;
+      response().writeContinue();
+    }
+  }
+
+  void whenFinished(Runnable cleanup) {
+    if (finished) {
+      cleanup.run();
+    } else {
+      cleanups.add(cleanup);
+    }
+  }
+
+  /** Runs a step of the handler, unless the exchange is over. What it throws becomes the reply. */
+  void step(Runnable step) {
+    if (finished) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (Problem problem) {
+      refuse(problem);
+    } catch (RuntimeException bug) {
+      LOG.error("{} {} failed", request().method(), request().path(), bug);
+      refuse(new Problem(500, "This is a defect in Tallymark. The node's log has the details."));
+    }
+  }
+
+  /** The same, on the loop and after what it has in hand. From any thread. */
+  void later(Runnable step) {
+    loop.execute(() -> step(step));
+  }
+
+  void after(long millis, Runnable step) {
+    loop.after(millis, () -> step(step));
+  }
+
+  /** Repeats a step until the exchange is over. */
+  void every(long millis, Runnable step) {
+    long timer = loop.vertx().setPeriodic(millis, _ -> step(step));
+    whenFinished(() -> loop.vertx().cancelTimer(timer));
+  }
+
+  public void reply(int status, JsonNode body) {
+    response().setStatusCode(status).putHeader("Content-Type", "application/json").end(body + "\n");
+    finish();
+  }
+
+  /** Starts a reply of unknown length. */
+  void beginStream(String contentType) {
+    response()
+        .setChunked(true)
+        .putHeader("Content-Type", contentType)
+        .putHeader("Cache-Control", "no-store")
+        .writeHead();
+  }
+
+  void end() {
+    response().end();
+    finish();
+  }
+
+  /**
+   * The rest of the request's body is read and thrown away, because many clients look at the reply
+   * only when they have sent it all.
+   */
+  void refuse(Problem problem) {
+    if (finished) {
+      return;
+    }
+    if (response().headWritten()) {
+      // Too late for a status. Broken off, the stream cannot pass for a whole one.
+      request().connection().close();
+    } else if (awaitsContinue) {
+      // The body may or may not follow now, so the connection is of no further use.
+      problem.header("Connection", "close").send(response());
+      loop.after(LINGER_MILLIS, request().connection()::close);
+    } else {
+      problem.send(response());
+    }
+    finish();
+  }
+
+  private void finish() {
+    if (!finished) {
+      finished = true;
+      cleanups.forEach(Runnable::run);
+      cleanups.clear();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tallymark.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Out;
+import java.math.BigInteger;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Turns one JSON object into one fact of a stream, or says what is wrong with it. It names columns
+ * but never a value, nor Jackson's messages, which quote values: any of them may be private.
+ */
+final class FactParser {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Pattern NAME = Pattern.compile("\\w{1,64}");
+
+  private final Relation stream;
+  private final String depot;
+  private final List<Column> columns;
+  private final Map<String, Integer> positions = new HashMap<>();
+  private final boolean[] seen;
+  private final long[] numbers;
+  private final String[] symbols;
+  private final Out row = new Out();
+
+  FactParser(Relation stream, String depot) {
+    this.stream = stream;
+    this.depot = depot;
+    columns = stream.columns();
+    columns.forEach(column -> positions.put(column.name(), positions.size()));
+    seen = new boolean[columns.size()];
+    numbers = new long[columns.size()];
+    symbols = new String[columns.size()];
+  }
+
+  /** The fact in the form of {@link Values}. {@code line} is only for the {@link Problem}. */
+  byte[] parse(CharBuffer text, int line) {
+    Arrays.fill(seen, false);
+    try (JsonParser json =
+        JSON.createParser(ObjectReadContext.empty(), text.array(), 0, text.limit())) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw malformed(line, "is not a JSON object");
+      }
+      for (String name = json.nextName(); name != null; name = json.nextName()) {
+        read(json, position(name, line), line);
+      }
+      if (json.nextToken() != null) {
+        throw malformed(line, "has more than one JSON value");
+      }
+    } catch (JacksonException _) {
+      throw malformed(line, "is not valid JSON");
+    }
+    return encode(line);
+  }
+
+  static Problem malformed(int line, String what) {
+    return refused(400, line, what);
+  }
+
+  private static Problem refused(int status, int line, String what) {
+    return new Problem(
+            status, "Line " + line + " (counting from 0) " + what + ". Nothing was stored.")
+        .with("line", line);
+  }
+
+  private int position(String name, int line) {
+    Integer position = positions.get(name);
+    if (position == null) {
+      String known = columns.stream().map(Column::name).collect(Collectors.joining(", "));
+      String which = NAME.matcher(name).matches() ? " `" + name + "`" : "";
+      throw malformed(
+          line, "has an unknown column" + which + "; `" + stream.name() + "` has " + known);
+    }
+    if (seen[position]) {
+      throw malformed(line, "has the column `" + name + "` twice");
+    }
+    seen[position] = true;
+    return position;
+  }
+
+  private void read(JsonParser json, int position, int line) {
+    Column column = columns.get(position);
+    JsonToken token = json.nextToken();
+    if (column.type() == Type.SYMBOL) {
+      if (token != JsonToken.VALUE_STRING || hasLoneSurrogate(json.getString())) {
+        throw illTyped(column, line);
+      }
+      symbols[position] = json.getString();
+      return;
+    }
+    OptionalLong number = number(json, token, column.type());
+    if (number.isEmpty()) {
+      throw illTyped(column, line);
+    }
+    if (column.role() == Column.Role.CLOCK && !Times.isClock(number.getAsLong())) {
+      throw malformed(line, "has its clock `" + column.name() + "` more than 2^53 ms from 1970");
+    }
+    numbers[position] = number.getAsLong();
+  }
+
+  private static OptionalLong number(JsonParser json, JsonToken token, Type type) {
+    if (type == Type.TIME && token == JsonToken.VALUE_STRING) {
+      return Times.iso(json.getString());
+    }
+    if (type == Type.FLOAT && token.isNumeric() && Double.isFinite(json.getDoubleValue())) {
+      return OptionalLong.of(Values.bits(json.getDoubleValue()));
+    }
+    if (type == Type.FLOAT || token != JsonToken.VALUE_NUMBER_INT) {
+      return OptionalLong.empty();
+    }
+    if (type == Type.UNSIGNED) {
+      BigInteger value = json.getBigIntegerValue();
+      boolean fits = value.signum() >= 0 && value.bitLength() <= Long.SIZE;
+      return fits ? OptionalLong.of(value.longValue()) : OptionalLong.empty();
+    }
+    return json.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+        ? OptionalLong.empty()
+        : OptionalLong.of(json.getLongValue());
+  }
+
+  // An escape can spell half a character, which UTF-8 would turn into "?" and so merge two facts.
+  private static boolean hasLoneSurrogate(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Problem illTyped(Column column, int line) {
+    String wanted =
+        switch (column.type()) {
+          case SYMBOL -> "a string of whole Unicode characters";
+          case NUMBER -> "an integer of at most 64 bits";
+          case UNSIGNED -> "an integer from 0 to 2^64 - 1";
+          case FLOAT -> "a finite number";
+          case TIME -> Times.FORMS;
+        };
+    return malformed(
+        line, "has the wrong kind of value for `" + column.name() + "`, which takes " + wanted);
+  }
+
+  private byte[] encode(int line) {
+    row.clear();
+    for (int i = 0; i < columns.size(); i++) {
+      if (!seen[i]) {
+        throw malformed(line, "lacks the column `" + columns.get(i).name() + "`");
+      }
+      if (columns.get(i).type() == Type.SYMBOL) {
+        Values.writeSymbol(row, symbols[i].getBytes(UTF_8));
+      } else {
+        Values.writeNumber(row, numbers[i]);
+      }
+    }
+    if (!depot.equals(symbols[stream.indexOf(Column.Role.OWNER)])) {
+      throw refused(403, line, "is another depot's fact, and this is " + depot);
+    }
+    return row.toBytes();
+  }
+}

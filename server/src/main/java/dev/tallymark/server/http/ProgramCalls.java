@@ -1,0 +1,200 @@
+package dev.tallymark.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Adding, listing and removing programs, all by way of the catalog. */
+final class ProgramCalls {
+  private static final int MAX_SOURCE_BYTES = 256 << 10;
+  private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
+
+  private final boolean wallClock;
+  private final Supervisor<Tally> supervisor;
+  private final Bodies bodies;
+  private final Examiner examiner;
+
+  ProgramCalls(boolean wallClock, Supervisor<Tally> supervisor, Bodies bodies, Examiner examiner) {
+    this.wallClock = wallClock;
+    this.supervisor = supervisor;
+    this.bodies = bodies;
+    this.examiner = examiner;
+  }
+
+  static Session<Tally> serving(Exchange exchange, Supervisor<Tally> supervisor) {
+    var session = new Session<>(exchange, supervisor);
+    session.requireServing(Tally::health);
+    return session;
+  }
+
+  /**
+   * The program that the path names, with every change that any node has confirmed. With no quorum
+   * this node's version serves, so answers flow without the catalog; but it proves no absence.
+   */
+  static void find(Session<Tally> session, Consumer<Deployment> then) {
+    String name = session.exchange().path("name");
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done),
+        fresh -> {
+          Deployment program = programs(session).get(name);
+          if (program != null) {
+            then.accept(program);
+          } else if (fresh) {
+            throw new Problem(
+                404, "There is no program `" + name + "`. GET /v1/programs lists them.");
+          } else {
+            throw Problem.unavailable(
+                "it knows no such program, and cannot reach the catalog to be sure");
+          }
+        });
+  }
+
+  void put(Exchange exchange) {
+    String name = exchange.path("name");
+    if (!NAME.matcher(name).matches()) {
+      throw new Problem(
+          400,
+          "A program's name is up to 128 letters, digits, `_`, `-` and `.`, and starts with none of the last two.");
+    }
+    Optional<Long> given = exchange.query("since").map(ProgramCalls::since);
+    long since = given.orElse(wallClock ? System.currentTimeMillis() : 0);
+    bodies.whole(
+        exchange,
+        MAX_SOURCE_BYTES,
+        bytes -> {
+          var change = new Change.AddProgram(name, decode(bytes), since, given.isPresent());
+          examine(exchange, name, change.source(), analysis -> add(exchange, change, analysis));
+        });
+  }
+
+  private void add(Exchange exchange, Change.AddProgram change, ObjectNode analysis) {
+    Session<Tally> session = serving(exchange, supervisor);
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(change, done),
+        outcome -> {
+          if (outcome == Catalog.Outcome.UNKNOWN) {
+            throw noQuorum();
+          }
+          Deployment program = programs(session).get(change.name());
+          if (outcome == Catalog.Outcome.REFUSED) {
+            throw new Problem(
+                409,
+                "`"
+                    + change.name()
+                    + "` holds another program, or this one with another `since`. Delete it first, or choose another name.");
+          }
+          if (program == null || !program.source().equals(change.source())) {
+            throw new Problem(409, "The program was added, but somebody has already removed it.");
+          }
+          exchange.response().putHeader("Location", "/v1/programs/" + program.name());
+          int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
+          exchange.reply(status, summary(session, program).setAll(analysis));
+        });
+  }
+
+  void list(Exchange exchange) {
+    Session<Tally> session = serving(exchange, supervisor);
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done),
+        _ -> {
+          ObjectNode body = Json.object();
+          ArrayNode list = body.putArray("programs");
+          programs(session).values().forEach(program -> list.add(summary(session, program)));
+          exchange.reply(200, body);
+        });
+  }
+
+  void get(Exchange exchange) {
+    Session<Tally> session = serving(exchange, supervisor);
+    find(
+        session,
+        program -> {
+          ObjectNode body = summary(session, program).put("source", program.source());
+          examine(
+              exchange,
+              program.name(),
+              program.source(),
+              analysis -> exchange.reply(200, body.setAll(analysis)));
+        });
+  }
+
+  void delete(Exchange exchange) {
+    Session<Tally> session = serving(exchange, supervisor);
+    find(
+        session,
+        program ->
+            session.<Catalog.Outcome>await(
+                (machines, done) ->
+                    machines.catalog().propose(new Change.RemoveProgram(program.id()), done),
+                outcome -> {
+                  if (outcome == Catalog.Outcome.UNKNOWN) {
+                    throw noQuorum();
+                  }
+                  exchange.response().setStatusCode(204);
+                  exchange.end();
+                }));
+  }
+
+  private void examine(Exchange exchange, String name, String source, Consumer<ObjectNode> then) {
+    examiner.examine(
+        new Source(name + ".dl", source),
+        verdict ->
+            exchange.later(
+                () -> {
+                  switch (verdict) {
+                    case Examiner.Accepted(var analysis) -> then.accept(analysis);
+                    case Examiner.Refused(var text, var diagnostics) ->
+                        throw new Problem(422, text).with("diagnostics", diagnostics);
+                  }
+                }));
+  }
+
+  private static Map<String, Deployment> programs(Session<Tally> session) {
+    return session.ask(machines -> machines.catalog().current().programs());
+  }
+
+  private static ObjectNode summary(Session<Tally> session, Deployment program) {
+    ObjectNode json = Json.object().put("name", program.name()).put("since", program.since());
+    session
+        .ask(machines -> machines.role().suspended(program))
+        .ifPresent(reason -> json.put("suspended", reason));
+    return json;
+  }
+
+  private static long since(String text) {
+    OptionalLong since = Times.ofQuery(text);
+    if (since.isEmpty() || !Times.isClock(since.getAsLong())) {
+      throw new Problem(400, "`since` must be " + Times.FORMS + ", within 2^53 ms of 1970.");
+    }
+    return since.getAsLong();
+  }
+
+  private static String decode(byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw new Problem(400, "The body must be the program's source, in UTF-8.");
+    }
+  }
+
+  private static Problem noQuorum() {
+    return new Problem(
+        503,
+        "Most of the tally nodes could not be reached, so the change may or may not take effect. Send it again.");
+  }
+}

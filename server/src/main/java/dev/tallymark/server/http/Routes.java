@@ -1,0 +1,79 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.server.Halt;
+import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Loop;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** An HTTP server's paths and methods. Whatever goes wrong, the reply is a {@link Problem}. */
+public final class Routes {
+  private static final int BACKLOG = 4_096;
+  private static final int MAX_LINE_BYTES = 64 << 10;
+
+  private final Loop loop;
+  private final Router router;
+  private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
+
+  public Routes(Loop loop) {
+    this.loop = loop;
+    router = Router.router(loop.vertx());
+  }
+
+  public void add(String method, String path, Consumer<Exchange> handler) {
+    paths.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, handler);
+  }
+
+  /** On its loop. */
+  public Future<HttpServer> listen(Address address) {
+    paths.forEach((path, methods) -> router.route(path).handler(it -> dispatch(it, methods)));
+    var unknown = "No such path. There are: " + String.join(", ", paths.keySet()) + ".";
+    router.errorHandler(404, it -> new Problem(404, unknown).send(it.response()));
+    router.errorHandler(400, it -> malformed().send(it.response()));
+    router.errorHandler(500, Routes::failed);
+    var options =
+        new HttpServerOptions()
+            .setHttp2ClearTextEnabled(false)
+            .setAcceptBacklog(BACKLOG)
+            .setMaxChunkSize(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_LINE_BYTES)
+            .setTcpNoDelay(true)
+            .setTcpKeepAlive(true);
+    return loop.vertx()
+        .createHttpServer(options)
+        .requestHandler(router)
+        .invalidRequestHandler(
+            request -> malformed().header("Connection", "close").send(request.response()))
+        .exceptionHandler(Halt::ifFatal)
+        .listen(address.port(), address.listenHost());
+  }
+
+  private void dispatch(RoutingContext context, SortedMap<String, Consumer<Exchange>> methods) {
+    var exchange = new Exchange(context, loop);
+    Consumer<Exchange> handler = methods.get(context.request().method().name());
+    if (handler == null) {
+      String allowed = String.join(", ", methods.keySet());
+      exchange.refuse(
+          new Problem(405, "This path takes " + allowed + ".").header("Allow", allowed));
+    } else {
+      exchange.step(() -> handler.accept(exchange));
+    }
+  }
+
+  private static Problem malformed() {
+    return new Problem(400, "The request's line or headers are malformed or too long.");
+  }
+
+  private static void failed(RoutingContext context) {
+    Halt.ifFatal(context.failure());
+    malformed().send(context.response());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.node.Health;
+import dev.tallymark.server.host.Life;
+import dev.tallymark.server.host.Machines;
+import dev.tallymark.server.host.Supervisor;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * An exchange's way in to the state machines. Their code and the handler's never run inside each
+ * other, so a fault in a handler costs one request, and a fault in a machine is never hidden by
+ * one.
+ */
+final class Session<R> {
+  private final Exchange exchange;
+  private final Supervisor<R> supervisor;
+  private final Life life;
+  private final Machines<R> machines;
+
+  /** If the machines are dropped before the exchange is finished, it is refused or broken off. */
+  Session(Exchange exchange, Supervisor<R> supervisor) {
+    this.exchange = exchange;
+    this.supervisor = supervisor;
+    var running = supervisor.running().orElseThrow(this::gone);
+    life = running.life();
+    machines = running.machines();
+    exchange.whenFinished(life.whenEnded(() -> exchange.later(() -> exchange.refuse(gone()))));
+  }
+
+  Exchange exchange() {
+    return exchange;
+  }
+
+  <T> T ask(Function<Machines<R>, T> question) {
+    var answer = new ArrayList<T>(1);
+    life.enter(() -> answer.add(question.apply(machines)));
+    if (answer.isEmpty()) {
+      throw gone();
+    }
+    return answer.getFirst();
+  }
+
+  /** For a call that answers through a callback. */
+  <T> void await(BiConsumer<Machines<R>, Consumer<T>> call, Consumer<T> then) {
+    life.enter(() -> call.accept(machines, answer -> exchange.later(() -> then.accept(answer))));
+  }
+
+  /** Tells the machines when the exchange is over, if they are still there. */
+  void whenFinished(Runnable release) {
+    exchange.whenFinished(() -> exchange.loop().execute(() -> life.enter(release)));
+  }
+
+  void requireServing(Function<R, Health> health) {
+    if (ask(it -> health.apply(it.role())) instanceof Health.NotServing(var reason)) {
+      throw Problem.unavailable(reason);
+    }
+  }
+
+  private Problem gone() {
+    return Problem.unavailable(supervisor.whyNot());
+  }
+}

@@ -1,0 +1,345 @@
+package dev.tallymark.server.http;
+
+import static dev.tallymark.server.Waits.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.Waits;
+import dev.tallymark.server.config.Blueprint;
+import dev.tallymark.server.config.Tokens;
+import dev.tallymark.server.host.Machines;
+import dev.tallymark.server.host.ScriptedStore;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Loop;
+import dev.tallymark.tally.Tally;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What real nodes cannot be made to do on demand: stall, flood, and lose their disks mid-call. */
+class ApiTest {
+  private static final Deployment PROGRAM = new Deployment(1, "p", "", 0);
+  private static final byte[] ROW =
+      Values.encode(List.of("d000", 1L, "x".repeat(1_000), 1L, -1L, 0.5));
+
+  private final Loop loop = new Loop(Loop.threads(1));
+  private final Tokens tokens = Tokens.create(List.of("d000"));
+  private final List<Host> lives = new CopyOnWriteArrayList<>();
+  private final List<Consumer<Depot.Reply>> appends = new CopyOnWriteArrayList<>();
+  private final List<Tally.Evidence> evidence = new CopyOnWriteArrayList<>();
+  private final AtomicLong produced = new AtomicLong();
+  private final AtomicInteger cancelled = new AtomicInteger();
+  private final List<Socket> sockets = new ArrayList<>();
+  private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
+  private volatile Health health = new Health.Serving();
+  private Address address = new Address("", 0);
+
+  private final class EndlessDepot implements Depot {
+    @Override
+    public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+      appends.add(done);
+    }
+
+    @Override
+    public void close(long through, List<Integer> streams, Consumer<Reply> done) {
+      done.accept(new Overloaded());
+    }
+
+    @Override
+    public void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
+      var page = new Page(Collections.nCopies(100, ROW), Optional.of(ROW));
+      done.accept(
+          produced.getAndAdd(100) / 100 < pagesBeforeDoubt ? Optional.of(page) : Optional.empty());
+    }
+
+    @Override
+    public Health health() {
+      return health;
+    }
+  }
+
+  private final class EndlessTally implements Tally, Tally.Subscription {
+    @Override
+    public Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake) {
+      return this;
+    }
+
+    @Override
+    public List<Event> poll(int max) {
+      produced.addAndGet(max);
+      return Collections.nCopies(
+          max, new Answer(FactLinesTest.READING, ROW, Need.NOTHING, Optional.empty(), "c"));
+    }
+
+    @Override
+    public boolean ended() {
+      return false;
+    }
+
+    @Override
+    public void cancel() {
+      cancelled.incrementAndGet();
+    }
+
+    @Override
+    public void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done) {
+      done.accept(Optional.empty());
+    }
+
+    @Override
+    public Evidence evidence(String seal) {
+      return evidence.removeFirst();
+    }
+
+    @Override
+    public Optional<String> suspended(Deployment program) {
+      return Optional.empty();
+    }
+
+    @Override
+    public Health health() {
+      return health;
+    }
+  }
+
+  /** A catalog with one program, and no quorum. */
+  private record CutOffCatalog(Fleet current) implements Catalog {
+    @Override
+    public void watch(Consumer<Fleet> watcher) {}
+
+    @Override
+    public void propose(Change change, Consumer<Outcome> done) {
+      done.accept(Outcome.UNKNOWN);
+    }
+
+    @Override
+    public void refresh(Consumer<Boolean> done) {
+      done.accept(false);
+    }
+  }
+
+  private Genesis genesis() {
+    var here = List.of(Address.LOOPBACK);
+    Fleet fleet =
+        new Blueprint(1, 0, 1, 1, OptionalLong.empty(), false, here, here)
+            .place(tokens, _ -> 0)
+            .founding();
+    fleet.programs().put(PROGRAM.name(), PROGRAM);
+    return new Genesis(
+        new Schema(List.of(FactLinesTest.READING), List.of()),
+        Map.of(),
+        OptionalLong.empty(),
+        fleet);
+  }
+
+  private <R> void serve(R role, Function<Supervisor<R>, Routes> api) throws Exception {
+    Function<Host, Machines<R>> make =
+        host -> {
+          lives.add(host);
+          return new Machines<>(new CutOffCatalog(genesis().fleet()), role);
+        };
+    var supervisor =
+        new Supervisor<>(
+            "n", loop, (_, _, _) -> {}, new ScriptedStore(), make, Throwable::printStackTrace);
+    address = Waits.freeAddress();
+    loop.listen(address, () -> api.apply(supervisor).listen(address));
+    supervisor.start();
+    until(() -> !lives.isEmpty());
+  }
+
+  private void serveDepot() throws Exception {
+    this.<Depot>serve(new EndlessDepot(), it -> Api.depot(loop, "n", "d000", genesis(), it));
+  }
+
+  private void serveTally() throws Exception {
+    Examiner lenient = (_, done) -> done.accept(new Examiner.Accepted(Json.object()));
+    this.<Tally>serve(new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient));
+  }
+
+  private BufferedReader call(String line, String body) throws IOException {
+    var socket = new Socket(address.host(), address.port());
+    sockets.add(socket);
+    socket.setSoTimeout(30_000);
+    String head =
+        "%s HTTP/1.1\r\nHost: x\r\nAuthorization: bearer %s\r\nContent-Length: %s\r\n\r\n"
+            .formatted(line, tokens.admin(), body.length());
+    socket.getOutputStream().write((head + body).getBytes(UTF_8));
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+  }
+
+  private static String head(BufferedReader reply) {
+    return reply.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining("\n"));
+  }
+
+  private void failDisk() {
+    lives
+        .getLast()
+        .clock()
+        .after(
+            0,
+            () -> {
+              throw new Disk.Failure(Disk.Failure.Kind.FULL, "no space");
+            });
+  }
+
+  /** How many rows it had made when it stopped making more. */
+  private long producedOnceStalled() throws InterruptedException {
+    long seen = -1;
+    while (seen != produced.get() && seen < 100_000) {
+      seen = produced.get();
+      Thread.sleep(300);
+    }
+    return seen;
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    loop.vertx().close().await();
+  }
+
+  @Test
+  void bodiesBeyondTheBudgetGet429UntilOthersAreAnswered() throws Exception {
+    serveDepot();
+    String largest = " ".repeat(DepotCalls.MAX_FACTS_BYTES);
+    BufferedReader first = call("POST /v1/facts/reading", largest);
+    until(() -> appends.size() == 1);
+    call("POST /v1/facts/reading", largest);
+    call("POST /v1/facts/reading", largest);
+    until(() -> appends.size() == 3);
+    assertThat(head(call("POST /v1/facts/reading", largest))).contains("429", "Retry-After");
+    appends.getFirst().accept(new Depot.Acked(0, List.of()));
+    assertThat(head(first)).contains("200 OK");
+    call("POST /v1/facts/reading", largest);
+    until(() -> appends.size() == 4);
+    assertThat(head(call("POST /v1/close", "{\"through\": 1}"))).contains("429", "Retry-After");
+  }
+
+  @Test
+  void aCallThatIsOpenWhenTheDiskFailsGets503() throws Exception {
+    serveDepot();
+    BufferedReader reply = call("POST /v1/facts/reading", FactLinesTest.GOOD);
+    until(() -> appends.size() == 1);
+    failDisk();
+    assertThat(head(reply)).contains("503", "Retry-After", Problem.CONTENT_TYPE);
+    assertThat(reply.readLine()).contains("no space");
+  }
+
+  @Test
+  void anAuditWaitsForItsReaderAndIsBrokenOffRatherThanCutShort() throws Exception {
+    serveDepot();
+    BufferedReader reply = call("GET /v1/facts/reading", "");
+    assertThat(head(reply)).contains("200 OK", "chunked");
+    assertThat(producedOnceStalled()).isLessThan(50_000);
+    pagesBeforeDoubt = 600;
+    List<String> lines = reply.lines().toList();
+    assertThat(lines).as("the chunk that marks a whole body").doesNotContain("0");
+    assertThat(lines.stream().filter(line -> line.startsWith("{"))).hasSize(60_000);
+    assertThat(head(call("GET /v1/facts/reading", ""))).contains("503");
+  }
+
+  @Test
+  void aSubscriberThatStallsIsNotPolledUntilItReadsOn() throws Exception {
+    serveTally();
+    BufferedReader reply = call("GET /v1/programs/p/answers", "");
+    assertThat(head(reply)).contains("200 OK", "text/event-stream");
+    assertThat(producedOnceStalled()).isLessThan(50_000);
+    assertThat(
+            reply
+                .lines()
+                .filter(line -> line.startsWith("data: "))
+                .skip(60_000)
+                .findFirst()
+                .orElseThrow())
+        .endsWith(
+            "\"u\":18446744073709551615,\"x\":0.5},\"final\":true,\"seal\":{\"id\":null,\"needs\":[]}}");
+    reply.close();
+    until(() -> cancelled.get() == 1);
+  }
+
+  @Test
+  void aSubscriptionEndsWhenTheDiskFails() throws Exception {
+    serveTally();
+    BufferedReader reply = call("GET /v1/programs/p/answers", "");
+    head(reply);
+    failDisk();
+    until(() -> lives.size() == 2);
+    assertThat(reply.lines().limit(1_000_000).count()).isLessThan(1_000_000);
+    assertThat(cancelled).hasValue(0);
+  }
+
+  @Test
+  void evidenceThatIsOnItsWayIsWaitedFor() throws Exception {
+    serveTally();
+    evidence.addAll(
+        List.of(new Tally.NotHereYet(), new Tally.NotHereYet(), new Tally.Marks(List.of())));
+    assertThat(head(call("GET /v1/seals/s", ""))).contains("200 OK");
+    evidence.addAll(Collections.nCopies(1_000, new Tally.NotHereYet()));
+    assertThat(head(call("GET /v1/seals/s", ""))).contains("503");
+  }
+
+  @Test
+  void withNoQuorumWhatIsKnownIsServedAndNothingIsDenied() throws Exception {
+    serveTally();
+    assertThat(head(call("GET /v1/programs/p", ""))).contains("200 OK");
+    for (String line :
+        List.of(
+            "GET /v1/programs/q",
+            "PUT /v1/programs/q",
+            "DELETE /v1/programs/p",
+            "GET /v1/programs/p/waiting")) {
+      assertThat(head(call(line, ""))).as(line).contains("503");
+    }
+  }
+
+  @Test
+  void aNodeThatIsCatchingUpAnswersNothing() throws Exception {
+    serveTally();
+    health = new Health.NotServing("catching up");
+    for (String path : List.of("health", "programs", "programs/p/answers", "seals/s")) {
+      assertThat(head(call("GET /v1/" + path, ""))).as(path).contains("503");
+    }
+  }
+
+  @Test
+  void evenARequestThatCannotBeParsedGetsAProblem() throws Exception {
+    serveTally();
+    for (String line :
+        List.of(
+            "GET /v1/programs/%zz", "GET /" + "x".repeat(9_000), "PUT /v1/programs/p?since=%")) {
+      assertThat(head(call(line, ""))).contains("400", Problem.CONTENT_TYPE);
+    }
+  }
+}
