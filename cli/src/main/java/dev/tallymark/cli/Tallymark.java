@@ -1,5 +1,10 @@
 package dev.tallymark.cli;
 
+import dev.tallymark.cli.fleet.ConfigureCommand;
+import dev.tallymark.cli.fleet.DownCommand;
+import dev.tallymark.cli.fleet.NodeCommand;
+import dev.tallymark.cli.fleet.ProxyCommand;
+import dev.tallymark.cli.fleet.UpCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -10,7 +15,15 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     version = "tallymark 0.1.0",
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {EvalCommand.class, ExplainCommand.class})
+    subcommands = {
+      EvalCommand.class,
+      ExplainCommand.class,
+      UpCommand.class,
+      DownCommand.class,
+      ConfigureCommand.class,
+      NodeCommand.class,
+      ProxyCommand.class
+    })
 public final class Tallymark {
   private Tallymark() {}
 

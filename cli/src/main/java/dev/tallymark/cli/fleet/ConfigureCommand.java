@@ -1,0 +1,91 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Blueprint;
+import dev.tallymark.server.config.FleetDir;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tallymark configure}. */
+@Command(
+    name = "configure",
+    description =
+        "Lays a fleet out over several hosts. Copy DIR/config to each, and run `up --host` there.")
+public final class ConfigureCommand extends FleetCommand {
+  private static final Pattern HOST = Pattern.compile("[\\w.-]+");
+  private static final int LAST_PORT = 65_535;
+
+  @Mixin private FleetOptions options;
+
+  @Option(
+      names = "--hosts",
+      required = true,
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "Names or IPv4 addresses, or @FILE. Each depot's nodes take the next ones in turn.")
+  private List<String> hosts;
+
+  @Option(
+      names = "--tally-hosts",
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description = "The same for tally nodes (default: --hosts).")
+  private @Nullable List<String> tallyHosts;
+
+  @Option(
+      names = "--first-port",
+      paramLabel = "PORT",
+      description = "Each host's nodes take two ports each, from here up (default: 10100).")
+  private int firstPort = 10_100;
+
+  @Override
+  void run(FleetDir dir) throws IOException {
+    if (dir.isConfigured()) {
+      throw new BadConfig(dir.root() + " already holds a fleet. Use a new --dir.");
+    }
+    Blueprint blueprint =
+        options.blueprint(false, hosts, Objects.requireNonNullElse(tallyHosts, hosts));
+    check("--hosts", blueprint.hosts(), 2 + blueprint.spares(), "a depot's nodes");
+    check(
+        "--tally-hosts",
+        blueprint.tallyHosts(),
+        Math.min(2, blueprint.tallies()),
+        "a shard's twins");
+    var taken = new HashMap<String, Integer>();
+    options.found(dir, blueprint, host -> port(taken.merge(host, 1, Integer::sum) - 1));
+    ClusterFile.write(dir, dir.config(), Optional.empty());
+    System.out.printf(
+        "Copy %s to DIR/config on each of the %s hosts, and run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
+        dir.fleetFile().getParent(), taken.size(), dir.clusterFile());
+  }
+
+  private int port(int number) {
+    if (firstPort < 1 || firstPort + number > LAST_PORT) {
+      throw new BadConfig("There are not enough ports from " + firstPort + " up.");
+    }
+    return firstPort + number;
+  }
+
+  private static void check(String option, List<String> names, int least, String kept) {
+    if (!names.stream().allMatch(HOST.asMatchPredicate())
+        || Set.copyOf(names).size() < names.size()) {
+      throw new BadConfig(option + " takes names or IPv4 addresses, each once.");
+    }
+    if (names.size() < least) {
+      throw new BadConfig(
+          "%s needs at least %s hosts, to keep %s apart.".formatted(option, least, kept));
+    }
+  }
+}

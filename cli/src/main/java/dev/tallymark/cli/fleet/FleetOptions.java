@@ -1,0 +1,178 @@
+package dev.tallymark.cli.fleet;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.FactFiles;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Blueprint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Inputs;
+import dev.tallymark.server.config.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a fleet is founded with. A fleet that exists takes them again only if they agree. */
+final class FleetOptions {
+  enum ClockKind {
+    wall,
+    manual
+  }
+
+  private static final int DEFAULT_TALLIES = 3;
+  private static final long DEFAULT_ALLOWANCE_MILLIS = 5_000;
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)?");
+
+  @Option(names = "--schema", paramLabel = "FILE", description = "The fleet's schema.")
+  private @Nullable Path schema;
+
+  @Option(
+      names = "--static",
+      paramLabel = "DIR",
+      description = "Has REL.facts for each static relation.")
+  private @Nullable Path statics;
+
+  @Option(names = "--depots", paramLabel = "N", description = "How many depots: d000, d001, ...")
+  private @Nullable Integer depots;
+
+  @Option(names = "--tallies", paramLabel = "K", description = "How many tally nodes (default: 3).")
+  private @Nullable Integer tallies;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "How many shards, each on two tally nodes (default: K / 2, at least 1).")
+  private @Nullable Integer shards;
+
+  @Option(
+      names = "--spares",
+      paramLabel = "N",
+      arity = "0..1",
+      fallbackValue = "1",
+      description = "Warm spares at each depot (default: 0; without N: 1).")
+  private @Nullable Integer spares;
+
+  @Option(
+      names = "--clock",
+      paramLabel = "wall|manual",
+      description = "Whether depots also close by their clocks (default: wall).")
+  private @Nullable ClockKind clock;
+
+  @Option(
+      names = "--allowance",
+      paramLabel = "TIME",
+      description = "How far behind the wall clock depots close (default: 5s).")
+  private @Nullable String allowance;
+
+  Blueprint blueprint(boolean proxy, List<String> hosts, List<String> tallyHosts) {
+    if (depots == null || schema == null) {
+      throw new BadConfig("A new fleet needs --schema FILE and --depots N.");
+    }
+    int tallyCount = Objects.requireNonNullElse(tallies, DEFAULT_TALLIES);
+    return new Blueprint(
+        depots,
+        Objects.requireNonNullElse(spares, 0),
+        tallyCount,
+        Objects.requireNonNullElse(shards, Math.max(1, tallyCount / 2)),
+        clock == ClockKind.manual ? OptionalLong.empty() : OptionalLong.of(allowanceMillis()),
+        proxy,
+        hosts,
+        tallyHosts);
+  }
+
+  /** Writes the configuration. The fleet exists only once its last file does. */
+  void found(FleetDir dir, Blueprint blueprint, ToIntFunction<String> nextPort) throws IOException {
+    Schema checked = Inputs.schema(requireNonNull(schema));
+    if (statics == null ? !checked.statics().isEmpty() : !Files.isDirectory(statics)) {
+      throw new BadConfig(
+          "--static must name a directory, with REL.facts for each static relation.");
+    }
+    if (statics != null) {
+      Inputs.statics(checked, statics);
+      for (Relation relation : checked.statics()) {
+        Path file = FactFiles.path(statics, relation);
+        if (!Files.exists(file)) {
+          System.err.println(
+              "warning: there is no " + file + ", so `" + relation.name() + "` is empty");
+        }
+        FleetDir.write(FactFiles.path(dir.statics(), relation), contentOf(file));
+      }
+    }
+    FleetDir.write(dir.schemaFile(), contentOf(schema));
+    var tokens = Tokens.create(blueprint.depotNames());
+    FleetConfig config = blueprint.place(tokens, nextPort);
+    FleetDir.writeJson(dir.tokensFile(), tokens);
+    FleetDir.writeJson(dir.fleetFile(), config);
+  }
+
+  /** To ignore an option that differs would leave the operator believing something untrue. */
+  void requireAgreement(FleetDir dir, FleetConfig config) throws IOException {
+    var sites = config.sites();
+    OptionalLong closing = config.closeAllowanceMillis();
+    agree(dir, "--depots", depots == null || depots == sites.size());
+    agree(dir, "--tallies", tallies == null || tallies == config.tallies().size());
+    agree(dir, "--shards", shards == null || shards == config.shards().size());
+    agree(dir, "--spares", spares == null || spares == sites.firstEntry().getValue().size() - 2);
+    agree(dir, "--clock", clock == null || (clock == ClockKind.wall) == closing.isPresent());
+    agree(
+        dir,
+        "--allowance",
+        allowance == null || closing.isEmpty() || closing.getAsLong() == allowanceMillis());
+    agree(
+        dir,
+        "--schema",
+        schema == null || Arrays.equals(contentOf(schema), contentOf(dir.schemaFile())));
+    if (statics != null) {
+      for (Path kept : Folders.list(dir.statics())) {
+        agree(
+            dir,
+            "--static",
+            Arrays.equals(contentOf(kept), contentOf(statics.resolve(kept.getFileName()))));
+      }
+    }
+  }
+
+  static void agree(FleetDir dir, String option, boolean agrees) {
+    if (!agrees) {
+      throw new BadConfig(
+          "The fleet in %s was founded with another %s. Leave that option out to start it, or use a new --dir."
+              .formatted(dir.root(), option));
+    }
+  }
+
+  private static byte[] contentOf(Path file) throws IOException {
+    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+  }
+
+  private long allowanceMillis() {
+    if (allowance == null) {
+      return DEFAULT_ALLOWANCE_MILLIS;
+    }
+    Matcher parts = DURATION.matcher(allowance);
+    if (!parts.matches()) {
+      throw new BadConfig("--allowance takes a time such as 500ms, 30s or 5m.");
+    }
+    TimeUnit unit =
+        switch (Objects.requireNonNullElse(parts.group(2), "ms")) {
+          case "s" -> TimeUnit.SECONDS;
+          case "m" -> TimeUnit.MINUTES;
+          case "h" -> TimeUnit.HOURS;
+          case "d" -> TimeUnit.DAYS;
+          default -> TimeUnit.MILLISECONDS;
+        };
+    return unit.toMillis(Long.parseLong(parts.group(1)));
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tallymark.cli.fleet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Work on whole directories. */
+final class Folders {
+  private Folders() {}
+
+  /** Waits until no other process holds the lock. Closing the result gives it up. */
+  static FileChannel lock(Path file) throws IOException {
+    Files.createDirectories(requireNonNull(file.getParent()));
+    var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  /** Sorted. Nothing, if there is no such directory. */
+  static List<Path> list(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  static void delete(Path path) throws IOException {
+    if (!Files.isSymbolicLink(path)) {
+      for (Path entry : list(path)) {
+        delete(entry);
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+
+  static void deleteAllBut(Path kept) throws IOException {
+    for (Path entry : list(requireNonNull(kept.getParent()))) {
+      if (Files.isDirectory(entry) && !entry.equals(kept)) {
+        delete(entry);
+      }
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tallymark.cli.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.server.Rehearsal;
+import dev.tallymark.server.config.FleetDir;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import org.rocksdb.util.Environment;
+
+/**
+ * All that a fleet's processes run from: jars, RocksDB's native library and the JVM's cache of
+ * classes. Each fleet has its own, because a build overwrites jars in place, under running JVMs. It
+ * is made once for each build, and linked from there.
+ */
+record Image(Path directory) {
+  private static final String AOT_CACHE = "classes.aot";
+  private static final int REHEARSAL_SECONDS = 90;
+  private static final Pattern UNUSED =
+      Pattern.compile("(duckdb|picocli|tallymark-(bench|client|oracle|simulator|fakes)).*");
+
+  static Image install(FleetDir dir) throws IOException, InterruptedException {
+    Path build = buildDirectory();
+    List<Path> jars =
+        Folders.list(build.resolve("lib")).stream()
+            .filter(jar -> !UNUSED.matcher(name(jar)).matches())
+            .toList();
+    String version = version(jars);
+    Path own = dir.root().resolve("runtime").resolve(version);
+    if (Files.exists(own)) {
+      return new Image(own);
+    }
+    if (!Files.isWritable(build)) {
+      make(jars, own);
+      return new Image(own);
+    }
+    Path shared = build.resolve("images").resolve(version);
+    try (var _ = Folders.lock(shared.resolveSibling("lock"))) {
+      if (!Files.exists(shared)) {
+        make(jars, shared);
+        Folders.deleteAllBut(shared);
+      }
+      Path draft = draftOf(own);
+      for (Path file : Folders.list(shared)) {
+        linkOrCopy(file, draft.resolve(name(file)));
+      }
+      Files.move(draft, own);
+    }
+    return new Image(own);
+  }
+
+  /** The options that make a JVM run from this image. */
+  List<String> options() throws IOException {
+    var options = new ArrayList<>(locations());
+    if (Files.exists(directory.resolve(AOT_CACHE))) {
+      options.add("-XX:AOTCache=" + directory.resolve(AOT_CACHE));
+      // At the address that it was made for, its pages are shared and not patched by each process.
+      options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+      // A cache that does not fit is only slower.
+      options.addAll(List.of("-Xlog:aot*=off", "-Xlog:cds*=off"));
+    }
+    return options;
+  }
+
+  private List<String> locations() throws IOException {
+    String classPath =
+        Folders.list(directory).stream()
+            .map(Path::toString)
+            .filter(file -> file.endsWith(".jar"))
+            .collect(Collectors.joining(":"));
+    return List.of("-Djava.library.path=" + directory, "-cp", classPath);
+  }
+
+  private static void make(List<Path> jars, Path directory)
+      throws IOException, InterruptedException {
+    Path draft = draftOf(directory);
+    for (Path jar : jars) {
+      if (name(jar).startsWith("rocksdbjni")) {
+        split(jar, draft);
+      } else {
+        Files.copy(jar, draft.resolve(name(jar)));
+      }
+    }
+    new Image(draft).rehearse();
+    Files.move(draft, directory);
+  }
+
+  /** Left in the jar, the native library would be unpacked by every process for itself. */
+  private static void split(Path jar, Path directory) throws IOException {
+    String library = Environment.getJniLibraryFileName("rocksdb");
+    try (var whole = new ZipFile(jar.toFile());
+        var classes = new ZipOutputStream(Files.newOutputStream(directory.resolve(name(jar))))) {
+      for (ZipEntry entry : Collections.list(whole.entries())) {
+        try (InputStream content = whole.getInputStream(entry)) {
+          if (entry.getName().equals(library)) {
+            Files.copy(content, directory.resolve(library));
+          } else if (!entry.getName().startsWith("librocksdbjni")) {
+            classes.putNextEntry(new ZipEntry(entry.getName()));
+            content.transferTo(classes);
+          }
+        }
+      }
+    }
+  }
+
+  private void rehearse() throws IOException, InterruptedException {
+    System.err.println("Preparing the nodes' class cache, once for this build...");
+    Path stage = Files.createTempDirectory("tallymark-rehearsal");
+    Path cache = stage.resolve(AOT_CACHE);
+    var command = new ArrayList<>(List.of(Jvm.java(), "-XX:AOTCacheOutput=" + cache));
+    command.addAll(Jvm.depot(Jvm.DEPOT_HEAP));
+    command.addAll(locations());
+    command.addAll(List.of(Rehearsal.class.getName(), stage.toString()));
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("rehearsal.log").toFile())
+            .start();
+    try {
+      if (process.waitFor(REHEARSAL_SECONDS, TimeUnit.SECONDS) && Files.exists(cache)) {
+        Files.move(cache, directory.resolve(AOT_CACHE));
+      }
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly().waitFor();
+      Folders.delete(stage);
+    }
+  }
+
+  private static Path draftOf(Path directory) throws IOException {
+    Path draft = directory.resolveSibling("draft");
+    Folders.delete(draft);
+    return Files.createDirectories(draft);
+  }
+
+  // The class cache is valid only for jars with the times that it saw.
+  private static void linkOrCopy(Path from, Path to) throws IOException {
+    try {
+      Files.createLink(to, from);
+    } catch (IOException | UnsupportedOperationException _) {
+      Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+  }
+
+  // Others' jars have their version in their name.
+  private static String version(List<Path> jars) throws IOException {
+    var sum = new CRC32();
+    sum.update((Jvm.java() + Runtime.version() + Jvm.depot(Jvm.DEPOT_HEAP)).getBytes(UTF_8));
+    for (Path jar : jars) {
+      sum.update(
+          name(jar).startsWith("tallymark") ? Files.readAllBytes(jar) : name(jar).getBytes(UTF_8));
+    }
+    return HexFormat.of().toHexDigits((int) sum.getValue());
+  }
+
+  private static Path buildDirectory() {
+    try {
+      Path jar = Path.of(Image.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      return requireNonNull(jar.getParent());
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static String name(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tallymark.cli.fleet;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The options of each role's JVM. */
+final class Jvm {
+  /** A limit, not a size: enough for the largest bodies, and a quiet depot uses a few MiB of it. */
+  static final String DEPOT_HEAP = "768m";
+
+  static final String PROXY_HEAP = "1g";
+
+  private static final List<String> COMMON =
+      List.of(
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          // Only address space. It must exceed the stack that programs are examined on.
+          "-Xss8m",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Djava.net.preferIPv4Stack=true",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-Dio.netty.jfr.enabled=false",
+          "-Dio.netty.machineId=00:00:00:00:00:00",
+          "-Dvertx.disableMetrics=true",
+          "-Dvertx.disableWebsockets=true");
+
+  /** A fleet has more than a thousand of these, so each is as small as it can be. */
+  private static final List<String> SMALL =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms10m",
+          "-XX:NewSize=4m",
+          "-XX:MaxNewSize=32m",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ActiveProcessorCount=1",
+          "-XX:ReservedCodeCacheSize=32m",
+          "-XX:TrimNativeHeapInterval=15000",
+          "-Dio.netty.allocator.maxOrder=4");
+
+  private static final long LEAST_TALLY_MIB = 512;
+
+  // Beyond this, pointers double in size and the class cache no longer fits.
+  private static final long MOST_TALLY_MIB = 28 << 10;
+
+  private Jvm() {}
+
+  static String java() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  static List<String> depot(String heap) {
+    return join(SMALL, heap);
+  }
+
+  /** For tally nodes and the proxy, which are few and busy: both compilers, and short pauses. */
+  static List<String> busy(String heap) {
+    int collectors = Math.min(4, Runtime.getRuntime().availableProcessors());
+    return join(
+        List.of(
+            "-XX:+UseG1GC",
+            "-Xms64m",
+            "-XX:MaxGCPauseMillis=50",
+            "-XX:ParallelGCThreads=" + collectors),
+        heap);
+  }
+
+  /** The tally nodes of a machine may use half of its memory between them. */
+  static String tallyHeap(long tallies) {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp((memory >> 20) / 2 / Math.max(1, tallies), LEAST_TALLY_MIB, MOST_TALLY_MIB)
+        + "m";
+  }
+
+  private static List<String> join(List<String> own, String heap) {
+    return Stream.of(COMMON, own, List.of("-Xmx" + heap)).flatMap(List::stream).toList();
+  }
+}

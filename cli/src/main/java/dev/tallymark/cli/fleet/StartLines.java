@@ -1,0 +1,66 @@
+package dev.tallymark.cli.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.proxy.ProxyMain;
+import dev.tallymark.server.NodeMain;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.wire.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The command that runs each process in the foreground. Its options are in a file, so a command
+ * that somebody has kept still works after a later {@code up} has brought a new build.
+ */
+record StartLines(FleetDir dir, Share share) {
+  void writeOptions(FleetConfig config, Image image) throws IOException {
+    long tallies =
+        config.nodes().stream().filter(node -> node.depot().isEmpty() && share.has(node)).count();
+    write("depot", Jvm.depot(share.depotHeap().orElse(Jvm.DEPOT_HEAP)), image);
+    write("tally", Jvm.busy(share.tallyHeap().orElseGet(() -> Jvm.tallyHeap(tallies))), image);
+    write("proxy", Jvm.busy(Jvm.PROXY_HEAP), image);
+  }
+
+  List<String> of(Endpoint process) {
+    String role = role(process);
+    // env becomes the JVM, so the id that a caller sees is the one in the pid file.
+    var line =
+        new ArrayList<>(
+            List.of("/usr/bin/env", "MALLOC_ARENA_MAX=" + (role.equals("depot") ? 1 : 4)));
+    line.addAll(List.of(Jvm.java(), "@" + options(role)));
+    if (role.equals("proxy")) {
+      line.addAll(List.of(ProxyMain.class.getName(), dir.root().toString(), process.name()));
+    } else {
+      line.addAll(List.of(NodeMain.class.getName(), dir.root().toString(), process.name()));
+      line.add(share.dataOf(dir, process.name()).toString());
+    }
+    return line;
+  }
+
+  static String role(Endpoint process) {
+    return process.depot().isPresent()
+        ? "depot"
+        : process.name().equals(Transport.PROXY) ? "proxy" : "tally";
+  }
+
+  private void write(String role, List<String> options, Image image) throws IOException {
+    var all = new ArrayList<>(options);
+    all.add("-XX:ErrorFile=" + dir.log("crash-%p"));
+    all.addAll(image.options());
+    String text =
+        all.stream()
+            .map(option -> '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n")
+            .collect(Collectors.joining());
+    FleetDir.write(options(role), text.getBytes(UTF_8));
+  }
+
+  private Path options(String role) {
+    return dir.run(role + ".options");
+  }
+}

@@ -1,0 +1,138 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Blueprint;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tallymark up}. */
+@Command(
+    name = "up",
+    description =
+        "Starts a fleet's nodes, each as its own process, and returns when all are ready. Run again, it starts what is not running.")
+public final class UpCommand extends FleetCommand {
+  private static final Pattern HEAP = Pattern.compile("\\d+[mMgG]");
+
+  @Mixin private FleetOptions options;
+
+  @Option(
+      names = "--proxy",
+      description = "Passes all traffic between nodes through the fault proxy.")
+  private boolean proxy;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "Starts this host's share of a fleet that `configure` made.")
+  private @Nullable String host;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Where the nodes keep their data (default: data, in the fleet's directory).")
+  private @Nullable Path data;
+
+  @Option(
+      names = "--depot-heap",
+      paramLabel = "SIZE",
+      description = "The most heap for a depot node (default: 768m).")
+  private @Nullable String depotHeap;
+
+  @Option(
+      names = "--tally-heap",
+      paramLabel = "SIZE",
+      description = "The most heap for a tally node (default: half the memory, shared).")
+  private @Nullable String tallyHeap;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description = "Gives up when no node has got further for this long (default: 120).")
+  private int patienceSeconds = 120;
+
+  @Option(
+      names = "--no-wait",
+      description = "Returns once the nodes listen, for starting hosts one after another.")
+  private boolean noWait;
+
+  @Override
+  void run(FleetDir dir) throws IOException, InterruptedException {
+    var launch = start(dir);
+    if (!noWait) {
+      launch.launcher().awaitServing(launch.processes());
+    }
+    System.out.printf(
+        "%s processes are %s; %s of them started now. See %s%n",
+        launch.processes().size(),
+        noWait ? "running" : "ready",
+        launch.started(),
+        dir.clusterFile());
+  }
+
+  private record Launch(Launcher launcher, List<Endpoint> processes, int started) {}
+
+  private Launch start(FleetDir dir) throws IOException, InterruptedException {
+    try (var _ = Folders.lock(dir.run("commands.lock"))) {
+      FleetConfig config = configure(dir);
+      Share share = askedShare().remember(dir, config);
+      List<Endpoint> processes = config.processes().stream().filter(share::has).toList();
+      Image image = Image.install(dir);
+      var lines = new StartLines(dir, share);
+      lines.writeOptions(config, image);
+      if (DownCommand.running(dir, config).isEmpty()) {
+        Folders.deleteAllBut(image.directory());
+      }
+      ClusterFile.write(dir, config, Optional.of(lines));
+      var launcher = new Launcher(lines, Duration.ofSeconds(patienceSeconds));
+      return new Launch(launcher, processes, launcher.start(processes));
+    }
+  }
+
+  private FleetConfig configure(FleetDir dir) throws IOException {
+    if (dir.isConfigured()) {
+      FleetConfig config = dir.config();
+      options.requireAgreement(dir, config);
+      FleetOptions.agree(dir, "--proxy", !proxy || config.proxy().isPresent());
+      return config;
+    }
+    if (host != null) {
+      throw new BadConfig(
+          "--host needs a fleet from `tallymark configure`. Copy its `config` directory into "
+              + dir.root()
+              + ".");
+    }
+    var here = List.of(Address.LOOPBACK);
+    Blueprint blueprint = options.blueprint(proxy, here, here);
+    Iterator<Integer> ports = Ports.ofThisUser().claim(dir.root(), blueprint.ports()).iterator();
+    options.found(dir, blueprint, _ -> ports.next());
+    return dir.config();
+  }
+
+  private Share askedShare() {
+    return new Share(
+        Optional.ofNullable(host),
+        Optional.ofNullable(data).map(path -> path.toAbsolutePath().normalize().toString()),
+        heap(depotHeap),
+        heap(tallyHeap));
+  }
+
+  private static Optional<String> heap(@Nullable String size) {
+    if (size != null && !HEAP.matcher(size).matches()) {
+      throw new BadConfig("A heap's size is written like 512m or 8g.");
+    }
+    return Optional.ofNullable(size);
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that lay out, start and stop a fleet. */
+package dev.tallymark.cli.fleet;

@@ -1,0 +1,153 @@
+package dev.tallymark.cli.cluster;
+
+import static dev.tallymark.cli.cluster.Cluster.scan;
+import static dev.tallymark.cli.cluster.Shell.succeed;
+import static dev.tallymark.cli.cluster.Shell.tallymark;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code up}, {@code down} and {@code configure}. */
+class CommandsIT {
+  private static final String SEEN =
+      ".decl seen(parcel: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.";
+
+  @TempDir Path temp;
+
+  @Test
+  void upStartsOnlyWhatIsMissingAndDownStopsOnlyItsOwn() throws Exception {
+    Process bystander = new ProcessBuilder("sleep", "600").start();
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+      Node owner = cluster.node("d000-a");
+      Node replica = cluster.node("d000-b");
+      owner.call("POST", "/v1/facts/scan", scan("P", "d000", 1)).is(200);
+      long pid = owner.pid();
+      replica.kill();
+      assertThat(tallymark("up", "--dir", cluster.dir(), "--depots", 1).output())
+          .contains("3 processes are ready; 1 of them");
+      assertThat(owner.pid()).isEqualTo(pid);
+      assertThat(tallymark("up", "--dir", cluster.dir(), "--clock", "wall").output())
+          .contains("another --clock");
+
+      owner.signal("STOP");
+      replica.kill();
+      Files.writeString(
+          Path.of(replica.entry().get("pid_file").stringValue()), bystander.pid() + "\n");
+      cluster.close();
+      assertThat(cluster.nodes()).noneMatch(Node::listens);
+      assertThat(bystander.isAlive()).isTrue();
+
+      succeed(tallymark("up", "--dir", cluster.dir()));
+      assertThat(replica.get("/v1/facts/scan").is(200).text()).isEqualTo(scan("P", "d000", 1));
+    } finally {
+      bystander.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aBadSchemaOrStaticFileIsNamedAndFoundsNothing() throws Exception {
+    Path dir = temp.resolve("fleet");
+    Path statics = Cluster.statics(temp);
+    Path schema = Files.writeString(temp.resolve("s.dl"), "\n.stream s(a: symbol)");
+    assertRefused(
+        "s.dl:2",
+        tallymark("up", "--dir", dir, "--schema", schema, "--static", statics, "--depots", 1));
+    Files.writeString(statics.resolve("region.facts"), "d000\tnorth\nd001\n");
+    assertRefused(
+        "region.facts",
+        tallymark(
+            "up", "--dir", dir, "--schema", Cluster.SCHEMA, "--static", statics, "--depots", 1));
+    assertRefused("--depots", tallymark("up", "--dir", dir));
+    assertThat(dir.resolve("cluster.json")).doesNotExist();
+    succeed(tallymark("down", "--dir", dir));
+  }
+
+  private static void assertRefused(String mention, Shell.Outcome outcome) {
+    assertThat(outcome.status()).isEqualTo(1);
+    assertThat(outcome.output()).contains(mention).doesNotContain("\tat ");
+  }
+
+  @Test
+  void byDefaultDepotsCloseByTheirClocksAndASpareTakesOver() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--spares")) {
+      Node tally = cluster.node("t0");
+      Node survivor = cluster.node("d000-b");
+      long before = System.currentTimeMillis();
+      assertThat(
+              tally.call("PUT", "/v1/programs/seen", SEEN).is(201).json().get("since").longValue())
+          .isGreaterThanOrEqualTo(before);
+      tally.call("PUT", "/v1/programs/seen", SEEN).is(200);
+      survivor.call("POST", "/v1/close", "{\"through\": " + (before + 3_600_000) + "}").is(400);
+      cluster.node("d000-a").kill();
+      long now = System.currentTimeMillis();
+      survivor.insist("POST", "/v1/facts/scan", scan("P", "d000", now)).is(200);
+      try (Subscriber seen = tally.subscribe("seen")) {
+        assertThat(seen.through(now).column("parcel")).containsExactly("P");
+      }
+    }
+  }
+
+  @Test
+  void eachHostStartsItsShareFromACopyOfTheConfiguration() throws Exception {
+    Path office = temp.resolve("office");
+    // Addresses of this run's own, since `configure` cannot know which ports are free.
+    String network =
+        "127." + (1 + new Random().nextInt(250)) + "." + new Random().nextInt(250) + ".";
+    var hosts = List.of(network + 1, network + 2);
+    succeed(
+        tallymark(
+            "configure",
+            "--dir",
+            office,
+            "--schema",
+            Cluster.SCHEMA,
+            "--static",
+            Cluster.statics(temp),
+            "--depots",
+            1,
+            "--tallies",
+            2,
+            "--clock",
+            "manual",
+            "--hosts",
+            String.join(",", hosts)));
+    try {
+      for (String host : hosts) {
+        Path dir = Files.createDirectory(temp.resolve(host));
+        succeed(Shell.run("cp", "-r", office.resolve("config"), dir));
+        assertRefused("--host", tallymark("up", "--dir", dir));
+        succeed(
+            tallymark(
+                "up",
+                "--dir",
+                dir,
+                "--host",
+                host,
+                "--data",
+                temp.resolve("disk-" + host),
+                "--no-wait"));
+      }
+      succeed(tallymark("up", "--dir", temp.resolve(hosts.getFirst())));
+      var cluster = new Cluster(office);
+      cluster.node("t1").insist("PUT", "/v1/programs/seen", SEEN);
+      cluster.node("d000-b").insist("POST", "/v1/facts/scan", scan("P", "d000", 1)).is(200);
+      cluster.closeAll(5);
+      try (Subscriber seen = cluster.node("t0").subscribe("seen")) {
+        assertThat(seen.through(5).column("parcel")).containsExactly("P");
+      }
+      assertThat(temp.resolve("disk-" + hosts.getLast()).toFile().list())
+          .containsExactlyInAnyOrder("d000-b", "t1");
+      assertThat(Files.readString(temp.resolve(hosts.getLast()).resolve("cluster.json")))
+          .doesNotContain("token");
+    } finally {
+      for (String host : hosts) {
+        tallymark("down", "--dir", temp.resolve(host));
+      }
+    }
+  }
+}
