@@ -54,7 +54,7 @@ final class Rejoin {
     boolean first = in.flag();
     store.load().write(out);
     copy.whole().write(out);
-    turns.execute(
+    turns.take(
         () -> turns.whenDurable(() -> host.network().send(from, Topic.RAFT, out.toBytes())));
     if (first && unheard.contains(from)) {
       ask(from, false);
@@ -68,7 +68,7 @@ final class Rejoin {
     anotherIsRunning |= in.flag();
     Image joined = store.load().join(Image.read(in));
     copy.learn(Delta.read(in));
-    turns.execute(() -> store.replace(joined));
+    turns.take(() -> store.replace(joined));
     unheard.remove(from);
     if (unheard.isEmpty()) {
       allHeard();

@@ -58,13 +58,18 @@ final class Turns implements RaftNodeExecutor {
     effects.add(effect);
   }
 
+  /** Only within a turn: MicroRaft catches whatever this throws, so it must not end one. */
   @Override
   public void execute(Runnable task) {
+    Invariant.check(inTurn, "MicroRaft is called in a turn");
     tasks.add(task);
-    if (inTurn) {
-      return;
-    }
+  }
+
+  /** Runs the task, and all that it hands to {@link #execute}, as one turn. */
+  void take(Runnable task) {
+    Invariant.check(!inTurn, "one turn at a time");
     inTurn = true;
+    task.run();
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
@@ -86,7 +91,7 @@ final class Turns implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long millis = unit.toMillis(delay) / SPEED;
-    host.clock().after(millis - host.random().nextLong(millis / 2 + 1), () -> execute(task));
+    host.clock().after(millis - host.random().nextLong(millis / 2 + 1), () -> take(task));
   }
 
   /** Effects may start turns, whose own effects wait until these are through. */

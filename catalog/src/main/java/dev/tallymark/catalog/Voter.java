@@ -92,7 +92,7 @@ final class Voter implements Transport {
     }
     if (leader.equals(node.getLocalEndpoint())) {
       if (underWay.add(request.id())) {
-        turns.execute(() -> submit(node, request));
+        turns.take(() -> submit(node, request));
       }
     } else if (from.equals(request.origin())) {
       host.network().send((String) leader.getId(), Topic.CATALOG, request.encode());
@@ -140,7 +140,7 @@ final class Voter implements Transport {
         host.name(),
         image.term(),
         image.last().index());
-    raft =
+    RaftNode node =
         RaftNode.newBuilder()
             .setGroupId(RaftForms.GROUP)
             .setRestoredState(forms.restored(host.name(), image))
@@ -153,17 +153,20 @@ final class Voter implements Transport {
             .setStateMachine(
                 new LedgerMachine(copy, fleet -> turns.whenDurable(() -> copy.learn(fleet))))
             .build();
-    var _ = raft.start();
-    checkAlive(raft);
+    raft = node;
+    turns.take(node::start);
+    checkAlive(node);
   }
 
   private void receive(String from, byte[] body) {
     var in = new In(body);
     switch (in.octet()) {
       case RAFT -> {
-        if (raft != null) {
-          raft.handle(forms.read(from, in));
-          checkAlive(raft);
+        RaftNode node = raft;
+        if (node != null) {
+          RaftMessage message = forms.read(from, in);
+          turns.take(() -> node.handle(message));
+          checkAlive(node);
         }
       }
       case Rejoin.ASK -> rejoin.asked(from, in);

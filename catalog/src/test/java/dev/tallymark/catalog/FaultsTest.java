@@ -29,7 +29,7 @@ class FaultsTest {
   void nothingCommittedIsLostAndEverythingHeals() {
     var fired = new EnumMap<Fault, Long>(Fault.class);
     long changes = 0;
-    for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 700); seed++) {
       try {
         Cluster cluster = new Run(seed).play();
         cluster.world.fired().forEach((fault, count) -> fired.merge(fault, count, Long::sum));
