@@ -1,10 +1,13 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.In;
 import java.util.List;
 
 /** Starts a node's part of the catalog. See {@code docs/catalog.md}. */
@@ -42,6 +45,17 @@ public final class Catalogs {
     host.network()
         .listen(Topic.CATALOG, (from, body) -> follower.receive(from, Message.decode(body)));
     return follower;
+  }
+
+  /** The version of the catalog that a node would start from on this disk. */
+  public static Fleet savedOn(Disk disk, Genesis genesis) {
+    return new Copy(disk, genesis.fleet(), 0).fleet();
+  }
+
+  /** Whether a message shows that its sender has caught up since it started, and votes. */
+  public static boolean showsVoter(Envelope message) {
+    return message.topic() == Topic.RAFT
+        && Wire.Header.read(new In(message.body())).kind() == Wire.Kind.RAFT;
   }
 
   /** The tally nodes that vote. They never change. */

@@ -17,8 +17,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * A node's newest committed fleet. On disk it is the items that differ from the genesis. It is not
- * synced: it can be learned again, and whatever the node writes because of it comes after it.
+ * A node's newest committed fleet. On disk it is the items that differ from the genesis. Nothing
+ * waits for its sync: it can be learned again, and whatever the node writes because of it comes
+ * after it.
  */
 final class Copy {
   private static final byte[] VERSION = Space.CATALOG.key().octet(0).toBytes();

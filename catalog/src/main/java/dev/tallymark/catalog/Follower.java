@@ -21,6 +21,7 @@ final class Follower implements Catalog {
   private static final long READ_MILLIS = 2_000;
 
   private static final long CHANGE_MILLIS = 3_000;
+  private static final long SYNC_MILLIS = 1_000;
   private static final int MAX_PENDING = 10_000;
 
   private final Host host;
@@ -30,12 +31,14 @@ final class Follower implements Catalog {
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
   private int likelyLeader;
   private int polled;
+  private boolean syncDue;
 
   Follower(Host host, Copy copy) {
     this.host = host;
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
     voters = Catalogs.voters(copy.genesis());
+    copy.watch(_ -> syncSoon());
     if (!tallies.isEmpty()) {
       // They may remember a newer version than this disk does.
       tallies.forEach(this::sayVersion);
@@ -144,6 +147,20 @@ final class Follower implements Catalog {
               sayVersion(tallies.get(polled));
               pollAfter(Math.min(2 * millis, IDLE_POLL_MILLIS));
             });
+  }
+
+  /** The copy is the catalog's last resort, but not worth a sync for each change in a burst. */
+  private void syncSoon() {
+    if (!syncDue) {
+      syncDue = true;
+      host.clock()
+          .after(
+              SYNC_MILLIS,
+              () -> {
+                syncDue = false;
+                host.disk().sync(() -> {});
+              });
+    }
   }
 
   private void sayVersion(String to) {

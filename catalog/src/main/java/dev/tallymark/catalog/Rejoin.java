@@ -15,31 +15,38 @@ import java.util.function.Consumer;
  * all its promises, and is no shorter than the leader believes.
  */
 final class Rejoin {
-  static final int ASK = 1;
-  static final int TELL = 2;
 
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 800;
 
   private final Host host;
+  private final Wire wire;
   private final Turns turns;
   private final Store store;
   private final Copy copy;
   private final Survey survey;
   private final Consumer<Image> done;
-  private final long nonce;
+
   private final SortedSet<String> unheard = new TreeSet<>();
   private boolean anotherIsRunning;
   private boolean running;
 
-  Rejoin(Host host, Turns turns, Store store, Copy copy, Survey survey, Consumer<Image> done) {
+  Rejoin(
+      Host host,
+      Wire wire,
+      Turns turns,
+      Store store,
+      Copy copy,
+      Survey survey,
+      Consumer<Image> done) {
     this.host = host;
+    this.wire = wire;
     this.turns = turns;
     this.store = store;
     this.copy = copy;
     this.survey = survey;
     this.done = done;
-    nonce = host.random().nextLong();
+
     unheard.addAll(Catalogs.voters(copy.genesis()));
     unheard.remove(host.name());
     if (unheard.isEmpty()) {
@@ -50,19 +57,20 @@ final class Rejoin {
 
   /** Another voter has started. It is answered even if this one is still rejoining too. */
   void asked(String from, In in) {
-    var out = new Out().octet(TELL).fixed(in.fixed()).flag(running);
+    var out = new Out().flag(running);
     boolean first = in.flag();
     store.load().write(out);
     copy.whole().write(out);
-    turns.take(
-        () -> turns.whenDurable(() -> host.network().send(from, Topic.RAFT, out.toBytes())));
+    byte[] frame = wire.frame(from, Wire.Kind.TELL, out.toBytes());
+    // Addressed now: a later start of the asker must not take this for its own answer.
+    turns.take(() -> turns.whenDurable(() -> host.network().send(from, Topic.RAFT, frame)));
     if (first && unheard.contains(from)) {
       ask(from, false);
     }
   }
 
   void told(String from, In in) {
-    if (in.fixed() != nonce || !unheard.contains(from)) {
+    if (!unheard.contains(from)) {
       return;
     }
     anotherIsRunning |= in.flag();
@@ -85,7 +93,7 @@ final class Rejoin {
     if (anotherIsRunning) {
       finish.run();
     } else {
-      survey.run(image.last().index() == 0, finish);
+      survey.run(image.last().index() == 0 || Catalogs.voters(copy.genesis()).size() == 1, finish);
     }
   }
 
@@ -97,6 +105,6 @@ final class Rejoin {
   }
 
   private void ask(String voter, boolean first) {
-    host.network().send(voter, Topic.RAFT, new Out().octet(ASK).fixed(nonce).flag(first).toBytes());
+    wire.send(voter, Wire.Kind.ASK, new Out().flag(first).toBytes());
   }
 }

@@ -31,14 +31,14 @@ final class Survey {
   }
 
   /**
-   * @param blank whether no voter has a log. Then only the sites can say whether the fleet is new,
-   *     and half of them must.
+   * @param blind whether no voter has a log, or there is only one. Then only the sites can say what
+   *     has been committed, and half of them must.
    */
-  void run(boolean blank, Runnable done) {
-    check(blank, 0, done);
+  void run(boolean blind, Runnable done) {
+    check(blind, 0, done);
   }
 
-  private void check(boolean blank, long waited, Runnable done) {
+  private void check(boolean blind, long waited, Runnable done) {
     long newest = herald.audience().stream().mapToLong(herald::versionAt).max().orElse(0);
     if (newest > copy.version() && waited < PATIENCE_MILLIS) {
       List<String> ahead =
@@ -48,11 +48,11 @@ final class Survey {
               ahead.get(host.random().nextInt(ahead.size())),
               Topic.CATALOG,
               new Message.Pull(copy.version()).encode());
-      host.clock().after(PULL_MILLIS, () -> check(blank, waited + PULL_MILLIS, done));
-    } else if (blank && !halfOfTheSitesHeard()) {
-      host.clock().after(CHECK_MILLIS, () -> check(blank, 0, done));
+      host.clock().after(PULL_MILLIS, () -> check(blind, waited + PULL_MILLIS, done));
+    } else if (blind && !halfOfTheSitesHeard()) {
+      host.clock().after(CHECK_MILLIS, () -> check(blind, 0, done));
     } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
-      host.clock().after(CHECK_MILLIS, () -> check(blank, waited + CHECK_MILLIS, done));
+      host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
       done.run();
     }

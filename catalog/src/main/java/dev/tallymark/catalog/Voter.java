@@ -28,7 +28,6 @@ final class Voter implements Transport {
   static final int SNAPSHOT_EVERY = 128;
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-  private static final int RAFT = 0;
 
   /** By our clock: a heartbeat every 200 ms at most, and an election after 800 ms without one. */
   private static final RaftConfig CONFIG =
@@ -48,6 +47,7 @@ final class Voter implements Transport {
   private final Turns turns;
   private final Store store;
   private final RaftForms forms;
+  private final Wire wire;
   private final Rejoin rejoin;
 
   /** Requests that Raft is working on, so that a resent one does not take another log entry. */
@@ -61,26 +61,22 @@ final class Voter implements Transport {
     turns = new Turns(host);
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
-    rejoin = new Rejoin(host, turns, store, copy, survey, this::start);
-    host.network().listen(Topic.RAFT, this::receive);
+    wire = new Wire(host, this::receive);
+    rejoin = new Rejoin(host, wire, turns, store, copy, survey, this::start);
   }
 
   static String describe(byte[] body) {
     var in = new In(body);
-    return switch (in.octet()) {
-          case RAFT ->
-              new RaftForms(List.of())
-                  .read("", in)
-                  .getClass()
-                  .getSimpleName()
-                  .replaceAll("^Default|OrBuilder$", "");
-          case Rejoin.ASK -> "RejoinAsk";
-          case Rejoin.TELL -> "RejoinTell";
-          default -> throw new In.Malformed("not a voter's message");
-        }
-        + "["
-        + body.length
-        + " bytes]";
+    Wire.Kind kind = Wire.Header.read(in).kind();
+    String name =
+        kind == Wire.Kind.RAFT
+            ? new RaftForms(List.of())
+                .read("", in)
+                .getClass()
+                .getSimpleName()
+                .replaceAll("^Default|OrBuilder$", "")
+            : kind.name();
+    return name + "[" + body.length + " bytes]";
   }
 
   /** A request that cannot be served is dropped. Its origin tries the next voter. */
@@ -100,9 +96,13 @@ final class Voter implements Transport {
   }
 
   @Override
-  public void send(RaftEndpoint target, RaftMessage message) {
-    byte[] body = Forms.bytes(message, (m, out) -> RaftForms.write(m, out.octet(RAFT)));
-    turns.whenDurable(() -> host.network().send((String) target.getId(), Topic.RAFT, body));
+  public void send(@Nullable RaftEndpoint target, RaftMessage message) {
+    // MicroRaft acknowledges a deposed leader's snapshot to the present leader, even if there is
+    // none.
+    if (target != null) {
+      byte[] body = Forms.bytes(message, RaftForms::write);
+      turns.whenDurable(() -> wire.send((String) target.getId(), Wire.Kind.RAFT, body));
+    }
   }
 
   @Override
@@ -158,9 +158,8 @@ final class Voter implements Transport {
     checkAlive(node);
   }
 
-  private void receive(String from, byte[] body) {
-    var in = new In(body);
-    switch (in.octet()) {
+  private void receive(String from, Wire.Kind kind, In in) {
+    switch (kind) {
       case RAFT -> {
         RaftNode node = raft;
         if (node != null) {
@@ -169,9 +168,9 @@ final class Voter implements Transport {
           checkAlive(node);
         }
       }
-      case Rejoin.ASK -> rejoin.asked(from, in);
-      case Rejoin.TELL -> rejoin.told(from, in);
-      default -> throw new In.Malformed("not a voter's message");
+      case ASK -> rejoin.asked(from, in);
+      case TELL -> rejoin.told(from, in);
+      case HELLO -> {}
     }
   }
 

@@ -186,7 +186,7 @@ class CatalogTest {
         .tap(message -> texts.append(CatalogText.describe(message.topic(), message.body())));
     cluster.commit(add("a"));
     assertThat(texts)
-        .contains("source of a", "AppendEntriesRequest", "RejoinTell")
+        .contains("source of a", "AppendEntriesRequest", "TELL")
         .doesNotContain("malformed");
     assertThat(CatalogText.describe(Topic.CATALOG, new byte[] {9})).startsWith("malformed");
   }

@@ -7,7 +7,6 @@ import dev.tallymark.fakes.Fault;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
-import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
@@ -76,7 +75,7 @@ class FaultsTest {
           .network()
           .tap(
               message -> {
-                boolean speaksRaft = message.topic() == Topic.RAFT && message.body()[0] == 0;
+                boolean speaksRaft = Catalogs.showsVoter(message);
                 if (speaksRaft
                     && harmed != null
                     && message.from().equals(harmed.name())

@@ -94,6 +94,31 @@ public final class FakeDisk {
     return new Copy(copy);
   }
 
+  /** A disk that reads as this one would after the worst power cut. It takes no writes. */
+  public Disk durableView() {
+    return new Disk() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return durable(key);
+      }
+
+      @Override
+      public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+        return first(durableCopy().items().subMap(from, to), maxItems, maxBytes);
+      }
+
+      @Override
+      public void write(Batch batch) {
+        throw new UnsupportedOperationException("only a view");
+      }
+
+      @Override
+      public void sync(Runnable done) {
+        throw new UnsupportedOperationException("only a view");
+      }
+    };
+  }
+
   public long syncs() {
     return syncs;
   }
@@ -126,16 +151,7 @@ public final class FakeDisk {
       @Override
       public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
         checkReadable();
-        var found = new ArrayList<Item>();
-        long bytes = 0;
-        for (var item : range(from, to).entrySet()) {
-          if (found.size() >= maxItems || bytes >= maxBytes) {
-            break;
-          }
-          found.add(new Item(item.getKey().clone(), item.getValue().clone()));
-          bytes += item.getKey().length + item.getValue().length;
-        }
-        return found;
+        return first(range(from, to), maxItems, maxBytes);
       }
 
       @Override
@@ -159,6 +175,19 @@ public final class FakeDisk {
             });
       }
     };
+  }
+
+  private static List<Disk.Item> first(Map<byte[], byte[]> range, int maxItems, int maxBytes) {
+    var found = new ArrayList<Disk.Item>();
+    long bytes = 0;
+    for (var item : range.entrySet()) {
+      if (found.size() >= maxItems || bytes >= maxBytes) {
+        break;
+      }
+      found.add(new Disk.Item(item.getKey().clone(), item.getValue().clone()));
+      bytes += item.getKey().length + item.getValue().length;
+    }
+    return found;
   }
 
   private void checkReadable() {
