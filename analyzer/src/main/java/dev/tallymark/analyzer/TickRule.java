@@ -115,6 +115,10 @@ final class TickRule {
       diagnostic =
           diagnostic.label(waiting.point().span(), "this may be settled before `" + time + "`");
     }
+    if (rule.body().stream()
+        .anyMatch(l -> l instanceof Literal.Aggregate a && Threshold.of(a, rule).isPresent())) {
+      diagnostic = diagnostic.note("a threshold such as `count >= k` streams, so it is no need");
+    }
     return diagnostic.help(
         "use the tick for a negation or an aggregate over the period that it starts, with `bucket(t, %s) = %s` inside the braces; or drop it, and take `%s = bucket(t, %s)` from a fact"
             .formatted(Printer.duration(period), time, time, Printer.duration(period)));

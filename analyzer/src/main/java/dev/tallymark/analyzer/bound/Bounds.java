@@ -30,7 +30,9 @@ public final class Bounds {
 
   private static final int MAX_BOUNDS = 8;
   private static final int MAX_CHOICES = 32;
-  private static final int MAX_STEPS = 50_000;
+
+  /** How many bounds each inference may try, on average, before the search stops where it is. */
+  private static final int FUEL_PER_INFERENCE = 12;
 
   /** A unit or its negative. */
   private record Side(Unit unit, int sign) {}
@@ -51,7 +53,7 @@ public final class Bounds {
   private final Map<Side, List<Integer>> readers = new HashMap<>();
   private final LinkedHashSet<Integer> pending = new LinkedHashSet<>();
   private int sources;
-  private int steps;
+  private int fuel = 200;
 
   /**
    * @param known gives a term as one over the known variables, if they fix its value
@@ -72,9 +74,11 @@ public final class Bounds {
   /** Terms over the known variables that are each at least this one. */
   public List<Linear> above(Linear term) {
     term.parts().keySet().forEach(this::introduce);
-    while (!pending.isEmpty() && steps++ < MAX_STEPS) {
+    while (!pending.isEmpty() && fuel > 0) {
       infer(inferences.get(pending.removeFirst()));
     }
+    pending.clear();
+    fuel = Math.max(fuel, 0);
     return Order.least(
         current(term).stream().map(Bound::term).filter(t -> t.size() <= MAX_SIZE).toList());
   }
@@ -104,6 +108,7 @@ public final class Bounds {
         readers.computeIfAbsent(side, _ -> new ArrayList<>()).add(inferences.size());
       }
     }
+    fuel += FUEL_PER_INFERENCE;
     pending.add(inferences.size());
     inferences.add(inference);
   }
@@ -172,6 +177,7 @@ public final class Bounds {
     for (List<Bound> choice : choices(inference.inputs.stream().map(this::current).toList())) {
       BitSet used = union(choice);
       if (!used.get(inference.source)) {
+        fuel--;
         used.set(inference.source);
         try {
           Linear term = inference.combine.apply(choice.stream().map(Bound::term).toList());

@@ -90,7 +90,7 @@ public final class Explainer {
               new RuleReport(
                   String.join(", ", heads),
                   Diagnostics.line(span),
-                  Words.quote(span),
+                  Words.verbatim(span),
                   points.of(verdicts.getOrDefault(span, List.of())),
                   runs));
         });

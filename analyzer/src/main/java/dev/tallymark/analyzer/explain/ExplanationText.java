@@ -51,7 +51,10 @@ public final class ExplanationText {
   }
 
   private void rule(RuleReport rule) {
-    line(1, "line " + rule.line() + ": " + rule.text());
+    int number = rule.line();
+    for (String source : rule.text().lines().toList()) {
+      out.append("  %d | %s".formatted(number++, source).stripTrailing()).append('\n');
+    }
     if (rule.points().isEmpty()) {
       line(2, "streams: more facts can only add to what it derives");
     }
@@ -73,7 +76,11 @@ public final class ExplanationText {
   }
 
   private void export(Export export) {
-    line(1, signature(export.relation(), export.columns()) + ", to be held " + export.to());
+    line(
+        1,
+        signature(export.relation(), export.columns())
+            + ", for use "
+            + export.to().replace("gathered ", ""));
   }
 
   private void kept(Kept kept) {
@@ -85,14 +92,14 @@ public final class ExplanationText {
     return relation + "(" + String.join(", ", columns) + ")";
   }
 
-  /** Wraps at spaces, and indents what it carries over further than any line below it. */
+  /** Wraps at spaces, and indents what it carries over. */
   private void line(int depth, String text) {
     var line = new StringBuilder("  ".repeat(depth));
     boolean empty = true;
     for (String word : text.split(" ", -1)) {
       if (!empty && line.length() + 1 + word.length() > WIDTH) {
         out.append(line).append('\n');
-        line = new StringBuilder("  ".repeat(depth + 4));
+        line = new StringBuilder("  ".repeat(depth + 2));
         empty = true;
       }
       line.append(empty ? "" : " ").append(word);

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 
 /** Reads from a plan where rules run, what leaves the depots and what is kept. */
 final class PlanReports {
+  private static final String EVERY_SHARD = "on every shard";
   private static final String IN_ONE_PROCESS = "in one process";
 
   private final Plan plan;
@@ -59,25 +60,45 @@ final class PlanReports {
       }
       for (Table table : plan.stages().get(stage).tables()) {
         String where = homes.get(stage).get(table.relation().name());
-        if (where != null) {
-          state.add(kept(table, where));
+        // What follows from ticks alone is made as it is needed.
+        if (where != null && table.complete().stream().anyMatch(Wait.Close.class::isInstance)) {
+          var waits = Stream.concat(table.complete().stream(), table.spent().stream());
+          state.add(kept(table, where, waits.toList()));
+        }
+      }
+      for (Step step : steps(stage)) {
+        if (step instanceof Step.Decide decide && !decide.need().isEmpty()) {
+          state.add(pending(decide, stage));
         }
       }
     }
     return state;
   }
 
-  private static Kept kept(Table table, String where) {
-    List<Wait> waits =
-        Waits.essential(Stream.concat(table.complete().stream(), table.spent().stream()).toList());
+  private static Kept kept(Table table, String where, List<Wait> waits) {
     boolean forEver = waits.stream().anyMatch(wait -> wait.through().isEmpty());
-    String until =
-        waits.stream()
-            .map(Words::sentence)
-            .distinct()
-            .collect(Collectors.joining(", and ", "until ", ""));
     return new Kept(
-        table.relation().name(), columns(table), where, forEver ? "for ever" : until, forEver);
+        table.relation().name(),
+        columns(table),
+        where,
+        forEver ? "for ever" : until(waits),
+        forEver);
+  }
+
+  private Kept pending(Step.Decide decide, int stage) {
+    return new Kept(
+        "pending " + decide.candidate().relation(),
+        decide.candidate().arguments().stream().map(Words::term).toList(),
+        homes.get(stage).getOrDefault(decide.head().relation(), EVERY_SHARD),
+        until(decide.need()) + (decide.cancelsAtOnce() ? ", or a fact refutes it" : ""),
+        false);
+  }
+
+  private static String until(List<Wait> waits) {
+    return Waits.essential(waits).stream()
+        .map(Words::sentence)
+        .distinct()
+        .collect(Collectors.joining(", and ", "until ", ""));
   }
 
   /** Where each changing table of a stage is: a derived one is where its inputs were sent. */
@@ -108,7 +129,7 @@ final class PlanReports {
     for (Table table : changing) {
       String name = table.relation().name();
       String first = fleet ? "at each depot" : IN_ONE_PROCESS;
-      kept.put(name, stage == 0 ? first : homes.getOrDefault(name, "on every shard"));
+      kept.put(name, stage == 0 ? first : homes.getOrDefault(name, EVERY_SHARD));
     }
     return kept;
   }
@@ -120,7 +141,7 @@ final class PlanReports {
           key.stream()
               .map(columns(table)::get)
               .collect(Collectors.joining(", ", "on a shard, by ", ""));
-      case Send.Broadcast _ -> "on every shard";
+      case Send.Broadcast _ -> EVERY_SHARD;
       case Send.Answer _ -> "at the subscribers";
     };
   }

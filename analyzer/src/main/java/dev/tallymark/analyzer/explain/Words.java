@@ -28,7 +28,8 @@ final class Words {
     return switch (wait) {
       case Wait.Ticks _ -> "any depot";
       case Wait.Close(_, Wait.Every _, _) -> "every depot";
-      case Wait.Close(_, Wait.One(var depot), _) -> "depot " + term(depot);
+      case Wait.Close(_, Wait.One(var depot), _) ->
+          term(depot).equals("depot") ? "its depot" : "depot " + term(depot);
       case Wait.Close(_, Wait.Group group, _) -> group(group);
     };
   }
@@ -56,6 +57,11 @@ final class Words {
     return span.text().replaceAll("[\\s\\p{Cntrl}]+", " ");
   }
 
+  /** A stretch of source with its own line breaks. */
+  static String verbatim(Span span) {
+    return span.text().replaceAll("[\\p{Cntrl}&&[^\\n]]", " ");
+  }
+
   static String name(String name) {
     return name.indexOf('#') > 0 ? name.substring(0, name.indexOf('#')) : name;
   }
@@ -72,7 +78,7 @@ final class Words {
     };
   }
 
-  private static String term(Term term) {
+  static String term(Term term) {
     return Printer.print(Substitution.by(v -> new Variable(name(v.name()), v.type())).apply(term));
   }
 

@@ -89,10 +89,12 @@ record Owner(Optional<Term> depot, List<Literal> where) {
 
   /** {@code region(d, _)} selects nothing; the language counts it as every depot. */
   private static boolean unanchored(List<Literal> about, Set<Variable> known) {
-    return about.size() == 1
-        && about.getFirst() instanceof Literal.Atom atom
-        && atom.arguments().size() > 1
-        && Variables.of(atom).size() == atom.arguments().size()
-        && Collections.disjoint(Variables.of(atom), known);
+    return Collections.disjoint(Variables.of(about), known)
+        && about.stream()
+            .allMatch(
+                literal ->
+                    literal instanceof Literal.Atom atom
+                        && atom.arguments().size() > 1
+                        && Variables.of(atom).size() == atom.arguments().size());
   }
 }

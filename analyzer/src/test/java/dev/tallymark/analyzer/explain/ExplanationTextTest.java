@@ -1,0 +1,67 @@
+package dev.tallymark.analyzer.explain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import org.junit.jupiter.api.Test;
+
+class ExplanationTextTest {
+  private static Explanation explain(String example) {
+    return Compiler.explain(Analyzed.SCHEMA, Analyzed.example(example)).orElseThrow();
+  }
+
+  @Test
+  void saysForWhomUntilWhenAndWhy() {
+    assertThat(ExplanationText.render(explain("missing")))
+        .startsWith(
+            """
+            Outputs
+              missing: each answer waits for the whole fleet (coordination: fleet)
+
+            Rules
+              5 | missing(p, d, t) :- scan{parcel: p, depot: d, at: t, status: s}, s != "delivered",
+              6 |                     !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+                waits at !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }
+                  because a fact that has not arrived yet could make it false
+                  until every depot has closed scan through t + 24h
+                    for scan{parcel: p, at: u} on line 6
+                runs at each depot, then on a shard, by parcel
+            """);
+  }
+
+  @Test
+  void listsTheColumnsThatLeave() {
+    assertThat(explain("missing").leaves().stream().flatMap(export -> export.columns().stream()))
+        .containsOnly("parcel", "depot", "at");
+  }
+
+  @Test
+  void pendingAnswersAreKeptUntilTheirNeed() {
+    assertThat(explain("missing").state())
+        .extracting(Explanation.Kept::until)
+        .contains("until every depot has closed scan through t + 24h, or a fact refutes it");
+  }
+
+  @Test
+  void warnsOfStateThatIsKeptForEver() {
+    assertThat(explain("reached").warnings())
+        .singleElement()
+        .asString()
+        .contains("reached", "kept for ever");
+    assertThat(explain("missing").warnings()).isEmpty();
+  }
+
+  @Test
+  void aThresholdStreams() {
+    assertThat(explain("route_in_trouble").rules().getLast().points())
+        .extracting(Explanation.Subgoal::verdict)
+        .containsExactly("streams");
+  }
+
+  @Test
+  void aStateReadIsOneSubgoal() {
+    assertThat(explain("moved_while_held").rules().getLast().points())
+        .extracting(Explanation.Subgoal::text)
+        .containsExactly("held(p) @ t");
+  }
+}
