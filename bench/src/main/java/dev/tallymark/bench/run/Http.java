@@ -1,0 +1,69 @@
+package dev.tallymark.bench.run;
+import java.util.concurrent.CompletableFuture;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One thread's worth of HTTP calls, with the admin's token. */
+final class Http implements AutoCloseable {
+  record Reply(int status, Buffer body) {
+    JsonNode json() {
+      return JsonMapper.shared().readTree(body.getBytes());
+    }
+  }
+
+  private static final long SILENCE_MILLIS = 15_000;
+
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
+  private final Context context = vertx.getOrCreateContext();
+  private final HttpClient client;
+  private final String token;
+
+  Http(String token, int connectionsToANode) {
+    this.token = token;
+    client = vertx.createHttpClient(new HttpClientOptions().setKeepAliveTimeout(0), new PoolOptions().setHttp1MaxSize(connectionsToANode));
+  }
+
+  void run(Runnable task) {
+    context.runOnContext(_ -> task.run());
+  }
+
+  void after(long millis, Runnable task) {
+    vertx.setTimer(millis, _ -> task.run());
+  }
+
+  Future<HttpClientRequest> open(HttpMethod method, String url) {
+    return client.request(new RequestOptions().setMethod(method).setAbsoluteURI(url).putHeader("Authorization", "Bearer " + token));
+  }
+
+  /** A call that got no reply has the status 0. Call it on this thread. */
+  Future<Reply> call(HttpMethod method, String url, String body) {
+    return open(method, url)
+        .compose(request -> request.idleTimeout(SILENCE_MILLIS).send(body))
+        .compose(response -> response.body().map(bytes -> new Reply(response.statusCode(), bytes)))
+        .otherwise(failure -> new Reply(0, Buffer.buffer(failure.toString())));
+  }
+
+  /** The same, from any thread. */
+  CompletableFuture<Reply> ask(HttpMethod method, String url, String body) {
+    var reply = new CompletableFuture<Reply>();
+    run(() -> call(method, url, body).onSuccess(reply::complete));
+    return reply;
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tallymark.bench.run;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+
+/** What clients sent and got, as tab-separated files for the {@link Judge}. */
+final class Ledger implements AutoCloseable {
+  private final Path directory;
+  private final Map<String, Writer> files = new TreeMap<>();
+
+  Ledger(Path directory) {
+    this.directory = directory;
+  }
+
+  Path fileOf(String table) {
+    return directory.resolve(table + ".tsv");
+  }
+
+  synchronized void add(String table, CharSequence lines) {
+    try {
+      Writer file = files.get(table);
+      if (file == null) {
+        file = Files.newBufferedWriter(fileOf(table));
+        files.put(table, file);
+      }
+      file.append(lines);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (Writer file : files.values()) {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.tallymark.bench.run;
+
+import java.util.List;
+import dev.tallymark.bench.traffic.Profile;
+
+/**
+ * What one run does.
+ *
+ * @param rate facts a second, over the whole fleet
+ * @param speed how much faster than the clock event time runs
+ * @param attach how many tally nodes each program is subscribed to; the first copy counts
+ * @param incidents what is done to nodes during the measured seconds
+ */
+public record Settings(
+    long seed, int depots, long rate, long speed, int warmupSeconds, int seconds, List<String> programs, int attach,
+    Pauses.Mode pauses, List<Incident> incidents) {
+
+  public Profile profile() {
+    return Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tallymark.bench.run;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** What is done to a node's process, which is known by the id that it wrote itself. */
+enum Signal {
+  STOP("-STOP"),
+  CONTINUE("-CONT"),
+  KILL("-KILL");
+
+  private final String option;
+
+  Signal(String option) {
+    this.option = option;
+  }
+
+  void send(Cluster.Node node) {
+    try {
+      String pid = Files.readString(node.pidFile().orElseThrow()).strip();
+      new ProcessBuilder("sh", "-c", "kill " + option + " " + Long.parseLong(pid)).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

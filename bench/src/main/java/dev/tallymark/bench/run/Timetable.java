@@ -1,0 +1,67 @@
+package dev.tallymark.bench.run;
+import java.time.Duration;
+
+
+/**
+ * The fixed schedule of a run, which nothing that the fleet does can move. Moments are microseconds
+ * since 1970. Close k is due at every depot k seconds after the start.
+ */
+final class Timetable {
+  static final long SECOND = 1_000_000;
+
+  /** A depot's scanners upload each stream once a second, so a close trails them by a little more. */
+  private static final long ALLOWANCE = 1_250_000;
+
+  private static final long EPOCH = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
+
+  private final Settings settings;
+  private final long start;
+
+  Timetable(Settings settings) {
+    this.settings = settings;
+    start = (now() / SECOND + 2) * SECOND;
+  }
+
+  static long now() {
+    return EPOCH + System.nanoTime() / 1000;
+  }
+
+  static void sleepUntil(long moment) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(1000 * Math.max(0, moment - now())));
+  }
+
+  long second(long k) {
+    return start + k * SECOND;
+  }
+
+  long measuredFrom() {
+    return second(settings.warmupSeconds());
+  }
+
+  /** No scanner makes an upload after this. */
+  long measuredUntil() {
+    return second(settings.warmupSeconds() + settings.seconds());
+  }
+
+  boolean measures(long moment) {
+    return moment >= measuredFrom() && moment < measuredUntil();
+  }
+
+  /** The first close that is above every fact. */
+  long lastClose() {
+    return closeFor(eventTime(measuredUntil()));
+  }
+
+  long eventTime(long moment) {
+    return Math.floorDiv((moment - start) * settings.speed(), 1000);
+  }
+
+  long through(long close) {
+    return settings.profile().closableAt(eventTime(second(close) - ALLOWANCE));
+  }
+
+  /** The first close that covers a time. */
+  long closeFor(long time) {
+    return Math.max(0, Math.ceilDiv(time - through(0), 1000 * settings.speed()));
+  }
+}

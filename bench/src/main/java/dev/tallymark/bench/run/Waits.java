@@ -1,0 +1,59 @@
+package dev.tallymark.bench.run;
+
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * How long answers took: from when the close that one needs was due, or for a monotone one its last
+ * fact, to its first copy at a subscriber. One that never came waits for ever.
+ */
+final class Waits {
+  private record Floor(long due, String depots) {}
+
+  private final Timetable timetable;
+  private final Pauses pauses;
+  private final SortedMap<String, List<Cluster.Node>> sites;
+  private final Map<Floor, Long> floors = new HashMap<>();
+  private final Latency all = new Latency();
+  private final Latency unpaused = new Latency();
+  private final Latency pastFloor = new Latency();
+  private long early;
+
+  Waits(Timetable timetable, Pauses pauses, Cluster cluster) {
+    this.timetable = timetable;
+    this.pauses = pauses;
+    sites = cluster.sites();
+  }
+
+  void add(Judge.Expected answer) {
+    long due = answer.need().isPresent() ? timetable.second(timetable.closeFor(answer.need().getAsLong())) : answer.sent();
+    long arrival = answer.arrival().orElse(due + Latency.FOR_EVER);
+    early += answer.need().isPresent() && arrival < due ? 1 : 0;
+    if (timetable.measures(due)) {
+      long floor = answer.depots().isEmpty() ? due : floors.computeIfAbsent(new Floor(due, answer.depots()), this::floorOf);
+      all.add(arrival - due);
+      (floor == due ? unpaused : pastFloor).add(arrival - floor);
+    }
+  }
+
+  /** The answers that came before their close was even due. */
+  long early() {
+    return early;
+  }
+
+  Report.Wait summary() {
+    return new Report.Wait(all.spread(), unpaused.spread(), pastFloor.spread());
+  }
+
+  /** When the depots that are needed could first have closed. */
+  private long floorOf(Floor floor) {
+    List<String> named = List.of(floor.depots.split(",", -1));
+    return (named.contains("all") ? sites.keySet() : named).stream()
+        .mapToLong(depot -> pauses.allAwake(requireNonNull(sites.get(depot)), floor.due))
+        .max()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tallymark.cli.bench;
+
+import java.util.Comparator;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import dev.tallymark.cli.fleet.DownCommand;
+import dev.tallymark.cli.fleet.UpCommand;
+import picocli.CommandLine;
+
+/** A local fleet in a temporary directory. Both are gone when the command ends, on Ctrl-C too. */
+public final class ScratchFleet implements AutoCloseable {
+  private final Path root;
+  private final Thread onExit = new Thread(this::remove);
+  private boolean started;
+  private boolean kept;
+  private boolean removed;
+
+  public ScratchFleet(String purpose) throws IOException {
+    root = Files.createTempDirectory("tallymark-" + purpose + "-");
+    Runtime.getRuntime().addShutdownHook(onExit);
+  }
+
+  public Path directory(String name) throws IOException {
+    return Files.createDirectories(root.resolve(name));
+  }
+
+  /** Returns its {@code cluster.json}. An interruption waits for this, so that no node is missed. */
+  public synchronized Path up(List<String> options) throws IOException {
+    started = true;
+    String[] arguments = Stream.concat(Stream.of(dirOption()), options.stream()).toArray(String[]::new);
+    if (removed || new CommandLine(new UpCommand()).execute(arguments) != 0) {
+      keep();
+      throw new IOException("the fleet did not start");
+    }
+    return root.resolve("fleet").resolve("cluster.json");
+  }
+
+  /** Leaves the files, to look into a failure. The nodes are stopped all the same. */
+  public synchronized void keep() {
+    kept = true;
+    System.err.println("The logs and records are kept in " + root);
+  }
+
+  @Override
+  public void close() {
+    remove();
+  }
+
+  private synchronized void remove() {
+    if (removed) {
+      return;
+    }
+    removed = true;
+    if (started) {
+      new CommandLine(new DownCommand()).execute(dirOption());
+    }
+    if (!kept) {
+      try (Stream<Path> files = Files.walk(root)) {
+        files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private String dirOption() {
+    return "--dir=" + root.resolve("fleet");
+  }
+}
