@@ -1,5 +1,6 @@
 package dev.tallymark.cli;
 
+import dev.tallymark.cli.bench.BenchCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
@@ -22,7 +23,8 @@ import picocli.CommandLine.Command;
       DownCommand.class,
       ConfigureCommand.class,
       NodeCommand.class,
-      ProxyCommand.class
+      ProxyCommand.class,
+      BenchCommand.class
     })
 public final class Tallymark {
   private Tallymark() {}

@@ -1,21 +1,22 @@
 package dev.tallymark.bench.run;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.bench.traffic.Traffic;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import dev.tallymark.bench.traffic.Traffic;
-import io.vertx.core.http.HttpMethod;
-import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** One run, against a fleet that is up, has a manual clock, and has never been given a fact. */
 public final class Bench {
@@ -44,11 +45,16 @@ public final class Bench {
 
   public Report run() throws IOException, InterruptedException, ExecutionException, SQLException {
     var traffic = new Traffic(settings.profile());
-    traffic.geography().statics().forEach((table, rows) -> rows.forEach(row -> ledger.add(table, String.join("\t", row) + "\n")));
+    traffic
+        .geography()
+        .statics()
+        .forEach(
+            (table, rows) -> rows.forEach(row -> ledger.add(table, String.join("\t", row) + "\n")));
     Timetable timetable;
     Future<Meter> first;
     Future<Meter> last;
-    try (ledger; var beside = Executors.newCachedThreadPool()) {
+    try (ledger;
+        var beside = Executors.newCachedThreadPool()) {
       Http control = thread(1);
       workloads.forEach(workload -> deploy(control, workload));
       Map<String, List<Listener>> listeners = listen();
@@ -57,7 +63,10 @@ public final class Bench {
       first = beside.submit(() -> meter(control, timetable.measuredFrom()));
       last = beside.submit(() -> meter(control, timetable.measuredUntil() - 2 * Timetable.SECOND));
       beside.execute(() -> pauses.carryOut(settings.warmupSeconds() + settings.seconds() + 5));
-      List<Future<Incident>> incidents = settings.incidents().stream().map(one -> beside.submit(() -> cause(one, timetable))).toList();
+      List<Future<Incident>> incidents =
+          settings.incidents().stream()
+              .map(one -> beside.submit(() -> cause(one, timetable)))
+              .toList();
       new Scanners(traffic, timetable, gateways(timetable)).play();
       drain(listeners, timetable.through(timetable.lastClose()));
       for (Future<Incident> incident : incidents) {
@@ -74,22 +83,31 @@ public final class Bench {
   }
 
   private void deploy(Http http, Workload workload) {
-    String url = cluster.tallies().getFirst().url() + "/v1/programs/" + workload.name() + "?since=0";
+    String url =
+        cluster.tallies().getFirst().url() + "/v1/programs/" + workload.name() + "?since=0";
     Http.Reply reply = http.ask(HttpMethod.PUT, url, workload.source()).join();
     if (reply.status() / 100 != 2) {
-      throw new IllegalStateException(workload.name() + " could not be added: " + reply.status() + " " + reply.body());
+      throw new IllegalStateException(
+          workload.name() + " could not be added: " + reply.status() + " " + reply.body());
     }
-    coordination.put(workload.name(), reply.json().findValue("outputs").findValue("coordination").asString());
+    coordination.put(
+        workload.name(), reply.json().findValue("outputs").findValue("coordination").asString());
   }
 
   private Map<String, List<Listener>> listen() {
     var listeners = new HashMap<String, List<Listener>>();
     for (Cluster.Node node : cluster.tallies().stream().limit(settings.attach()).toList()) {
-      // The first program has a thread to itself, so that reading the others' answers is not its wait.
+      // The first program has a thread to itself, so that reading the others' answers is not its
+      // wait.
       Http first = thread(1);
       Http others = thread(workloads.size());
       for (Workload workload : workloads) {
-        var listener = new Listener(workload.equals(workloads.getFirst()) ? first : others, node, workload.name(), ledger);
+        var listener =
+            new Listener(
+                workload.equals(workloads.getFirst()) ? first : others,
+                node,
+                workload.name(),
+                ledger);
         listeners.computeIfAbsent(workload.name(), _ -> new ArrayList<>()).add(listener);
       }
     }
@@ -97,11 +115,24 @@ public final class Bench {
   }
 
   private Map<String, Gateway> gateways(Timetable timetable) {
-    int count = Math.clamp(settings.depots() / 50, 1, Math.min(6, Runtime.getRuntime().availableProcessors()));
+    int count =
+        Math.clamp(
+            settings.depots() / 50, 1, Math.min(6, Runtime.getRuntime().availableProcessors()));
     List<Http> senders = Stream.generate(() -> thread(DEPOT_CONNECTIONS)).limit(count).toList();
     var gateways = new LinkedHashMap<String, Gateway>();
-    cluster.sites().forEach((depot, members) ->
-        gateways.put(depot, new Gateway(senders.get(gateways.size() % count), members, timetable, pauses, ledger, totals)));
+    cluster
+        .sites()
+        .forEach(
+            (depot, members) ->
+                gateways.put(
+                    depot,
+                    new Gateway(
+                        senders.get(gateways.size() % count),
+                        members,
+                        timetable,
+                        pauses,
+                        ledger,
+                        totals)));
     return gateways;
   }
 
@@ -110,15 +141,23 @@ public final class Bench {
     return Meter.read(http, cluster);
   }
 
-  private Incident cause(Incident incident, Timetable timetable) throws InterruptedException, IOException {
-    Cluster.Node node = cluster.nodes().stream().filter(one -> one.name().equals(incident.node())).findFirst().orElseThrow();
+  private Incident cause(Incident incident, Timetable timetable)
+      throws InterruptedException, IOException {
+    Cluster.Node node =
+        cluster.nodes().stream()
+            .filter(one -> one.name().equals(incident.node()))
+            .findFirst()
+            .orElseThrow();
     long at = timetable.measuredFrom() + incident.second() * Timetable.SECOND;
     // Just after a close was due, when most is under way.
     Timetable.sleepUntil(at + 2_000);
     (incident.kill() ? Signal.KILL : Signal.STOP).send(node);
     Timetable.sleepUntil(at + incident.lasting() * Timetable.SECOND);
     if (incident.kill()) {
-      new ProcessBuilder(node.start()).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+      new ProcessBuilder(node.start())
+          .redirectErrorStream(true)
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .start();
     } else {
       Signal.CONTINUE.send(node);
     }
@@ -126,11 +165,14 @@ public final class Bench {
   }
 
   /** Waits until each program has said that there is nothing more, at one node at least. */
-  private void drain(Map<String, List<Listener>> listeners, long through) throws InterruptedException {
+  private void drain(Map<String, List<Listener>> listeners, long through)
+      throws InterruptedException {
     long deadline = Timetable.now() + DRAIN;
     while (Timetable.now() < deadline
         && (totals.open().sum() > 0
-            || !listeners.values().stream().allMatch(ofProgram -> ofProgram.stream().anyMatch(one -> one.progress() >= through)))) {
+            || !listeners.values().stream()
+                .allMatch(
+                    ofProgram -> ofProgram.stream().anyMatch(one -> one.progress() >= through)))) {
       Thread.sleep(50);
     }
     listeners.values().forEach(ofProgram -> ofProgram.forEach(Listener::stop));
@@ -144,20 +186,37 @@ public final class Bench {
         String kind = requireNonNull(coordination.get(workload.name()));
         var waits = new Waits(timetable, pauses, cluster);
         Waits ofKind = byNeed.computeIfAbsent(kind, _ -> new Waits(timetable, pauses, cluster));
-        Report.Verdict verdict = judge.check(workload, answer -> {
-          waits.add(answer);
-          ofKind.add(answer);
-        });
-        outcomes.put(workload.name(), new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
+        Report.Verdict verdict =
+            judge.check(
+                workload,
+                answer -> {
+                  waits.add(answer);
+                  ofKind.add(answer);
+                });
+        outcomes.put(
+            workload.name(),
+            new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
       }
     }
     var summaries = new TreeMap<String, Report.Wait>();
     byNeed.forEach((kind, waits) -> summaries.put(kind, waits.summary()));
-    var ingest = new Report.Ingest(
-        totals.measured().sum() / settings.seconds(), totals.acked().sum(), totals.refused().sum(), totals.retries().sum(),
-        totals.open().sum(), totals.ack().spread(), totals.ackFromFloor().spread());
+    var ingest =
+        new Report.Ingest(
+            totals.measured().sum() / settings.seconds(),
+            totals.acked().sum(),
+            totals.refused().sum(),
+            totals.retries().sum(),
+            totals.open().sum(),
+            totals.ack().spread(),
+            totals.ackFromFloor().spread());
     return new Report(
-        settings, cluster.tallies().size(), cluster.shards(), ingest, outcomes, summaries,
-        last.since(first, node -> node.depot().isPresent()), last.since(first, node -> node.depot().isEmpty()));
+        settings,
+        cluster.tallies().size(),
+        cluster.shards(),
+        ingest,
+        outcomes,
+        summaries,
+        last.since(first, node -> node.depot().isPresent()),
+        last.since(first, node -> node.depot().isEmpty()));
   }
 }

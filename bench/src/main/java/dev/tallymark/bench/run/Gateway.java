@@ -1,14 +1,14 @@
 package dev.tallymark.bench.run;
 
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.PriorityQueue;
 import dev.tallymark.bench.traffic.Fact;
 import io.vertx.core.http.HttpMethod;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One depot's client. It sends each batch and close when it is due, whatever is still unanswered,
@@ -18,10 +18,26 @@ final class Gateway {
   /** Facts of one stream. A late batch is one that the closes do not wait for. */
   record Batch(List<Fact> facts, long due, boolean late) {}
 
-  /** What all gateways have seen. The latencies and {@code measured} are of the measured seconds. */
-  record Totals(Latency ack, Latency ackFromFloor, LongAdder acked, LongAdder measured, LongAdder refused, LongAdder retries, LongAdder open) {
+  /**
+   * What all gateways have seen. The latencies and {@code measured} are of the measured seconds.
+   */
+  record Totals(
+      Latency ack,
+      Latency ackFromFloor,
+      LongAdder acked,
+      LongAdder measured,
+      LongAdder refused,
+      LongAdder retries,
+      LongAdder open) {
     Totals() {
-      this(new Latency(), new Latency(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+      this(
+          new Latency(),
+          new Latency(),
+          new LongAdder(),
+          new LongAdder(),
+          new LongAdder(),
+          new LongAdder(),
+          new LongAdder());
     }
   }
 
@@ -37,7 +53,13 @@ final class Gateway {
   private final ArrayDeque<Long> closes = new ArrayDeque<>();
   private int member;
 
-  Gateway(Http http, List<Cluster.Node> members, Timetable timetable, Pauses pauses, Ledger ledger, Totals totals) {
+  Gateway(
+      Http http,
+      List<Cluster.Node> members,
+      Timetable timetable,
+      Pauses pauses,
+      Ledger ledger,
+      Totals totals) {
     this.http = http;
     this.members = members;
     this.timetable = timetable;
@@ -48,27 +70,36 @@ final class Gateway {
 
   void upload(Batch batch) {
     totals.open.increment();
-    http.run(() -> {
-      long earliest = batch.late ? Long.MAX_VALUE : batch.facts.stream().mapToLong(Fact::at).min().orElseThrow();
-      earliestUnacked.add(earliest);
-      send(batch, batch.facts, () -> {
-        earliestUnacked.remove(earliest);
-        totals.open.decrement();
-        sendCloses();
-      });
-    });
+    http.run(
+        () -> {
+          long earliest =
+              batch.late
+                  ? Long.MAX_VALUE
+                  : batch.facts.stream().mapToLong(Fact::at).min().orElseThrow();
+          earliestUnacked.add(earliest);
+          send(
+              batch,
+              batch.facts,
+              () -> {
+                earliestUnacked.remove(earliest);
+                totals.open.decrement();
+                sendCloses();
+              });
+        });
   }
 
   void close(long through) {
     totals.open.increment();
-    http.run(() -> {
-      closes.add(through);
-      sendCloses();
-    });
+    http.run(
+        () -> {
+          closes.add(through);
+          sendCloses();
+        });
   }
 
   private void sendCloses() {
-    while (!closes.isEmpty() && (earliestUnacked.isEmpty() || closes.getFirst() < earliestUnacked.element())) {
+    while (!closes.isEmpty()
+        && (earliestUnacked.isEmpty() || closes.getFirst() < earliestUnacked.element())) {
       post("/v1/close", "{\"through\":" + closes.removeFirst() + "}", _ -> totals.open.decrement());
     }
   }
@@ -76,22 +107,29 @@ final class Gateway {
   private void send(Batch batch, List<Fact> facts, Runnable done) {
     var body = new StringBuilder();
     facts.forEach(fact -> fact.appendJson(body));
-    post("/v1/facts/" + facts.getFirst().stream(), body.toString(), reply -> {
-      if (reply.status() == 200) {
-        acked(batch, facts);
-        done.run();
-        return;
-      }
-      var late = new BitSet();
-      reply.json().path("late").forEach(line -> late.set(line.asInt()));
-      totals.refused.add(late.cardinality());
-      List<Fact> rest = IntStream.range(0, facts.size()).filter(line -> !late.get(line)).mapToObj(facts::get).toList();
-      if (rest.isEmpty()) {
-        done.run();
-      } else {
-        send(batch, rest, done);
-      }
-    });
+    post(
+        "/v1/facts/" + facts.getFirst().stream(),
+        body.toString(),
+        reply -> {
+          if (reply.status() == 200) {
+            acked(batch, facts);
+            done.run();
+            return;
+          }
+          var late = new BitSet();
+          reply.json().path("late").forEach(line -> late.set(line.asInt()));
+          totals.refused.add(late.cardinality());
+          List<Fact> rest =
+              IntStream.range(0, facts.size())
+                  .filter(line -> !late.get(line))
+                  .mapToObj(facts::get)
+                  .toList();
+          if (rest.isEmpty()) {
+            done.run();
+          } else {
+            send(batch, rest, done);
+          }
+        });
   }
 
   private void acked(Batch batch, List<Fact> facts) {
@@ -111,16 +149,20 @@ final class Gateway {
 
   private void post(String path, String body, Consumer<Http.Reply> definite) {
     int asked = member;
-    http.call(HttpMethod.POST, members.get(asked).url() + path, body).onSuccess(reply -> {
-      switch (reply.status()) {
-        case 200, 409 -> definite.accept(reply);
-        case 0, 429, 503 -> {
-          totals.retries.increment();
-          member = reply.status() == 0 ? (asked + 1) % members.size() : member;
-          http.after(RETRY_MILLIS, () -> post(path, body, definite));
-        }
-        default -> throw new IllegalStateException(path + " gave " + reply.status() + ": " + reply.body());
-      }
-    });
+    http.call(HttpMethod.POST, members.get(asked).url() + path, body)
+        .onSuccess(
+            reply -> {
+              switch (reply.status()) {
+                case 200, 409 -> definite.accept(reply);
+                case 0, 429, 503 -> {
+                  totals.retries.increment();
+                  member = reply.status() == 0 ? (asked + 1) % members.size() : member;
+                  http.after(RETRY_MILLIS, () -> post(path, body, definite));
+                }
+                default ->
+                    throw new IllegalStateException(
+                        path + " gave " + reply.status() + ": " + reply.body());
+              }
+            });
   }
 }

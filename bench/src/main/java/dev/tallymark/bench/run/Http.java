@@ -1,5 +1,4 @@
 package dev.tallymark.bench.run;
-import java.util.concurrent.CompletableFuture;
 
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -12,6 +11,7 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,14 +25,18 @@ final class Http implements AutoCloseable {
 
   private static final long SILENCE_MILLIS = 15_000;
 
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
+  private final Vertx vertx =
+      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
   private final Context context = vertx.getOrCreateContext();
   private final HttpClient client;
   private final String token;
 
   Http(String token, int connectionsToANode) {
     this.token = token;
-    client = vertx.createHttpClient(new HttpClientOptions().setKeepAliveTimeout(0), new PoolOptions().setHttp1MaxSize(connectionsToANode));
+    client =
+        vertx.createHttpClient(
+            new HttpClientOptions().setKeepAliveTimeout(0),
+            new PoolOptions().setHttp1MaxSize(connectionsToANode));
   }
 
   void run(Runnable task) {
@@ -44,7 +48,11 @@ final class Http implements AutoCloseable {
   }
 
   Future<HttpClientRequest> open(HttpMethod method, String url) {
-    return client.request(new RequestOptions().setMethod(method).setAbsoluteURI(url).putHeader("Authorization", "Bearer " + token));
+    return client.request(
+        new RequestOptions()
+            .setMethod(method)
+            .setAbsoluteURI(url)
+            .putHeader("Authorization", "Bearer " + token));
   }
 
   /** A call that got no reply has the status 0. Call it on this thread. */

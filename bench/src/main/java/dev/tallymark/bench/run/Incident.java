@@ -8,13 +8,19 @@ import java.util.regex.Pattern;
  * Written like {@code kill:t0@20+5}.
  */
 public record Incident(boolean kill, String node, int second, int lasting) {
-  private static final Pattern FORM = Pattern.compile("(kill|pause):([\\w-]+)@(\\d{1,6})\\+(\\d{1,6})");
+  private static final Pattern FORM =
+      Pattern.compile("(kill|pause):([\\w-]+)@(\\d{1,6})\\+(\\d{1,6})");
 
   public static Incident parse(String text) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
-      throw new IllegalArgumentException("an incident is written like kill:t0@20+5 or pause:d003-a@10+2");
+      throw new IllegalArgumentException(
+          "an incident is written like kill:t0@20+5 or pause:d003-a@10+2");
     }
-    return new Incident(parts.group(1).equals("kill"), parts.group(2), Integer.parseInt(parts.group(3)), Integer.parseInt(parts.group(4)));
+    return new Incident(
+        parts.group(1).equals("kill"),
+        parts.group(2),
+        Integer.parseInt(parts.group(3)),
+        Integer.parseInt(parts.group(4)));
   }
 }

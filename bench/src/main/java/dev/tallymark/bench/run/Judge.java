@@ -1,18 +1,21 @@
 package dev.tallymark.bench.run;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.nio.file.Files;
-import java.util.List;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
-/** Checks every answer with DuckDB, over the facts that were acknowledged. It shares nothing with the fleet. */
+/**
+ * Checks every answer with DuckDB, over the facts that were acknowledged. It shares nothing with
+ * the fleet.
+ */
 final class Judge implements AutoCloseable {
   /**
    * An answer that should have come.
@@ -23,13 +26,14 @@ final class Judge implements AutoCloseable {
    */
   record Expected(OptionalLong need, long sent, OptionalLong arrival, String depots) {}
 
-  private static final List<String> TABLES = List.of(
-      "scan(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, route TEXT, status TEXT, due BIGINT, signer TEXT)",
-      "dispatch(sent BIGINT, parcel TEXT, depot TEXT, onward TEXT, t BIGINT)",
-      "packed(sent BIGINT, item TEXT, container TEXT, depot TEXT, t BIGINT)",
-      "customs(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, action TEXT)",
-      "region(depot TEXT, name TEXT)",
-      "route_stop(route TEXT, depot TEXT)");
+  private static final List<String> TABLES =
+      List.of(
+          "scan(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, route TEXT, status TEXT, due BIGINT, signer TEXT)",
+          "dispatch(sent BIGINT, parcel TEXT, depot TEXT, onward TEXT, t BIGINT)",
+          "packed(sent BIGINT, item TEXT, container TEXT, depot TEXT, t BIGINT)",
+          "customs(sent BIGINT, parcel TEXT, depot TEXT, t BIGINT, action TEXT)",
+          "region(depot TEXT, name TEXT)",
+          "route_stop(route TEXT, depot TEXT)");
 
   private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
   private final Statement sql = connection.createStatement();
@@ -46,16 +50,29 @@ final class Judge implements AutoCloseable {
   }
 
   Report.Verdict check(Workload workload, Consumer<Expected> each) throws SQLException {
-    load("heard(arrival BIGINT, link TEXT, need BIGINT, depots TEXT, answer TEXT)", Listener.tableOf(workload.name()));
+    load(
+        "heard(arrival BIGINT, link TEXT, need BIGINT, depots TEXT, answer TEXT)",
+        Listener.tableOf(workload.name()));
     sql.execute("CREATE OR REPLACE TABLE model AS " + workload.query());
     List<String> columns = columnsOfModel();
     boolean monotone = columns.removeLast().equals("\"sent\"");
-    sql.execute("CREATE OR REPLACE TABLE expected AS SELECT concat_ws(' ', " + String.join(", ", columns) + ") AS answer, "
-        + (monotone ? "NULL::BIGINT AS need, sent FROM model" : "need, 0 AS sent FROM model WHERE need <= getvariable('through')"));
-    try (ResultSet rows = sql.executeQuery(
-        "SELECT any_value(e.need), any_value(sent), min(arrival), any_value(depots) FROM expected e LEFT JOIN heard USING (answer) GROUP BY answer")) {
+    sql.execute(
+        "CREATE OR REPLACE TABLE expected AS SELECT concat_ws(' ', "
+            + String.join(", ", columns)
+            + ") AS answer, "
+            + (monotone
+                ? "NULL::BIGINT AS need, sent FROM model"
+                : "need, 0 AS sent FROM model WHERE need <= getvariable('through')"));
+    try (ResultSet rows =
+        sql.executeQuery(
+            "SELECT any_value(e.need), any_value(sent), min(arrival), any_value(depots) FROM expected e LEFT JOIN heard USING (answer) GROUP BY answer")) {
       while (rows.next()) {
-        each.accept(new Expected(optional(rows, 1), rows.getLong(2), optional(rows, 3), Objects.requireNonNullElse(rows.getString(4), "")));
+        each.accept(
+            new Expected(
+                optional(rows, 1),
+                rows.getLong(2),
+                optional(rows, 3),
+                Objects.requireNonNullElse(rows.getString(4), "")));
       }
     }
     return new Report.Verdict(
@@ -75,8 +92,9 @@ final class Judge implements AutoCloseable {
   private void load(String table, String file) throws SQLException {
     sql.execute("CREATE OR REPLACE TABLE " + table);
     if (Files.exists(ledger.fileOf(file))) {
-      sql.execute("COPY %s FROM '%s' (DELIMITER '\t', HEADER false, QUOTE '', AUTO_DETECT false)"
-          .formatted(table.substring(0, table.indexOf('(')), ledger.fileOf(file)));
+      sql.execute(
+          "COPY %s FROM '%s' (DELIMITER '\t', HEADER false, QUOTE '', AUTO_DETECT false)"
+              .formatted(table.substring(0, table.indexOf('(')), ledger.fileOf(file)));
     }
   }
 

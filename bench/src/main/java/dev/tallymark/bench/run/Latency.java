@@ -16,7 +16,10 @@ final class Latency {
 
   Report.Spread spread() {
     return new Report.Spread(
-        histogram.getTotalCount(), millis(histogram.getValueAtPercentile(50)), millis(histogram.getValueAtPercentile(99)), millis(histogram.getMaxValue()));
+        histogram.getTotalCount(),
+        millis(histogram.getValueAtPercentile(50)),
+        millis(histogram.getValueAtPercentile(99)),
+        millis(histogram.getMaxValue()));
   }
 
   private static double millis(long micros) {

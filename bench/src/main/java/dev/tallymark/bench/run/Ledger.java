@@ -1,12 +1,12 @@
 package dev.tallymark.bench.run;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.TreeMap;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What clients sent and got, as tab-separated files for the {@link Judge}. */
 final class Ledger implements AutoCloseable {

@@ -1,13 +1,15 @@
 package dev.tallymark.bench.run;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.parsetools.RecordParser;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One program's subscription at one node. It resumes if it is cut, and notes when each answer came. */
+/**
+ * One program's subscription at one node. It resumes if it is cut, and notes when each answer came.
+ */
 final class Listener {
   private static final long RETRY_MILLIS = 100;
 
@@ -47,13 +49,20 @@ final class Listener {
     connection++;
     event = "";
     http.open(HttpMethod.GET, node.url() + "/v1/programs/" + program + "/answers")
-        .compose(request -> (cursor.isEmpty() ? request : request.putHeader("Last-Event-ID", cursor)).send())
-        .compose(response -> response.handler(RecordParser.newDelimited("\n", line -> read(line.toString()))).end())
-        .onComplete(_ -> {
-          if (!stopped) {
-            http.after(RETRY_MILLIS, this::connect);
-          }
-        });
+        .compose(
+            request ->
+                (cursor.isEmpty() ? request : request.putHeader("Last-Event-ID", cursor)).send())
+        .compose(
+            response ->
+                response
+                    .handler(RecordParser.newDelimited("\n", line -> read(line.toString())))
+                    .end())
+        .onComplete(
+            _ -> {
+              if (!stopped) {
+                http.after(RETRY_MILLIS, this::connect);
+              }
+            });
   }
 
   private void read(String line) {
@@ -77,16 +86,36 @@ final class Listener {
 
   /** Columns: arrival, connection, the latest time needed, the depots needed, the row. */
   private void note(JsonNode answer) {
-    var line = new StringBuilder().append(Timetable.now()).append('\t').append(node.name()).append('#').append(connection).append('\t');
+    var line =
+        new StringBuilder()
+            .append(Timetable.now())
+            .append('\t')
+            .append(node.name())
+            .append('#')
+            .append(connection)
+            .append('\t');
     JsonNode needs = answer.get("seal").get("needs");
-    needs.valueStream().mapToLong(need -> need.get("through").asLong()).max().ifPresent(line::append);
-    line.append('\t').append(needs.valueStream()
-        .map(need -> need.get("depots"))
-        .flatMap(depots -> depots.isArray() ? depots.valueStream() : Stream.of(depots))
-        .map(JsonNode::asString)
-        .distinct()
-        .collect(Collectors.joining(",")));
-    line.append('\t').append(answer.get("row").valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
+    needs
+        .valueStream()
+        .mapToLong(need -> need.get("through").asLong())
+        .max()
+        .ifPresent(line::append);
+    line.append('\t')
+        .append(
+            needs
+                .valueStream()
+                .map(need -> need.get("depots"))
+                .flatMap(depots -> depots.isArray() ? depots.valueStream() : Stream.of(depots))
+                .map(JsonNode::asString)
+                .distinct()
+                .collect(Collectors.joining(",")));
+    line.append('\t')
+        .append(
+            answer
+                .get("row")
+                .valueStream()
+                .map(JsonNode::asString)
+                .collect(Collectors.joining(" ")));
     ledger.add(tableOf(program), line.append('\n'));
   }
 }

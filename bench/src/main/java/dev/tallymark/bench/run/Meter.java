@@ -1,15 +1,16 @@
 package dev.tallymark.bench.run;
-import java.util.concurrent.CompletableFuture;
 
 import static java.util.Objects.requireNonNull;
+
+import io.vertx.core.http.HttpMethod;
 import java.util.Arrays;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import io.vertx.core.http.HttpMethod;
 import tools.jackson.databind.JsonNode;
 
 /** What each node says that it has used, at one moment. Asking is spread over a second or two. */
@@ -22,35 +23,57 @@ record Meter(Map<Cluster.Node, Reading> readings) {
     var asked = new LinkedHashMap<Cluster.Node, CompletableFuture<Optional<Reading>>>();
     for (Cluster.Node node : cluster.nodes()) {
       Timetable.sleepUntil(Timetable.now() + BETWEEN_NODES);
-      asked.put(node, http.ask(HttpMethod.GET, node.url() + "/v1/stats", "")
-          .thenApply(reply -> reply.status() == 200 ? Optional.of(new Reading(Timetable.now(), reply.json())) : Optional.empty()));
+      asked.put(
+          node,
+          http.ask(HttpMethod.GET, node.url() + "/v1/stats", "")
+              .thenApply(
+                  reply ->
+                      reply.status() == 200
+                          ? Optional.of(new Reading(Timetable.now(), reply.json()))
+                          : Optional.empty()));
     }
     var readings = new LinkedHashMap<Cluster.Node, Reading>();
     asked.forEach((node, reading) -> reading.join().ifPresent(one -> readings.put(node, one)));
     return new Meter(readings);
   }
 
-  /** Rates between an earlier reading and this one. A node that restarted in between is left out. */
+  /**
+   * Rates between an earlier reading and this one. A node that restarted in between is left out.
+   */
   Report.Cost since(Meter earlier, Predicate<Cluster.Node> which) {
-    List<Cluster.Node> nodes = readings.keySet().stream()
-        .filter(which)
-        .filter(node -> earlier.readings.containsKey(node) && rate(earlier, node, "messages") >= 0)
-        .toList();
-    Function<String, double[]> rates = name -> nodes.stream().mapToDouble(node -> rate(earlier, node, name)).sorted().toArray();
+    List<Cluster.Node> nodes =
+        readings.keySet().stream()
+            .filter(which)
+            .filter(
+                node -> earlier.readings.containsKey(node) && rate(earlier, node, "messages") >= 0)
+            .toList();
+    Function<String, double[]> rates =
+        name -> nodes.stream().mapToDouble(node -> rate(earlier, node, name)).sorted().toArray();
     double[] cores = Arrays.stream(rates.apply("cpu_ms")).map(millis -> millis / 1000).toArray();
-    double[] memory = nodes.stream()
-        .mapToDouble(node -> requireNonNull(readings.get(node)).stats.path("pss_bytes").asDouble(0) / (1 << 20))
-        .sorted()
-        .toArray();
+    double[] memory =
+        nodes.stream()
+            .mapToDouble(
+                node ->
+                    requireNonNull(readings.get(node)).stats.path("pss_bytes").asDouble(0)
+                        / (1 << 20))
+            .sorted()
+            .toArray();
     return new Report.Cost(
-        nodes.size(), Report.Share.of(cores), Report.Share.of(memory), sum(rates.apply("messages")), sum(rates.apply("seals")),
-        sum(rates.apply("bytes")), sum(rates.apply("bytes_off_site")));
+        nodes.size(),
+        Report.Share.of(cores),
+        Report.Share.of(memory),
+        sum(rates.apply("messages")),
+        sum(rates.apply("seals")),
+        sum(rates.apply("bytes")),
+        sum(rates.apply("bytes_off_site")));
   }
 
   private double rate(Meter earlier, Cluster.Node node, String name) {
     Reading first = requireNonNull(earlier.readings.get(node));
     Reading last = requireNonNull(readings.get(node));
-    return (last.stats.path(name).asDouble(0) - first.stats.path(name).asDouble(0)) * Timetable.SECOND / (last.at - first.at);
+    return (last.stats.path(name).asDouble(0) - first.stats.path(name).asDouble(0))
+        * Timetable.SECOND
+        / (last.at - first.at);
   }
 
   private static long sum(double[] values) {

@@ -1,6 +1,7 @@
 package dev.tallymark.bench.run;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,10 +56,16 @@ public final class Pauses {
     long until = from + seconds * Timetable.SECOND;
     try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
       for (Cluster.Node node : cluster.nodes()) {
-        for (long at = from + Math.floorMod(phaseOf(node) - from, MINUTE); at < until; at += MINUTE) {
+        for (long at = from + Math.floorMod(phaseOf(node) - from, MINUTE);
+            at < until;
+            at += MINUTE) {
           if (node.pidFile().isPresent() && happens(node, at)) {
-            timer.schedule(() -> Signal.STOP.send(node), at - Timetable.now(), TimeUnit.MICROSECONDS);
-            timer.schedule(() -> Signal.CONTINUE.send(node), at + LENGTH - Timetable.now(), TimeUnit.MICROSECONDS);
+            timer.schedule(
+                () -> Signal.STOP.send(node), at - Timetable.now(), TimeUnit.MICROSECONDS);
+            timer.schedule(
+                () -> Signal.CONTINUE.send(node),
+                at + LENGTH - Timetable.now(),
+                TimeUnit.MICROSECONDS);
           }
         }
       }
@@ -73,7 +80,11 @@ public final class Pauses {
     return switch (mode) {
       case NONE -> false;
       case ALL -> true;
-      case ONE -> cluster.nodes().get(new SplittableRandom(seed + began / MINUTE).nextInt(cluster.nodes().size())).equals(node);
+      case ONE ->
+          cluster
+              .nodes()
+              .get(new SplittableRandom(seed + began / MINUTE).nextInt(cluster.nodes().size()))
+              .equals(node);
     };
   }
 }

@@ -14,11 +14,20 @@ import tools.jackson.databind.json.JsonMapper;
  * @param byNeed waits by each program's widest need; for {@code none}, from fact to answer
  */
 public record Report(
-    Settings settings, int tallies, int shards, Ingest ingest, Map<String, Outcome> programs, Map<String, Wait> byNeed, Cost depotNodes, Cost tallyNodes) {
+    Settings settings,
+    int tallies,
+    int shards,
+    Ingest ingest,
+    Map<String, Outcome> programs,
+    Map<String, Wait> byNeed,
+    Cost depotNodes,
+    Cost tallyNodes) {
 
   public record Spread(long count, double p50Ms, double p99Ms, double maxMs) {
     String text() {
-      return count == 0 ? "%9s".formatted("none") : String.format(Locale.ROOT, "%9d %9.1f %9.1f %9.1f", count, p50Ms, p99Ms, maxMs);
+      return count == 0
+          ? "%9s".formatted("none")
+          : String.format(Locale.ROOT, "%9d %9.1f %9.1f %9.1f", count, p50Ms, p99Ms, maxMs);
     }
   }
 
@@ -28,7 +37,8 @@ public record Report(
    */
   public record Wait(Spread all, Spread unpaused, Spread pastFloor) {}
 
-  public record Verdict(long expected, long wrong, long missing, long mislabeled, long repeated, long early) {
+  public record Verdict(
+      long expected, long wrong, long missing, long mislabeled, long repeated, long early) {
     boolean isRight() {
       return wrong + missing + mislabeled + repeated + early == 0;
     }
@@ -41,51 +51,96 @@ public record Report(
   public record Outcome(String coordination, Verdict verdict, Wait waits) {}
 
   /** {@code unanswered} counts the calls that never got a definite reply. */
-  public record Ingest(long factsPerSecond, long acked, long refused, long retries, long unanswered, Spread ack, Spread ackFromFloor) {}
+  public record Ingest(
+      long factsPerSecond,
+      long acked,
+      long refused,
+      long retries,
+      long unanswered,
+      Spread ack,
+      Spread ackFromFloor) {}
 
   public record Share(double total, double median, double max) {
     static Share of(double[] sorted) {
-      return sorted.length == 0 ? new Share(0, 0, 0) : new Share(Arrays.stream(sorted).sum(), sorted[sorted.length / 2], sorted[sorted.length - 1]);
+      return sorted.length == 0
+          ? new Share(0, 0, 0)
+          : new Share(
+              Arrays.stream(sorted).sum(), sorted[sorted.length / 2], sorted[sorted.length - 1]);
     }
   }
 
   /** Messages, seals and bytes are those sent, a second. */
-  public record Cost(int processes, Share cores, Share pssMib, long messages, long seals, long bytes, long bytesOffSite) {
+  public record Cost(
+      int processes,
+      Share cores,
+      Share pssMib,
+      long messages,
+      long seals,
+      long bytes,
+      long bytesOffSite) {
     String text() {
       return String.format(
           Locale.ROOT,
           "%d processes, %.2f cores (median %.2f%%, max %.1f%%), %.0f MiB PSS (median %.1f, max %.1f), %d messages/s, %d seals/s, %d bytes/s",
-          processes, cores.total, 100 * cores.median, 100 * cores.max, pssMib.total, pssMib.median, pssMib.max, messages, seals, bytes);
+          processes,
+          cores.total,
+          100 * cores.median,
+          100 * cores.max,
+          pssMib.total,
+          pssMib.median,
+          pssMib.max,
+          messages,
+          seals,
+          bytes);
     }
   }
 
   public boolean isRight() {
-    return ingest.unanswered == 0 && programs.values().stream().allMatch(outcome -> outcome.verdict.isRight());
+    return ingest.unanswered == 0
+        && programs.values().stream().allMatch(outcome -> outcome.verdict.isRight());
   }
 
   public String json() {
-    return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .build()
+        .writerWithDefaultPrettyPrinter()
+        .writeValueAsString(this);
   }
 
   public String text() {
     var lines = new ArrayList<String>();
-    lines.add("%d depots, %d tally nodes, %d shards, seed %d, %d facts/s asked and %d acked, for %d s".formatted(
-        settings.depots(), tallies, shards, settings.seed(), settings.rate(), ingest.factsPerSecond, settings.seconds()));
+    lines.add(
+        "%d depots, %d tally nodes, %d shards, seed %d, %d facts/s asked and %d acked, for %d s"
+            .formatted(
+                settings.depots(),
+                tallies,
+                shards,
+                settings.seed(),
+                settings.rate(),
+                ingest.factsPerSecond,
+                settings.seconds()));
     lines.add("%-40s%9s %9s %9s %9s".formatted("wait", "answers", "p50 ms", "p99 ms", "max ms"));
     programs.forEach((name, outcome) -> addWait(lines, name, outcome.waits));
-    byNeed.forEach((need, wait) -> addWait(lines, need.equals("none") ? "fact to answer" : "need: " + need, wait));
+    byNeed.forEach(
+        (need, wait) ->
+            addWait(lines, need.equals("none") ? "fact to answer" : "need: " + need, wait));
     lines.add("%-40s%s".formatted("ack", ingest.ack.text()));
     if (settings.pauses() != Pauses.Mode.NONE) {
       lines.add("%-40s%s".formatted("  from its floor", ingest.ackFromFloor.text()));
     }
-    lines.add("facts: %d acked, %d refused as late; %d retries, %d calls unanswered".formatted(ingest.acked, ingest.refused, ingest.retries, ingest.unanswered));
-    lines.add("depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
+    lines.add(
+        "facts: %d acked, %d refused as late; %d retries, %d calls unanswered"
+            .formatted(ingest.acked, ingest.refused, ingest.retries, ingest.unanswered));
+    lines.add(
+        "depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
     lines.add("tally: " + tallyNodes.text());
-    programs.forEach((name, outcome) -> {
-      if (!outcome.verdict.isRight()) {
-        lines.add("WRONG: " + name + " " + outcome.verdict);
-      }
-    });
+    programs.forEach(
+        (name, outcome) -> {
+          if (!outcome.verdict.isRight()) {
+            lines.add("WRONG: " + name + " " + outcome.verdict);
+          }
+        });
     long checked = programs.values().stream().mapToLong(outcome -> outcome.verdict.expected).sum();
     lines.add(checked + " answers checked: " + (isRight() ? "all right" : "FAILED"));
     return String.join("\n", lines);

@@ -1,6 +1,10 @@
 package dev.tallymark.bench.run;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Traffic;
+import dev.tallymark.bench.traffic.Upload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,11 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
-import dev.tallymark.bench.traffic.Fact;
-import dev.tallymark.bench.traffic.Traffic;
-import dev.tallymark.bench.traffic.Upload;
 
-/** Plays the traffic by the timetable. A depot uploads each stream once a second, at its own phase. */
+/**
+ * Plays the traffic by the timetable. A depot uploads each stream once a second, at its own phase.
+ */
 final class Scanners {
   private static final long STEP = 1_000;
   private static final int LARGEST_BATCH = 2_000;
@@ -27,7 +30,8 @@ final class Scanners {
   private final Random random;
   private final Map<Lane, Long> phases = new HashMap<>();
   private final Map<Lane, Filling> filling = new HashMap<>();
-  private final PriorityQueue<Filling> byDue = new PriorityQueue<>(Comparator.comparingLong(Filling::due));
+  private final PriorityQueue<Filling> byDue =
+      new PriorityQueue<>(Comparator.comparingLong(Filling::due));
 
   Scanners(Traffic traffic, Timetable timetable, Map<String, Gateway> gateways) {
     this.traffic = traffic;
@@ -51,13 +55,17 @@ final class Scanners {
         flush(due, due.due);
       }
       long now = moment;
-      traffic.until(timetable.eventTime(Math.min(now, timetable.measuredUntil())), upload -> add(upload, now));
+      traffic.until(
+          timetable.eventTime(Math.min(now, timetable.measuredUntil())),
+          upload -> add(upload, now));
     }
   }
 
   private void add(Upload upload, long now) {
     for (Fact fact : upload.facts()) {
-      Filling batch = filling.computeIfAbsent(new Lane(upload.depot(), fact.stream(), upload.late()), lane -> start(lane, now));
+      Filling batch =
+          filling.computeIfAbsent(
+              new Lane(upload.depot(), fact.stream(), upload.late()), lane -> start(lane, now));
       batch.facts.add(fact);
       if (batch.facts.size() == LARGEST_BATCH) {
         flush(batch, now);
@@ -67,14 +75,19 @@ final class Scanners {
 
   private Filling start(Lane lane, long now) {
     long phase = phases.computeIfAbsent(lane, _ -> STEP * random.nextLong(Timetable.SECOND / STEP));
-    var batch = new Filling(lane, now + STEP + Math.floorMod(phase - now - STEP, Timetable.SECOND), new ArrayList<>());
+    var batch =
+        new Filling(
+            lane,
+            now + STEP + Math.floorMod(phase - now - STEP, Timetable.SECOND),
+            new ArrayList<>());
     byDue.add(batch);
     return batch;
   }
 
   private void flush(Filling batch, long due) {
     if (!batch.facts.isEmpty()) {
-      requireNonNull(gateways.get(batch.lane.depot)).upload(new Gateway.Batch(List.copyOf(batch.facts), due, batch.lane.late));
+      requireNonNull(gateways.get(batch.lane.depot))
+          .upload(new Gateway.Batch(List.copyOf(batch.facts), due, batch.lane.late));
       batch.facts.clear();
     }
   }

@@ -1,7 +1,7 @@
 package dev.tallymark.bench.run;
 
-import java.util.List;
 import dev.tallymark.bench.traffic.Profile;
+import java.util.List;
 
 /**
  * What one run does.
@@ -12,8 +12,16 @@ import dev.tallymark.bench.traffic.Profile;
  * @param incidents what is done to nodes during the measured seconds
  */
 public record Settings(
-    long seed, int depots, long rate, long speed, int warmupSeconds, int seconds, List<String> programs, int attach,
-    Pauses.Mode pauses, List<Incident> incidents) {
+    long seed,
+    int depots,
+    long rate,
+    long speed,
+    int warmupSeconds,
+    int seconds,
+    List<String> programs,
+    int attach,
+    Pauses.Mode pauses,
+    List<Incident> incidents) {
 
   public Profile profile() {
     return Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat();

@@ -1,8 +1,8 @@
 package dev.tallymark.bench.run;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 
 /** What is done to a node's process, which is known by the id that it wrote itself. */
 enum Signal {
@@ -19,7 +19,10 @@ enum Signal {
   void send(Cluster.Node node) {
     try {
       String pid = Files.readString(node.pidFile().orElseThrow()).strip();
-      new ProcessBuilder("sh", "-c", "kill " + option + " " + Long.parseLong(pid)).start().onExit().join();
+      new ProcessBuilder("sh", "-c", "kill " + option + " " + Long.parseLong(pid))
+          .start()
+          .onExit()
+          .join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,6 @@
 package dev.tallymark.bench.run;
-import java.time.Duration;
 
+import java.time.Duration;
 
 /**
  * The fixed schedule of a run, which nothing that the fleet does can move. Moments are microseconds
@@ -9,7 +9,9 @@ import java.time.Duration;
 final class Timetable {
   static final long SECOND = 1_000_000;
 
-  /** A depot's scanners upload each stream once a second, so a close trails them by a little more. */
+  /**
+   * A depot's scanners upload each stream once a second, so a close trails them by a little more.
+   */
   private static final long ALLOWANCE = 1_250_000;
 
   private static final long EPOCH = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;

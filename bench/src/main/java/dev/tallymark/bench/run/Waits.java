@@ -1,6 +1,7 @@
 package dev.tallymark.bench.run;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,17 @@ final class Waits {
   }
 
   void add(Judge.Expected answer) {
-    long due = answer.need().isPresent() ? timetable.second(timetable.closeFor(answer.need().getAsLong())) : answer.sent();
+    long due =
+        answer.need().isPresent()
+            ? timetable.second(timetable.closeFor(answer.need().getAsLong()))
+            : answer.sent();
     long arrival = answer.arrival().orElse(due + Latency.FOR_EVER);
     early += answer.need().isPresent() && arrival < due ? 1 : 0;
     if (timetable.measures(due)) {
-      long floor = answer.depots().isEmpty() ? due : floors.computeIfAbsent(new Floor(due, answer.depots()), this::floorOf);
+      long floor =
+          answer.depots().isEmpty()
+              ? due
+              : floors.computeIfAbsent(new Floor(due, answer.depots()), this::floorOf);
       all.add(arrival - due);
       (floor == due ? unpaused : pastFloor).add(arrival - floor);
     }
@@ -51,9 +58,10 @@ final class Waits {
   /** When the depots that are needed could first have closed. */
   private long floorOf(Floor floor) {
     List<String> named = List.of(floor.depots.split(",", -1));
-    return (named.contains("all") ? sites.keySet() : named).stream()
-        .mapToLong(depot -> pauses.allAwake(requireNonNull(sites.get(depot)), floor.due))
-        .max()
-        .orElseThrow();
+    return (named.contains("all") ? sites.keySet() : named)
+        .stream()
+            .mapToLong(depot -> pauses.allAwake(requireNonNull(sites.get(depot)), floor.due))
+            .max()
+            .orElseThrow();
   }
 }

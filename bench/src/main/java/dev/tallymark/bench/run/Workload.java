@@ -1,12 +1,13 @@
 package dev.tallymark.bench.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Files;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
 
 /**
  * A program and, beside it, the same question in SQL, written by hand. The query gives the answer's
@@ -14,15 +15,33 @@ import java.nio.file.Path;
  * monotone program, {@code sent}, when the last fact that it follows from was due.
  */
 public record Workload(String name, String source, String query) {
-  public static final List<String> NORTHGATE = List.of(
-      "missing", "missing_unless_contained", "not_received", "late_per_route", "no_deliveries", "moved_while_held",
-      "page_once", "route_in_trouble", "reached", "worst_depot", "cut_off");
+  public static final List<String> NORTHGATE =
+      List.of(
+          "missing",
+          "missing_unless_contained",
+          "not_received",
+          "late_per_route",
+          "no_deliveries",
+          "moved_while_held",
+          "page_once",
+          "route_in_trouble",
+          "reached",
+          "worst_depot",
+          "cut_off");
 
   /** One of the examples under {@code home}, or one of the benchmark's own programs. */
   static Workload named(String name, Path home) throws IOException {
-    String query = resource(name + ".sql").orElseThrow(() -> new IllegalArgumentException("the benchmark has no program " + name));
+    String query =
+        resource(name + ".sql")
+            .orElseThrow(
+                () -> new IllegalArgumentException("the benchmark has no program " + name));
     Optional<String> own = resource(name + ".dl");
-    return new Workload(name, own.isPresent() ? own.get() : Files.readString(home.resolve("examples/northgate/programs/" + name + ".dl")), query);
+    return new Workload(
+        name,
+        own.isPresent()
+            ? own.get()
+            : Files.readString(home.resolve("examples/northgate/programs/" + name + ".dl")),
+        query);
   }
 
   private static Optional<String> resource(String file) throws IOException {

@@ -1,14 +1,5 @@
 package dev.tallymark.cli.bench;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
 import dev.tallymark.bench.run.Bench;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.bench.run.Incident;
@@ -18,14 +9,27 @@ import dev.tallymark.bench.run.Settings;
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.TrafficFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** {@code tallymark bench}. Its options stay as they are, so that commits can be compared. */
-@Command(name = "bench", showDefaultValues = true, sortOptions = false,
-    description = "Measures the main job on new traffic, open loop, and checks every answer. Exits 1 if one is wrong.")
+@Command(
+    name = "bench",
+    showDefaultValues = true,
+    sortOptions = false,
+    description =
+        "Measures the main job on new traffic, open loop, and checks every answer. Exits 1 if one is wrong.")
 public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--depots", description = "How many depots.")
   private int depots = 12;
@@ -39,25 +43,38 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Facts a second, over the whole fleet.")
   private long rate = 11_112;
 
-  @Option(names = "--speed", description = "How much faster than the clock event time runs. At 3600 a day takes 24 s.")
+  @Option(
+      names = "--speed",
+      description = "How much faster than the clock event time runs. At 3600 a day takes 24 s.")
   private long speed = 3_600;
 
-  @Option(names = "--warmup", description = "Seconds that are checked but not measured. Alerts start after a day of event time.")
+  @Option(
+      names = "--warmup",
+      description =
+          "Seconds that are checked but not measured. Alerts start after a day of event time.")
   private int warmup = 30;
 
   @Option(names = "--seconds", description = "Seconds that are measured.")
   private int seconds = 60;
 
-  @Option(names = "--programs", split = ",", description = "Programs by name, or `all` for Northgate's eleven.")
+  @Option(
+      names = "--programs",
+      split = ",",
+      description = "Programs by name, or `all` for Northgate's eleven.")
   private List<String> programs = List.of("all");
 
-  @Option(names = "--attach", description = "Subscribes at this many tally nodes, and takes the first copy.")
+  @Option(
+      names = "--attach",
+      description = "Subscribes at this many tally nodes, and takes the first copy.")
   private int attach = 1;
 
   @Option(names = "--pauses", description = "Pauses `one` node or `all` nodes for 2 s each minute.")
   private String pauses = "none";
 
-  @Option(names = "--incident", description = "Such as kill:t0@20+5 or pause:d003-a@10+2: the node, the measured second, and for how long.")
+  @Option(
+      names = "--incident",
+      description =
+          "Such as kill:t0@20+5 or pause:d003-a@10+2: the node, the measured second, and for how long.")
   private List<String> incidents = List.of();
 
   @Option(names = "--seed", description = "Chooses the traffic (default: a new one).")
@@ -66,17 +83,30 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the figures there.")
   private @Nullable Path json;
 
-  @Option(names = "--up", paramLabel = "OPTION", description = "Passed on to `up`, as in --up=--proxy.")
+  @Option(
+      names = "--up",
+      paramLabel = "OPTION",
+      description = "Passed on to `up`, as in --up=--proxy.")
   private List<String> upOptions = List.of();
 
-  @Option(names = "--cluster", paramLabel = "FILE",
-      description = "The cluster.json of a new fleet with a manual clock, in place of starting one. See --write-statics.")
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description =
+          "The cluster.json of a new fleet with a manual clock, in place of starting one. See --write-statics.")
   private @Nullable Path existing;
 
-  @Option(names = "--write-statics", paramLabel = "DIR", description = "Only writes the static data of this --seed and --depots, to found a fleet with.")
+  @Option(
+      names = "--write-statics",
+      paramLabel = "DIR",
+      description =
+          "Only writes the static data of this --seed and --depots, to found a fleet with.")
   private @Nullable Path statics;
 
-  @Option(names = "--only-pauses", description = "Only carries out --pauses, on this machine's nodes of --cluster, for --seconds.")
+  @Option(
+      names = "--only-pauses",
+      description =
+          "Only carries out --pauses, on this machine's nodes of --cluster, for --seconds.")
   private boolean onlyPauses;
 
   @Override
@@ -110,13 +140,20 @@ public final class BenchCommand implements Callable<Integer> {
       Path cluster = existing;
       if (cluster == null) {
         Path written = writeStatics(scratch.directory("static"), settings);
-        var options = new ArrayList<>(List.of(
-            "--schema=" + home.resolve("examples/northgate/schema.dl"), "--static=" + written, "--clock=manual",
-            "--depots=" + depots, "--tallies=" + tallies, "--shards=" + shards));
+        var options =
+            new ArrayList<>(
+                List.of(
+                    "--schema=" + home.resolve("examples/northgate/schema.dl"),
+                    "--static=" + written,
+                    "--clock=manual",
+                    "--depots=" + depots,
+                    "--tallies=" + tallies,
+                    "--shards=" + shards));
         options.addAll(upOptions);
         cluster = scratch.up(options);
       }
-      Report report = new Bench(settings, Cluster.read(cluster), home, scratch.directory("records")).run();
+      Report report =
+          new Bench(settings, Cluster.read(cluster), home, scratch.directory("records")).run();
       if (!report.isRight()) {
         scratch.keep();
       }
@@ -126,16 +163,28 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Settings settings() {
     if (depots < 1 || rate < 1 || speed < 1 || warmup < 0 || seconds < 3 || attach < 1) {
-      throw new IllegalArgumentException("--depots, --rate, --speed and --attach must be positive, and --seconds at least 3");
+      throw new IllegalArgumentException(
+          "--depots, --rate, --speed and --attach must be positive, and --seconds at least 3");
     }
     return new Settings(
-        seed == null ? new Random().nextInt(1_000_000) : seed, depots, rate, speed, warmup, seconds,
-        programs.stream().flatMap(name -> name.equals("all") ? Workload.NORTHGATE.stream() : Stream.of(name)).distinct().toList(),
-        attach, Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)), incidents.stream().map(Incident::parse).toList());
+        seed == null ? new Random().nextInt(1_000_000) : seed,
+        depots,
+        rate,
+        speed,
+        warmup,
+        seconds,
+        programs.stream()
+            .flatMap(name -> name.equals("all") ? Workload.NORTHGATE.stream() : Stream.of(name))
+            .distinct()
+            .toList(),
+        attach,
+        Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
+        incidents.stream().map(Incident::parse).toList());
   }
 
   private static Path writeStatics(Path directory, Settings settings) throws IOException {
-    TrafficFiles.writeStatics(Files.createDirectories(directory), new Traffic(settings.profile()).geography());
+    TrafficFiles.writeStatics(
+        Files.createDirectories(directory), new Traffic(settings.profile()).geography());
     return directory;
   }
 }

@@ -1,14 +1,14 @@
 package dev.tallymark.cli.bench;
 
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import dev.tallymark.cli.fleet.DownCommand;
 import dev.tallymark.cli.fleet.UpCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** A local fleet in a temporary directory. Both are gone when the command ends, on Ctrl-C too. */
@@ -28,10 +28,13 @@ public final class ScratchFleet implements AutoCloseable {
     return Files.createDirectories(root.resolve(name));
   }
 
-  /** Returns its {@code cluster.json}. An interruption waits for this, so that no node is missed. */
+  /**
+   * Returns its {@code cluster.json}. An interruption waits for this, so that no node is missed.
+   */
   public synchronized Path up(List<String> options) throws IOException {
     started = true;
-    String[] arguments = Stream.concat(Stream.of(dirOption()), options.stream()).toArray(String[]::new);
+    String[] arguments =
+        Stream.concat(Stream.of(dirOption()), options.stream()).toArray(String[]::new);
     if (removed || new CommandLine(new UpCommand()).execute(arguments) != 0) {
       keep();
       throw new IOException("the fleet did not start");
