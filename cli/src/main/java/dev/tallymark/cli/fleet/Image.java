@@ -16,8 +16,10 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -37,10 +39,7 @@ record Image(Path directory) {
 
   static Image install(FleetDir dir) throws IOException, InterruptedException {
     Path build = buildDirectory();
-    List<Path> jars =
-        Folders.list(build.resolve("lib")).stream()
-            .filter(jar -> !UNUSED.matcher(name(jar)).matches())
-            .toList();
+    List<Path> jars = jars(build);
     String version = version(jars);
     Path own = dir.root().resolve("runtime").resolve(version);
     if (Files.exists(own)) {
@@ -63,6 +62,16 @@ record Image(Path directory) {
       Files.move(draft, own);
     }
     return new Image(own);
+  }
+
+  // From the manifest, since the build's directory may also hold jars of earlier builds.
+  private static List<Path> jars(Path build) throws IOException {
+    try (var main = new JarFile(build.resolve("tallymark.jar").toFile())) {
+      return Stream.of(main.getManifest().getMainAttributes().getValue("Class-Path").split(" "))
+          .map(build::resolve)
+          .filter(jar -> !UNUSED.matcher(name(jar)).matches())
+          .toList();
+    }
   }
 
   /** The options that make a JVM run from this image. */
