@@ -57,7 +57,7 @@ final class Calls {
   /** Returns false, and does nothing, if too much is waiting already. */
   boolean submit(Request request, Consumer<Response> done) {
     var call = new Call(request, done, clock.steadyMillis() + DEADLINE_MILLIS);
-    if (calls.size() >= MAX_CALLS || (weight > 0 && weight + call.weight > MAX_WEIGHT)) {
+    if (calls.size() >= MAX_CALLS || weight > MAX_WEIGHT) {
       return false;
     }
     long id = nextId++;

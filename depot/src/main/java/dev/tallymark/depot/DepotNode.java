@@ -105,7 +105,7 @@ public final class DepotNode implements Depot {
 
   private void submit(Request request, Consumer<Response> done) {
     Reply refusal;
-    if (site == null || site.member.longOutOfStep()) {
+    if (site != null && site.member.longOutOfStep()) {
       refusal = new Unavailable(trouble().orElseThrow());
     } else if (calls.submit(request, done)) {
       return;

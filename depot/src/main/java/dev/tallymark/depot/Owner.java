@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Carries out the depot's calls, for as long as one session leads. */
 final class Owner {
   private static final long MAX_WEIGHT_IN_FLIGHT = 16 << 20;
+  
+  /** Under this load a call of any size is taken, or a trickle would keep the biggest out for ever. */
+  private static final long LIGHT_LOAD = 1 << 20;
+
   private static final int MAX_WAITERS = 16_384;
 
   private final Log log;
@@ -64,12 +68,7 @@ final class Owner {
 
   /** Calls back once, or never if the session ends first. */
   void carryOut(Request request, Consumer<Response> done) {
-    long inFlight = lead.weightInFlight();
-    if (lead.waiters() >= MAX_WAITERS
-        || (inFlight > 0
-            && request.weight() > 0
-            && inFlight + request.weight() > MAX_WEIGHT_IN_FLIGHT
-            && inFlight > MAX_WEIGHT_IN_FLIGHT / 16)) {
+    if (!hasRoomFor(request.weight())) {
       turnedAway();
       done.accept(new Response.Replied(new Depot.Overloaded()));
       return;
@@ -86,6 +85,12 @@ final class Owner {
           replyWhenCommitted(intake.close(through, closing), done);
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
     }
+  }
+
+  private boolean hasRoomFor(long weight) {
+    long inFlight = lead.weightInFlight();
+    return lead.waiters() < MAX_WAITERS
+        && (weight == 0 || inFlight <= LIGHT_LOAD || inFlight + weight <= MAX_WEIGHT_IN_FLIGHT);
   }
 
   private Intake.Decision take(Request.Append append) {

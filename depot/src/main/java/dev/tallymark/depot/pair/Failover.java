@@ -25,7 +25,11 @@ final class Failover {
     @Nullable Reconcile recruiting();
   }
 
-  private static final long PARTNER_SILENCE_MILLIS = 1200;
+  private static final long PARTNER_SILENCE_MILLIS = 1000;
+  
+  /** A spare beats once a second. One that has missed a beat will do only if nobody else is left. */
+  private static final long SPARE_BEAT_MILLIS = 1400;
+
   private static final long SPARE_SILENCE_MILLIS = 3000;
 
   /** For a partner that is heard but is not in step: it may be copying, or unable to hear. */
@@ -38,7 +42,8 @@ final class Failover {
 
   private final Self self;
   private final Peers peers;
-  private final Sessions sessions;
+  private final Silence outOfStep;
+ private final Sessions sessions;
 
   /** This process knows that its log has all that was committed. */
   private boolean whole;
@@ -51,7 +56,8 @@ final class Failover {
 
   private boolean fenceDurable = true;
 
-  Failover(Self self, Peers peers, Sessions sessions) {
+  Failover(Self self, Peers peers, Silence outOfStep, Sessions sessions) {
+ this.outOfStep = outOfStep;
     this.self = self;
     this.peers = peers;
     this.sessions = sessions;
@@ -68,18 +74,18 @@ final class Failover {
     change = null;
   }
 
-  void tick(LongSupplier outOfStepMillis) {
+  void tick() {
     Reconcile recruiting = sessions.recruiting();
-    if (self.standing().fenced()) {
+    if (self.fencedOff()) {
       propose();
     } else if (recruiting != null) {
       if (!worthRecruiting(peers.get(recruiting.peer))) {
         sessions.reset();
       }
-    } else if (!asking && spareFor(outOfStepMillis.getAsLong()).isPresent()) {
+    } else if (!asking && spareDue().isPresent()) {
       // Without the catalog no pair can change, and the old one is then the best hope.
       ifCatalogAnswers(
-          () -> spareFor(outOfStepMillis.getAsLong()).ifPresent(sessions::recruit), () -> {});
+          () -> spareDue().ifPresent(sessions::recruit), () -> {});
     }
   }
 
@@ -99,12 +105,13 @@ final class Failover {
         });
   }
 
-  private Optional<String> spareFor(long outOfStepMillis) {
-    if (!whole || self.standing().fenced()) {
+  private Optional<String> spareDue() {
+    // A catalog at another epoch would refuse the change, and so never lift the fence.
+ if (!whole || self.fencedOff() || self.site().epoch() != self.pair().epoch()) {
       return Optional.empty();
     }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
-    boolean due = outOfStepMillis >= (partnerSilent() ? PARTNER_SILENCE_MILLIS : patience);
+    boolean due = outOfStep.lasted(partnerSilent() ? PARTNER_SILENCE_MILLIS : patience);
     return peers.all().stream()
         .filter(peer -> due && !self.pair().has(peer.name) && worthRecruiting(peer))
         .max(Comparator.comparingLong(peer -> peer.length))
@@ -112,12 +119,12 @@ final class Failover {
   }
 
   private boolean worthRecruiting(Peers.Peer spare) {
-    return spare.silentMillis < SPARE_SILENCE_MILLIS
-        && (partnerSilent() || spare.length + WARM_ENTRIES >= peers.get(self.partner()).length);
+    return partnerSilent() ? !spare.silence.lasted(SPARE_SILENCE_MILLIS)
+        : !spare.silence.lasted(SPARE_BEAT_MILLIS) && spare.length + WARM_ENTRIES >= peers.get(self.partner()).length;
   }
 
   private boolean partnerSilent() {
-    return peers.get(self.partner()).silentMillis >= PARTNER_SILENCE_MILLIS;
+    return peers.get(self.partner()).silence.lasted(PARTNER_SILENCE_MILLIS);
   }
 
   private void fence(String spare) {
@@ -137,11 +144,10 @@ final class Failover {
 
   /** After a restart it asks for the same two members, which voids the change that it forgot. */
   private void propose() {
-    if (!asking && fenceDurable && self.standing().fenced()) {
-      Pair pair = self.pair();
-      var same = new Change.ChangePair(self.depot, pair.epoch(), pair.replica(), pair.owner());
+    if (!asking && fenceDurable && self.fencedOff()) {
+      
       asking = true;
-      self.catalog.propose(change == null ? same : change, _ -> asking = false);
+      self.catalog.propose(change == null ? self.pair().renewed(self.depot) : change, _ -> asking = false);
     }
   }
 

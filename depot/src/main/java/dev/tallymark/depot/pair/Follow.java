@@ -69,7 +69,8 @@ final class Follow extends Session {
             claim.end(),
             () -> {
               self.log.truncate(claim.end().position());
-              self.save(self.standing().syncedIn(claim.synced()));
+              Standing synced = self.standing().syncedIn(claim.synced());
+ self.save(self.isMember() ? synced : synced.fence());
               afterSync(this::finishAdopting);
             });
     catchUp.proceed();

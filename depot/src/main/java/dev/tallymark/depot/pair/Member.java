@@ -30,36 +30,36 @@ public final class Member {
 
   private final Self self;
   private final Peers peers;
-  private final Failover failover;
+  private final Silence outOfStep;
+private final Orientation orientation;
+private final Failover failover;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
   private @Nullable String lost;
 
-  /**
-   * An old disk has forgotten later pairs, and its old partner may not have heard of them. So a
-   * node takes part in nothing until the catalog, or every other node, has said which pair it is.
-   */
-  private boolean oriented;
 
-  private boolean askingCatalog;
-  private long outOfStepMillis;
+  
   private long sinceBeatMillis = SLOW_TICK_MILLIS;
 
   public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
     this.listener = listener;
     self = new Self(host, catalog, site, log);
-    peers = new Peers(site, host.name());
-    failover = new Failover(self, peers, steps);
+    peers = new Peers(site, host);
+ outOfStep = new Silence(host.clock());
+    orientation = new Orientation(self, peers, this::catalogChanged);
+failover = new Failover(self, peers, outOfStep, steps);
   }
 
   public void start() {
+ outOfStep.broken();
     learn(Pair.of(self.site()));
     tick(0);
   }
 
   public void catalogChanged() {
     learn(Pair.of(self.site()));
+    open();
   }
 
   public String owner() {
@@ -86,13 +86,14 @@ public final class Member {
       return spareTrouble();
     } else if (inStep()) {
       return Optional.empty();
-    } else if (lost != null) {
-      return Optional.of(lost + "; every copy is lost unless a disk is brought back");
-    } else if (self.standing().fenced()) {
+    } else if (lost != null || neitherHasTheLog()) {
+      String reason = lost == null ? Reconcile.NO_LOG : lost;
+      return Optional.of(reason + "; every copy is lost unless a disk is brought back");
+    } else if (self.fencedOff()) {
       return Optional.of("waiting for the catalog to change the pair");
-    } else if (peers.get(self.partner()).silentMillis > IN_STEP_MILLIS) {
+    } else if (peers.get(self.partner()).silence.lasted(IN_STEP_MILLIS)) {
       return Optional.of("waiting for its partner " + self.partner());
-    } else if (!oriented) {
+    } else if (!orientation.done()) {
       return Optional.of("waiting for the catalog, or all nodes of the site, to confirm the pair");
     } else if (!self.standing().registered() && self.standing().synced() > 0) {
       return Optional.of("waiting for the catalog to register the depot's log");
@@ -102,7 +103,7 @@ public final class Member {
 
   /** Whether it has been unable to serve for so long that a call should not wait for it. */
   public boolean longOutOfStep() {
-    return self.isMember() && outOfStepMillis > IN_STEP_MILLIS;
+    return self.isMember() && outOfStep.lasted(IN_STEP_MILLIS);
   }
 
   public void receive(String from, byte[] bytes) {
@@ -112,7 +113,7 @@ public final class Member {
   }
 
   private void receive(Peers.Peer from, Message message) {
-    from.silentMillis = 0;
+    from.silence.broken();
     switch (message) {
       case Message.Beat beat -> onBeat(from, beat);
       case Message.Hello hello -> onHello(from.name, hello);
@@ -139,7 +140,7 @@ public final class Member {
       boolean wasInStep = inStep();
       session.receive(message);
       if (streaming()) {
-        outOfStepMillis = 0;
+        outOfStep.broken();
         if (!wasInStep) {
           listener.changed();
         }
@@ -159,7 +160,6 @@ public final class Member {
         lead.probe(); // if the replica has restarted, this brings a Gone at once
       }
     }
-    oriented |= peers.allAnswered();
     open();
     if (beat.serving() && beat.pair().equals(self.pair())) {
       warm(from.name, beat);
@@ -169,7 +169,7 @@ public final class Member {
   private void onHello(String from, Message.Hello hello) {
     learn(hello.pair());
     boolean mayInvite = self.isMember() ? from.equals(owner()) : self.pair().has(from);
-    boolean free = oriented && !self.standing().fenced() && steps.recruiting() == null;
+    boolean free = orientation.done() && !self.fencedOff() && steps.recruiting() == null;
     if (!hello.pair().equals(self.pair()) || !mayInvite || !free) {
       return;
     }
@@ -180,10 +180,7 @@ public final class Member {
         return;
       }
       // Two survivors that took a spare from each other in turn would never finish.
-      if (!follow.peer.equals(from)
-          && !follow.adopted()
-          && peers.get(follow.peer).silentMillis < SLOW_TICK_MILLIS
-          && follow.peer.equals(owner())) {
+      if (!from.equals(owner()) && adoptingFrom(owner())) {
         return;
       }
     }
@@ -192,15 +189,10 @@ public final class Member {
     follow.greet();
   }
 
-  /** The owner is serving, so whatever this spare was asked to adopt has been called off. */
+  /** A spare copies what a serving owner has committed. */
   private void warm(String owner, Message.Beat beat) {
-    boolean busy =
-        session instanceof Warm
-            || (session instanceof Follow follow
-                && !follow.adopted()
-                && !follow.peer.equals(owner)
-                && peers.get(follow.peer).silentMillis < SLOW_TICK_MILLIS);
-    if (oriented && !self.isMember() && !busy) {
+    boolean busy = session instanceof Warm || adoptingFrom(self.pair().replica());
+    if (orientation.done() && !self.isMember() && !busy) {
       self.belongTo(beat.log(), true);
       var warm = new Warm(self, owner, beat.committed(), () -> enter(null));
       enter(warm);
@@ -214,7 +206,7 @@ public final class Member {
       self.save(self.standing().in(pair));
       self.note("learns that the pair is " + pair.owner() + " and " + pair.replica());
       failover.pairChanged(old, pair);
-      outOfStepMillis = 0;
+      outOfStep.broken();
       peers.all().forEach(peer -> peer.serving = false);
       steps.reset();
     }
@@ -222,7 +214,7 @@ public final class Member {
 
   /** An owner with no session opens one. */
   private void open() {
-    boolean may = oriented && !self.standing().fenced() && !foreign();
+    boolean may = orientation.done() && !self.fencedOff() && !foreign();
     if (session == null && may && owner().equals(self.name())) {
       reconcileWith(self.partner());
     }
@@ -247,9 +239,9 @@ public final class Member {
 
   private void tick(long passedMillis) {
     peers.passed(passedMillis);
-    outOfStepMillis += passedMillis;
+    outOfStep.tick(passedMillis);
     sinceBeatMillis += passedMillis;
-    boolean everyone = sinceBeatMillis >= SLOW_TICK_MILLIS || !oriented;
+    boolean everyone = sinceBeatMillis >= SLOW_TICK_MILLIS || !orientation.done();
     sinceBeatMillis = everyone ? 0 : sinceBeatMillis;
     for (Peers.Peer peer : peers.all()) {
       boolean partner = self.isMember() && peer.name.equals(self.partner());
@@ -260,37 +252,24 @@ public final class Member {
     if (session instanceof Lead lead) {
       lead.heartbeat();
     }
-    if (session instanceof Warm warm && peers.get(warm.peer).silentMillis > IN_STEP_MILLIS) {
+    if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
       enter(null);
     }
-    orient();
+    orientation.tick();
     open();
-    failover.tick(() -> outOfStepMillis);
+    failover.tick();
 
     // On the same instants as the closes, so that an idle process wakes once for both.
-    boolean watchful = !oriented || (self.isMember() && (peers.includeSpares() || !streaming()));
+    boolean watchful = !orientation.done() || (self.isMember() && (peers.includeSpares() || !streaming()));
     long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
     long wall = self.host.clock().wallMillis();
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
     self.host.clock().after(delay, () -> tick(delay));
   }
 
-  private void orient() {
-    if (!oriented && !askingCatalog && peers.includeSpares()) {
-      askingCatalog = true;
-      self.catalog.refresh(
-          fresh -> {
-            askingCatalog = false;
-            catalogChanged();
-            oriented |= fresh;
-            open();
-          });
-    }
-  }
-
   private void beat(Peers.Peer to) {
     Log log = self.log;
-    boolean serving = session instanceof Lead && inStep() && outOfStepMillis <= SLOW_TICK_MILLIS;
+    boolean serving = session instanceof Lead && !outOfStep.lasted(SLOW_TICK_MILLIS);
     Point committed = log.point(log.committed());
     if (!foreign()) {
       self.send(
@@ -298,12 +277,16 @@ public final class Member {
           new Message.Beat(
               self.incarnation,
               to.incarnation,
-              self.pair(),
-              serving,
+              self.pair(), self.standing().fenced(), serving,
               log.name(),
               log.length(),
               committed));
     }
+  }
+
+  private boolean adoptingFrom(String survivor) {
+    return session instanceof Follow follow && follow.peer.equals(survivor) && !follow.adopted()
+        && !peers.get(survivor).silence.lasted(SLOW_TICK_MILLIS);
   }
 
   private boolean streaming() {
@@ -311,7 +294,7 @@ public final class Member {
   }
 
   private boolean inStep() {
-    return streaming() && outOfStepMillis <= IN_STEP_MILLIS;
+    return streaming() && !outOfStep.lasted(IN_STEP_MILLIS);
   }
 
   private boolean foreign() {
@@ -319,9 +302,16 @@ public final class Member {
     return self.standing().registered() && self.site().log().orElse(name) != name;
   }
 
+  /** What the owner finds by reconciling, the replica can tell from its beats. */
+  private boolean neitherHasTheLog() {
+    Peers.Peer partner = peers.get(self.partner());
+    return partner.answered
+        && self.site().log().stream().anyMatch(log -> log != self.log.name() && log != partner.log);
+  }
+
   private Optional<String> spareTrouble() {
     Peers.Peer owner = peers.get(owner());
-    if (!owner.serving || owner.silentMillis > IN_STEP_MILLIS) {
+    if (!owner.serving || owner.silence.lasted(IN_STEP_MILLIS)) {
       return Optional.of("a spare, waiting for the owner " + owner.name);
     }
     boolean warm =
@@ -339,7 +329,7 @@ public final class Member {
       }
       adopted();
       self.note("leads, with " + opening.peer);
-      outOfStepMillis = 0;
+      outOfStep.broken();
       var lead = new Lead(opening, listener::committed);
       enter(lead);
       lead.probe();

@@ -19,7 +19,8 @@ sealed interface Message {
       long incarnation,
       long echo,
       Pair pair,
-      boolean serving,
+      boolean fenced,
+ boolean serving,
       long log,
       long length,
       Point committed)

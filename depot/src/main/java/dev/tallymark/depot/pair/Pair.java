@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -22,6 +23,11 @@ record Pair(long epoch, String owner, String replica) {
   /** Below every term of this epoch, and above every term of earlier ones. */
   long termZero() {
     return epoch << Integer.SIZE;
+  }
+
+  /** A new epoch for the same members, which makes void any other change that was asked for. */
+  Change.ChangePair renewed(String depot) {
+    return new Change.ChangePair(depot, epoch, owner, replica);
   }
 
   void write(Out out) {

@@ -2,6 +2,8 @@ package dev.tallymark.depot.pair;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Site;
 import java.util.Collection;
 import java.util.Map;
@@ -11,29 +13,32 @@ import java.util.TreeMap;
 final class Peers {
   static final class Peer {
     final String name;
+ final Silence silence;
     long incarnation;
 
     /** It has said which pair it knows of, since this process started. */
     boolean answered;
 
-    boolean serving;
+    /** The last epoch in which it is known to have been fenced, as a recruited spare is. */
+ long fencedIn = -1;
+
+ boolean serving;
+    long log;
     long length;
 
-    /** Counted in this node's ticks, so that a pause of its own is not held against others. */
-    long silentMillis = Integer.MAX_VALUE;
-
-    private Peer(String name) {
+    private Peer(String name, Clock clock) {
       this.name = name;
+      silence = new Silence(clock);
     }
   }
 
   private final Map<String, Peer> peers = new TreeMap<>();
   private long committed;
 
-  Peers(Site site, String self) {
+  Peers(Site site, Host host) {
     for (String node : site.nodes()) {
-      if (!node.equals(self)) {
-        peers.put(node, new Peer(node));
+      if (!node.equals(host.name())) {
+        peers.put(node, new Peer(node, host.clock()));
       }
     }
   }
@@ -66,12 +71,14 @@ final class Peers {
   void heard(Peer peer, Message.Beat beat, long ownIncarnation) {
     peer.incarnation = beat.incarnation();
     peer.answered |= beat.echo() == ownIncarnation;
-    peer.serving = beat.serving();
+    peer.fencedIn = Math.max(peer.fencedIn, beat.fenced() ? beat.pair().epoch() : -1);
+ peer.serving = beat.serving();
+    peer.log = beat.log();
     peer.length = beat.length();
     committed = Math.max(committed, beat.committed().position());
   }
 
   void passed(long millis) {
-    all().forEach(peer -> peer.silentMillis += millis);
+    all().forEach(peer -> peer.silence.tick(millis));
   }
 }

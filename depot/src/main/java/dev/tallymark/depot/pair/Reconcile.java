@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * are.
  */
 final class Reconcile extends Session {
+  static final String NO_LOG = "neither member has the depot's log";
+
   interface Listener {
     void reconciled(Reconcile session);
 
@@ -86,7 +88,7 @@ final class Reconcile extends Session {
     Claim theirs = state.claim().given(registered);
     Claim best = Claim.STRENGTH.compare(theirs, mine) > 0 ? theirs : mine;
     if (registered.isPresent() && best.log() != registered.getAsLong()) {
-      listener.lost("neither member has the depot's log");
+      listener.lost(NO_LOG);
       return;
     }
     if ((best.registered() && best.synced() == 0)

@@ -59,6 +59,11 @@ final class Self {
     return pair().has(name());
   }
 
+  /** Whether it is a member that may commit nothing more with its partner. */
+  boolean fencedOff() {
+    return isMember() && standing.fenced();
+  }
+
   String partner() {
     return pair().partnerOf(name());
   }

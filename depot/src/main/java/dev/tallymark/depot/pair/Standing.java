@@ -9,7 +9,8 @@ import dev.tallymark.seal.Out;
 /**
  * What a node keeps on disk beside its log.
  *
- * @param fenced it has asked to change this pair, so it will commit nothing more in it
+ * @param fenced a change of this pair may be under way. A member has asked for it, and so commits
+ *     nothing more in this epoch; a spare has been recruited for it.
  * @param registered the catalog knows its log as the depot's one log
  * @param term no session that it took part in had a greater one
  * @param synced its log has all that was committed before this term; 0 if it never had

@@ -15,7 +15,8 @@ final class Wire {
     switch (message) {
       case Message.Beat m -> {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
-        m.committed().write(out.flag(m.serving()).fixed(m.log()).natural(m.length()));
+        out.flag(m.fenced()).flag(m.serving());
+ m.committed().write(out.fixed(m.log()).natural(m.length()));
       }
       case Message.Hello m -> m.pair().write(invitation(m.invitation(), out.octet(1)));
       case Message.State m -> {
@@ -59,8 +60,7 @@ final class Wire {
           new Message.Beat(
               in.fixed(),
               in.fixed(),
-              Pair.read(in),
-              in.flag(),
+              Pair.read(in), in.flag(), in.flag(),
               in.fixed(),
               in.natural(),
               Point.read(in));
