@@ -102,10 +102,12 @@ final class Rig {
 
   /** Runs until every node that is up serves. */
   Rig serving() {
-    world.runUntil(() -> machines.values().stream().allMatch(m -> !m.isUp() || serves(m)), 30_000);
-    machines.values().stream()
-        .filter(Machine::isUp)
-        .forEach(m -> assertThat(m.node().health()).as(m.name()).isEqualTo(new Health.Serving()));
+    return serving(machines.values().stream().filter(Machine::isUp).toList());
+  }
+
+  Rig serving(List<Machine<DepotNode>> nodes) {
+    world.runUntil(() -> nodes.stream().allMatch(Rig::serves), 30_000);
+    nodes.forEach(m -> assertThat(m.node().health()).as(m.name()).isEqualTo(new Health.Serving()));
     return this;
   }
 

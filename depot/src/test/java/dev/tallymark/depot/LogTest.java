@@ -1,0 +1,68 @@
+package dev.tallymark.depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import dev.tallymark.node.Disk;
+import dev.tallymark.depot.log.FactIndex;
+import net.jqwik.api.ForAll;
+import dev.tallymark.node.Host;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.tallymark.depot.log.Log;
+import java.util.stream.LongStream;
+import dev.tallymark.seal.Mark;
+import net.jqwik.api.Property;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.World;
+
+class LogTest {
+  private static final List<Long> EDGES =
+      List.of(Long.MIN_VALUE + 1, -1000L, -1L, 0L, 1000L, Long.MAX_VALUE - 1, Long.MAX_VALUE);
+
+  /** Against counting them one by one, with facts in any order and some taken back. */
+  @Property(tries = 200)
+  void aCloseCountsExactlyTheFactsUpToItsTime(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Disk disk = new World(seed).start("a", Host::disk).node();
+    var log = new Log(disk, Scans.STREAMS);
+    log.rename(1);
+    var clocks = new ArrayList<Long>();
+    for (int i = 0; i < 150; i++) {
+      long clock = time(random);
+      log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(Scans.scan("P" + i, clock)))));
+      clocks.add(clock);
+      if (random.nextInt(5) == 0) {
+        log.truncate(log.length() - 1);
+        clocks.removeLast();
+        assertThat(log.index().holds(Scans.SCAN, clock, Scans.scan("P" + i, clock))).isFalse();
+      }
+    }
+    FactIndex reopened = new Log(disk, Scans.STREAMS).index();
+    Mark mark = Mark.NONE;
+    for (long through : LongStream.generate(() -> time(random)).limit(8).sorted().distinct().toArray()) {
+      mark = reopened.advance(Scans.SCAN, mark, through);
+      assertThat(mark).isEqualTo(new Mark(through, clocks.stream().filter(t -> t <= through).count()));
+    }
+  }
+
+  @Test
+  void countsMoreFactsOfOneMomentThanOneScanReturns() {
+    var log = new Log(new World(0).start("a", Host::disk).node(), Scans.STREAMS);
+    log.rename(1);
+    List<byte[]> rows = IntStream.range(0, 20_000).mapToObj(i -> Scans.scan("P" + i, 5 + i % 2)).toList();
+    log.append(List.of(new Entry.Facts(Scans.SCAN, rows)));
+    assertThat(log.index().advance(Scans.SCAN, Mark.NONE, 5)).isEqualTo(new Mark(5, 10_000));
+  }
+
+  @Property
+  void aClockIsReadPastAnyValues(@ForAll String parcel, @ForAll long number, @ForAll long clock) {
+    assertThat(Scans.STREAMS.clock(Scans.SCAN, Values.encode(List.of(parcel, number, clock)))).isEqualTo(clock);
+  }
+
+  private static long time(RandomGenerator random) {
+    return random.nextInt(8) == 0 ? EDGES.get(random.nextInt(EDGES.size())) : random.nextLong(-5000, 5000);
+  }
+}

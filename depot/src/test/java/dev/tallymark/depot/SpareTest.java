@@ -1,0 +1,150 @@
+package dev.tallymark.depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static dev.tallymark.depot.Rig.acked;
+import static dev.tallymark.depot.Scans.scan;
+
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+
+class SpareTest {
+
+  /** In virtual time, so this is the protocol's own waiting and not a measure of speed. */
+  @Test
+  void acksAndClosesAgainWithinThreeSecondsOfLosingEitherMember() {
+    for (int lost = 0; lost < 2; lost++) {
+      for (int phase = 0; phase < 1000; phase += 70) {
+        var rig = Rig.wall(1);
+        rig.world.run(5000 + phase);
+        long began = rig.world.now();
+        rig.site.get(lost).powerCut();
+        byte[] row = scan("P1", rig.world.wallMillis());
+        assertThat(rig.append(rig.site.get(1 - lost), row)).isEqualTo(acked(1));
+        assertThat(rig.copiesOf(List.of(row))).isEqualTo(2);
+        long closed = rig.history.closedThrough();
+        rig.world.runUntil(() -> rig.history.closedThrough() > closed, 10_000);
+        assertThat(rig.world.now() - began).isLessThan(3000);
+      }
+    }
+  }
+
+  @Test
+  void aSpareIsKeptWarm() {
+    var rig = Rig.manual(1);
+    rig.append(rig.a, scan("P1", 5));
+    rig.world.run(1500);
+    assertThat(rig.copiesOf(List.of(scan("P1", 5)))).isEqualTo(3);
+  }
+
+  @Test
+  void aPausedOwnerComesBackAsASpareAndCanServeAgain() {
+    var rig = Rig.manual(1);
+    rig.a.pause();
+    var replies = new ArrayList<Depot.Reply>();
+    rig.a.call(node -> node.append(Scans.SCAN, List.of(scan("P1", 5)), false, replies::add));
+    assertThat(rig.close(rig.b, 10)).isEqualTo(new Depot.Closed(10));
+    rig.a.resume();
+    rig.world.run(2000);
+    assertThat(replies).containsExactly(new Depot.Late(List.of(0)));
+    assertThat(rig.listed(Rig.DEPOT).spares()).containsExactly(rig.a.name());
+
+    rig.b.crash();
+    assertThat(rig.append(rig.a, scan("P2", 11))).isEqualTo(acked(1));
+    assertThat(rig.audit(rig.a, Scans.SCAN)).contains(Scans.decoded(List.of(scan("P2", 11))));
+  }
+
+  @Test
+  void aSurvivorThatMayBeStaleWaitsForItsPartner() {
+    var rig = Rig.manual(1);
+    var old = rig.a.disk().copy();
+    rig.append(rig.a, scan("P1", 5));
+    rig.b.crash();
+    rig.a.restore(old);
+    rig.a.start();
+    rig.world.run(60_000);
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isZero();
+    assertThat(rig.close(rig.a, 10)).isInstanceOf(Depot.Unavailable.class);
+
+    rig.b.start();
+    assertThat(rig.serving().audit(rig.a, Scans.SCAN).orElseThrow()).hasSize(1);
+  }
+
+  @Test
+  void anOldDiskDoesNotReviveTheOldPair() {
+    var rig = Rig.manual(1);
+    var old = rig.a.disk().copy();
+    rig.b.crash();
+    assertThat(rig.append(rig.a, scan("P1", 5))).isEqualTo(acked(1));
+
+    rig.catalog.setDown(true);
+    Runnable mend = rig.world.network().isolate(List.of(rig.spare().name()));
+    rig.a.restore(old);
+    rig.a.start();
+    rig.b.start();
+    assertThat(rig.close(rig.a, 10)).isInstanceOf(Depot.Unavailable.class);
+
+    mend.run();
+    assertThat(rig.serving().audit(rig.a, Scans.SCAN).orElseThrow()).hasSize(1);
+  }
+
+  @Test
+  void theNewPairStartsWithTwoWholeCopies() {
+    var rig = Rig.manual(1);
+    rig.append(rig.a, scan("P1", 5));
+    rig.spare().wipe();
+    rig.b.crash();
+    rig.spare().start();
+    rig.world.runUntil(() -> rig.listed(Rig.DEPOT).epoch() == 1, 5000);
+    rig.a.wipe();
+    rig.a.start();
+    assertThat(rig.serving().audit(rig.a, Scans.SCAN).orElseThrow()).hasSize(1);
+  }
+
+  /** The model found this one. */
+  @Test
+  void aChangeThatAnEmptyDiskHasForgottenCannotTakeEffectLater() {
+    var rig = Rig.manual(1);
+    rig.b.crash();
+    rig.world.runUntil(() -> rig.a.node().health().toString().contains("change the pair"), 5000);
+    rig.a.wipe(); // its request is taken to be on its way
+    rig.a.start();
+    rig.b.start();
+    assertThat(rig.serving().append(rig.a, scan("P1", 5))).isEqualTo(acked(1));
+    assertThat(rig.catalog.apply(new Change.ChangePair(Rig.DEPOT, 0, "d000-a", "d000-c")))
+        .isEqualTo(Catalog.Outcome.REFUSED);
+  }
+
+  @Test
+  void twoSurvivorsEndInOnePair() {
+    var rig = Rig.manual(1);
+    rig.world.network().cut(List.of(rig.a.name()), List.of(rig.b.name()));
+    assertThat(rig.append(rig.spare(), scan("P1", 5))).isEqualTo(acked(1));
+    rig.world.run(20_000);
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void aMemberWithAFullDiskIsReplaced() {
+    var rig = Rig.manual(1);
+    rig.b.disk().setFull(true);
+    assertThat(rig.append(rig.a, scan("P1", 5))).isEqualTo(acked(1));
+  }
+
+  @Test
+  void aSpareTellsTwoOldDisksThatTheyAreOld() {
+    var rig = Rig.manual(1);
+    var oldA = rig.a.disk().copy();
+    var oldB = rig.b.disk().copy();
+    rig.append(rig.a, scan("P1", 5));
+    rig.world.run(2000);
+    rig.a.restore(oldA);
+    rig.b.restore(oldB);
+    rig.site.forEach(Machine::start);
+    assertThat(rig.close(rig.a, 10)).isInstanceOf(Depot.Unavailable.class);
+    assertThat(rig.a.node().health().toString()).contains("neither member has all");
+  }
+}

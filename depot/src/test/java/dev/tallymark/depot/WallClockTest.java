@@ -1,0 +1,77 @@
+package dev.tallymark.depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import dev.tallymark.seal.Mark;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.seal.Time;
+import static dev.tallymark.depot.Scans.scan;
+
+class WallClockTest {
+  private static final long HOUR = 3_600_000;
+
+  private final Rig rig = Rig.wall(0);
+
+  @Test
+  void closesAllStreamsOnEachSecond() {
+    rig.world.run(3000);
+    for (int i = 0; i < 5; i++) {
+      long before = rig.history.closedThrough();
+      rig.world.runUntil(() -> rig.history.closedThrough() > before, 2000);
+      assertThat(rig.history.marks()).containsOnly(new Mark(before + 1000, 0));
+      assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - before - 1000).isBetween(0L, 10L);
+    }
+  }
+
+  @Test
+  void oneClockJumpingEitherWayChangesNothing() {
+    for (var member : rig.site) {
+      for (long jump : List.of(HOUR, -HOUR)) {
+        member.jumpClock(jump + 123);
+        rig.world.run(10_000);
+        assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough()).isBetween(0L, 1010L);
+        member.setClockRight();
+      }
+    }
+  }
+
+  @Test
+  void anOwnerThatStartsInTheFutureDoesNotCloseIt() {
+    rig.a.crash();
+    rig.a.jumpClock(HOUR);
+    rig.a.start();
+    rig.world.run(10_000);
+    assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough()).isBetween(0L, 1010L);
+    assertThat(rig.close(rig.a, rig.world.wallMillis() + 60_000)).isInstanceOf(Depot.Refused.class);
+  }
+
+  @Test
+  void whenBothClocksGoBackClosesWaitAndLateFactsStayAboveThem() {
+    rig.world.run(5000);
+    long closed = rig.history.closedThrough();
+    rig.site.forEach(member -> member.jumpClock(-HOUR));
+    rig.world.run(10_000);
+    assertThat(rig.history.closedThrough()).isBetween(closed, closed + 2000);
+    assertThat(rig.keep(rig.a, scan("P1", closed))).isEqualTo(Rig.acked(1, 0));
+  }
+
+  @Test
+  void theFutureIsRefusedButTheEndOfTimeIsNot() {
+    assertThat(rig.close(rig.b, rig.world.wallMillis() + 1000)).isInstanceOf(Depot.Refused.class);
+    assertThat(rig.close(rig.b, rig.world.wallMillis())).isInstanceOf(Depot.Closed.class);
+    assertThat(rig.close(rig.b, Time.FOR_EVER)).isInstanceOf(Depot.Closed.class);
+    int entries = rig.history.entries().size();
+    rig.world.run(10_000);
+    assertThat(rig.history.entries()).hasSize(entries);
+  }
+
+  @Test
+  void anIdleSecondCostsOneMessageAndOneSyncAtEachMember() {
+    rig.world.run(5500);
+    long messages = rig.world.network().messages();
+    long syncs = rig.a.disk().syncs() + rig.b.disk().syncs();
+    rig.world.run(100_000);
+    assertThat(rig.world.network().messages() - messages).isEqualTo(200);
+    assertThat(rig.a.disk().syncs() + rig.b.disk().syncs() - syncs).isEqualTo(200);
+  }
+}
