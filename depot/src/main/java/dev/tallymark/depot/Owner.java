@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Carries out the depot's calls, for as long as one session leads. */
 final class Owner {
   private static final long MAX_WEIGHT_IN_FLIGHT = 16 << 20;
-  
-  /** Under this load a call of any size is taken, or a trickle would keep the biggest out for ever. */
+
+  /**
+   * Under this load a call of any size is taken, or a trickle would keep the biggest out for ever.
+   */
   private static final long LIGHT_LOAD = 1 << 20;
 
   private static final int MAX_WAITERS = 16_384;

@@ -1,16 +1,16 @@
 package dev.tallymark.depot;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.List;
-import dev.tallymark.seal.Mark;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.seal.Time;
 import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** What each call does when nothing is broken. */
 class CallsTest {
@@ -53,7 +53,8 @@ class CallsTest {
     assertThat(rig.keep(rig.a, batch)).isEqualTo(acked(3, 0, 2));
     rig.close(rig.a, 20);
     assertThat(rig.keep(rig.b, batch)).isEqualTo(acked(3, 0, 2));
-    assertThat(rig.audit(rig.b, Scans.SCAN_LATE)).contains(List.of(List.of("late", "d000", 3L, 11L)));
+    assertThat(rig.audit(rig.b, Scans.SCAN_LATE))
+        .contains(List.of(List.of("late", "d000", 3L, 11L)));
     assertThat(rig.history.marks()).containsExactly(new Mark(20, 1), new Mark(20, 1));
   }
 

@@ -1,11 +1,12 @@
 package dev.tallymark.depot;
 
+import static dev.tallymark.depot.Rig.acked;
+import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static dev.tallymark.depot.Rig.acked;
-import static dev.tallymark.depot.Scans.scan;
 
 /** I2, sentence by sentence. The first two are its "Else" executions. */
 class CloseIsAPromiseTest {

@@ -1,13 +1,14 @@
 package dev.tallymark.depot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.seal.Mark;
 import java.util.Set;
-import dev.tallymark.engine.Values;
 
 /** The one committed log of a depot, put together from what each of its leaders has shown. */
 final class History {
@@ -61,7 +62,8 @@ final class History {
           assertThat(mark.through()).isGreaterThanOrEqualTo(marks.get(stream).through());
           assertThat(mark.count())
               .as("the count of a close")
-              .isEqualTo(clocks.get(stream).values().stream().filter(t -> t <= mark.through()).count());
+              .isEqualTo(
+                  clocks.get(stream).values().stream().filter(t -> t <= mark.through()).count());
         }
         marks = close.marks();
       }

@@ -1,22 +1,23 @@
 package dev.tallymark.depot;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import dev.tallymark.node.Disk;
+
 import dev.tallymark.depot.log.FactIndex;
-import net.jqwik.api.ForAll;
-import dev.tallymark.node.Host;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.tallymark.depot.log.Log;
-import java.util.stream.LongStream;
-import dev.tallymark.seal.Mark;
-import net.jqwik.api.Property;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
+import dev.tallymark.seal.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class LogTest {
   private static final List<Long> EDGES =
@@ -42,9 +43,11 @@ class LogTest {
     }
     FactIndex reopened = new Log(disk, Scans.STREAMS).index();
     Mark mark = Mark.NONE;
-    for (long through : LongStream.generate(() -> time(random)).limit(8).sorted().distinct().toArray()) {
+    for (long through :
+        LongStream.generate(() -> time(random)).limit(8).sorted().distinct().toArray()) {
       mark = reopened.advance(Scans.SCAN, mark, through);
-      assertThat(mark).isEqualTo(new Mark(through, clocks.stream().filter(t -> t <= through).count()));
+      assertThat(mark)
+          .isEqualTo(new Mark(through, clocks.stream().filter(t -> t <= through).count()));
     }
   }
 
@@ -52,17 +55,21 @@ class LogTest {
   void countsMoreFactsOfOneMomentThanOneScanReturns() {
     var log = new Log(new World(0).start("a", Host::disk).node(), Scans.STREAMS);
     log.rename(1);
-    List<byte[]> rows = IntStream.range(0, 20_000).mapToObj(i -> Scans.scan("P" + i, 5 + i % 2)).toList();
+    List<byte[]> rows =
+        IntStream.range(0, 20_000).mapToObj(i -> Scans.scan("P" + i, 5 + i % 2)).toList();
     log.append(List.of(new Entry.Facts(Scans.SCAN, rows)));
     assertThat(log.index().advance(Scans.SCAN, Mark.NONE, 5)).isEqualTo(new Mark(5, 10_000));
   }
 
   @Property
   void aClockIsReadPastAnyValues(@ForAll String parcel, @ForAll long number, @ForAll long clock) {
-    assertThat(Scans.STREAMS.clock(Scans.SCAN, Values.encode(List.of(parcel, number, clock)))).isEqualTo(clock);
+    assertThat(Scans.STREAMS.clock(Scans.SCAN, Values.encode(List.of(parcel, number, clock))))
+        .isEqualTo(clock);
   }
 
   private static long time(RandomGenerator random) {
-    return random.nextInt(8) == 0 ? EDGES.get(random.nextInt(EDGES.size())) : random.nextLong(-5000, 5000);
+    return random.nextInt(8) == 0
+        ? EDGES.get(random.nextInt(EDGES.size()))
+        : random.nextLong(-5000, 5000);
   }
 }

@@ -1,13 +1,13 @@
 package dev.tallymark.depot;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.random.RandomGenerator;
-import java.util.TreeMap;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /**
  * Breaks a site at random. It keeps to what docs/depot.md promises to survive: after a disk has
@@ -75,16 +75,22 @@ final class Nemesis {
       case 10 -> later(rig.world.network().cut(one, List.of(any().name())));
       case 11 -> {
         later(rig.world.network().isolate(one));
-        during(() -> rig.catalog.setCutOff(machine.name(), true), () -> rig.catalog.setCutOff(machine.name(), false));
+        during(
+            () -> rig.catalog.setCutOff(machine.name(), true),
+            () -> rig.catalog.setCutOff(machine.name(), false));
       }
       case 12 -> during(() -> rig.catalog.setDown(true), () -> rig.catalog.setDown(false));
       case 13 -> during(() -> machine.disk().setFull(true), () -> machine.disk().setFull(false));
-      case 14 -> during(() -> badClock.jumpClock(random.nextInt(-10, 11) * 3_600_000L), badClock::setClockRight);
+      case 14 ->
+          during(
+              () -> badClock.jumpClock(random.nextInt(-10, 11) * 3_600_000L),
+              badClock::setClockRight);
       case 15 -> {
         machine.disk().setSyncMillis(1, 1 + random.nextInt(300));
         rig.catalog.setMaxLagMillis(random.nextInt(400));
       }
-      default -> rig.world.network().setWeather(random.nextBoolean() ? Weather.STORM : Weather.CALM);
+      default ->
+          rig.world.network().setWeather(random.nextBoolean() ? Weather.STORM : Weather.CALM);
     }
   }
 

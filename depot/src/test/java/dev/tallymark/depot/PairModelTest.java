@@ -1,16 +1,20 @@
 package dev.tallymark.depot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Spin;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.fakes.Spin;
 
 /** Checks {@code models/pair.pml}, and that it needs each of its rules. */
 class PairModelTest {
 
   @Test
   void nothingAckedIsLost() {
-    Stream.of("LOSSES=2", "LOSSES=1 CRASHES=1 SESSIONS=2 WRITES=1", "EPOCHS=0 WRITES=3 CRASHES=1 SESSIONS=2")
+    Stream.of(
+            "LOSSES=2",
+            "LOSSES=1 CRASHES=1 SESSIONS=2 WRITES=1",
+            "EPOCHS=0 WRITES=3 CRASHES=1 SESSIONS=2")
         .parallel()
         .forEach(
             bounds -> {

@@ -1,12 +1,13 @@
 package dev.tallymark.depot;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import dev.tallymark.seal.Mark;
-import dev.tallymark.node.Space;
-import org.junit.jupiter.api.Test;
 import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.Mark;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
   private final Rig rig = Rig.manual(0);

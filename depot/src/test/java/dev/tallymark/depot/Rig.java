@@ -1,30 +1,31 @@
 package dev.tallymark.depot;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import dev.tallymark.node.Batch;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import dev.tallymark.node.Disk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallymark.depot.log.FactIndex;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.Health;
-import dev.tallymark.node.link.Item;
-import java.util.List;
 import dev.tallymark.depot.log.Log;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.OptionalLong;
-import dev.tallymark.node.fleet.Site;
-import java.util.TreeMap;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.Item;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Depots in a seeded world. Most tests are about the first, {@code d000}. */
 final class Rig {

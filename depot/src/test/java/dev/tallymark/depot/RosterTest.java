@@ -1,16 +1,16 @@
 package dev.tallymark.depot;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.node.fleet.Change;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tallymark.seal.Mark;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.seal.Time;
 import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** The depots' part of I7. */
 class RosterTest {

@@ -1,17 +1,18 @@
 package dev.tallymark.depot;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Optional;
-import java.util.random.RandomGenerator;
-import java.util.Set;
+
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Clients that send new, repeated and late facts to any node, and hold each reply to its word. */
 final class Scanners {
@@ -43,7 +44,10 @@ final class Scanners {
     } else if (choice < 3 && closeByCall) {
       close(at);
     } else if (choice < 7 && !batches.isEmpty()) {
-      send(at, batches.get(batches.size() - 1 - random.nextInt(Math.min(batches.size(), 100))), () -> {});
+      send(
+          at,
+          batches.get(batches.size() - 1 - random.nextInt(Math.min(batches.size(), 100))),
+          () -> {});
     } else {
       sendNew(at);
     }
@@ -64,9 +68,14 @@ final class Scanners {
     assertThat(acked).allMatch(rig.history::holds, "is in the log");
     assertThat(late).noneMatch(rig.history::holds);
     Set<List<Object>> kept =
-        rig.history.facts(Scans.SCAN_LATE).stream().map(row -> row.subList(0, 3)).collect(Collectors.toSet());
+        rig.history.facts(Scans.SCAN_LATE).stream()
+            .map(row -> row.subList(0, 3))
+            .collect(Collectors.toSet());
     for (List<byte[]> batch : batches) {
-      assertThat(batch.stream().map(row -> rig.history.holds(row) || kept.contains(Values.decode(row))).distinct())
+      assertThat(
+              batch.stream()
+                  .map(row -> rig.history.holds(row) || kept.contains(Values.decode(row)))
+                  .distinct())
           .as("a batch is all or nothing")
           .hasSize(1);
     }
@@ -94,7 +103,8 @@ final class Scanners {
               if (reply instanceof Depot.Acked(int count, List<Integer> lines)) {
                 assertThat(count).isEqualTo(rows.size());
                 assertThat(rig.copiesOf(rows)).isGreaterThanOrEqualTo(nemesis.copiesDue());
-                IntStream.range(0, count).forEach(i -> (lines.contains(i) ? late : acked).add(rows.get(i)));
+                IntStream.range(0, count)
+                    .forEach(i -> (lines.contains(i) ? late : acked).add(rows.get(i)));
                 onAck.run();
               } else if (reply instanceof Depot.Late(List<Integer> lines)) {
                 lines.forEach(line -> late.add(rows.get(line)));
@@ -111,7 +121,9 @@ final class Scanners {
             reply -> {
               if (reply instanceof Depot.Closed) {
                 // The owner tells its clients before its readers.
-                rig.world.after(0, () -> assertThat(rig.history.closedThrough()).isGreaterThanOrEqualTo(through));
+                rig.world.after(
+                    0,
+                    () -> assertThat(rig.history.closedThrough()).isGreaterThanOrEqualTo(through));
               }
             });
     at.call(node -> node.close(through, Scans.ALL, done));
@@ -127,7 +139,9 @@ final class Scanners {
                     whole -> {
                       assertThat(whole.next()).as("these logs fit one page").isEmpty();
                       var rows = new HashSet<>(Scans.decoded(whole.rows()));
-                      assertThat(rows.containsAll(Scans.decoded(acked.subList(0, before)))).as("an audit has all that was acked").isTrue();
+                      assertThat(rows.containsAll(Scans.decoded(acked.subList(0, before))))
+                          .as("an audit has all that was acked")
+                          .isTrue();
                     }));
     at.call(node -> node.facts(Scans.SCAN, Optional.empty(), done));
   }

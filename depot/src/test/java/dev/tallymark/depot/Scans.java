@@ -1,15 +1,15 @@
 package dev.tallymark.depot;
 
-import java.util.Collection;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
-import java.util.List;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
-import dev.tallymark.depot.log.Streams;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.engine.Values;
+import java.util.Collection;
+import java.util.List;
 
 /** A schema of one stream and its companion, and facts for it. */
 final class Scans {

@@ -1,14 +1,15 @@
 package dev.tallymark.depot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Fault;
+import dev.tallymark.fakes.Machine;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.fakes.Fault;
-import dev.tallymark.fakes.Machine;
 
 /** One site under every fault at once. A failure names its seed, which replays it. */
 class SiteUnderFaultsTest {
@@ -30,11 +31,18 @@ class SiteUnderFaultsTest {
         throw new AssertionError("replay with -Ddepot.seeds=1 -Ddepot.firstSeed=" + seed, e);
       }
     }
-    System.out.printf("%d seeds, %d facts acked, %d pair changes, %s%n", SEEDS, ackedFacts, pairChanges, fired);
+    System.out.printf(
+        "%d seeds, %d facts acked, %d pair changes, %s%n", SEEDS, ackedFacts, pairChanges, fired);
     if (SEEDS >= 100) {
       assertThat(pairChanges).isPositive();
       assertThat(fired)
-          .containsKeys(Fault.WRITE_LOST, Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.CORRUPT_BLOCK, Fault.FULL_DISK, Fault.REORDERED);
+          .containsKeys(
+              Fault.WRITE_LOST,
+              Fault.EMPTY_DISK,
+              Fault.OLD_DISK,
+              Fault.CORRUPT_BLOCK,
+              Fault.FULL_DISK,
+              Fault.REORDERED);
     }
   }
 
@@ -61,11 +69,14 @@ class SiteUnderFaultsTest {
     for (Machine<DepotNode> machine : rig.site) {
       byte[] row = Scans.scan(machine.name(), rig.world.wallMillis());
       assertThat(rig.append(machine, row)).isEqualTo(Rig.acked(1));
-      assertThat(rig.audit(machine, Scans.SCAN).map(HashSet::new)).contains(new HashSet<>(rig.history.facts(Scans.SCAN)));
+      assertThat(rig.audit(machine, Scans.SCAN).map(HashSet::new))
+          .contains(new HashSet<>(rig.history.facts(Scans.SCAN)));
     }
     if (wallClock) {
       long now = rig.world.wallMillis();
-      assertThat(rig.world.runUntil(() -> rig.history.closedThrough() >= now, 10_000)).as("closes again").isTrue();
+      assertThat(rig.world.runUntil(() -> rig.history.closedThrough() >= now, 10_000))
+          .as("closes again")
+          .isTrue();
     }
     scanners.check();
 

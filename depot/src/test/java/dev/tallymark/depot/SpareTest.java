@@ -1,15 +1,15 @@
 package dev.tallymark.depot;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class SpareTest {
 

@@ -1,11 +1,12 @@
 package dev.tallymark.depot;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import dev.tallymark.seal.Mark;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.seal.Time;
 import static dev.tallymark.depot.Scans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class WallClockTest {
   private static final long HOUR = 3_600_000;
@@ -29,7 +30,8 @@ class WallClockTest {
       for (long jump : List.of(HOUR, -HOUR)) {
         member.jumpClock(jump + 123);
         rig.world.run(10_000);
-        assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough()).isBetween(0L, 1010L);
+        assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough())
+            .isBetween(0L, 1010L);
         member.setClockRight();
       }
     }
@@ -41,7 +43,8 @@ class WallClockTest {
     rig.a.jumpClock(HOUR);
     rig.a.start();
     rig.world.run(10_000);
-    assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough()).isBetween(0L, 1010L);
+    assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough())
+        .isBetween(0L, 1010L);
     assertThat(rig.close(rig.a, rig.world.wallMillis() + 60_000)).isInstanceOf(Depot.Refused.class);
   }
 

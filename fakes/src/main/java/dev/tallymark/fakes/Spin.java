@@ -1,17 +1,17 @@
 package dev.tallymark.fakes;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.nio.file.Files;
-import java.io.IOException;
 import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Searches all states of a model in {@code models/} for a failed assertion. Needs spin and gcc. */
 public final class Spin {
@@ -36,7 +36,9 @@ public final class Spin {
         Arrays.stream(defines).forEach(define -> translate.add("-D" + define));
         translate.addAll(List.of("-a", "model.pml"));
         run(scratch, translate);
-        run(scratch, List.of("gcc", "-O1", "-w", "-DSAFETY", "-DMEMLIM=2048", "-o", "pan", "pan.c"));
+        run(
+            scratch,
+            List.of("gcc", "-O1", "-w", "-DSAFETY", "-DMEMLIM=2048", "-o", "pan", "pan.c"));
         return verdict(run(scratch, List.of("./pan", "-n", "-m200000", "-w24")));
       } finally {
         try (Stream<Path> files = Files.walk(scratch)) {

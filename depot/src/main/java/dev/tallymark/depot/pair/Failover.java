@@ -3,7 +3,6 @@ package dev.tallymark.depot.pair;
 import dev.tallymark.node.fleet.Change;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,10 @@ final class Failover {
   }
 
   private static final long PARTNER_SILENCE_MILLIS = 1000;
-  
-  /** A spare beats once a second. One that has missed a beat will do only if nobody else is left. */
+
+  /**
+   * A spare beats once a second. One that has missed a beat will do only if nobody else is left.
+   */
   private static final long SPARE_BEAT_MILLIS = 1400;
 
   private static final long SPARE_SILENCE_MILLIS = 3000;
@@ -43,7 +44,7 @@ final class Failover {
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
- private final Sessions sessions;
+  private final Sessions sessions;
 
   /** This process knows that its log has all that was committed. */
   private boolean whole;
@@ -57,7 +58,7 @@ final class Failover {
   private boolean fenceDurable = true;
 
   Failover(Self self, Peers peers, Silence outOfStep, Sessions sessions) {
- this.outOfStep = outOfStep;
+    this.outOfStep = outOfStep;
     this.self = self;
     this.peers = peers;
     this.sessions = sessions;
@@ -84,8 +85,7 @@ final class Failover {
       }
     } else if (!asking && spareDue().isPresent()) {
       // Without the catalog no pair can change, and the old one is then the best hope.
-      ifCatalogAnswers(
-          () -> spareDue().ifPresent(sessions::recruit), () -> {});
+      ifCatalogAnswers(() -> spareDue().ifPresent(sessions::recruit), () -> {});
     }
   }
 
@@ -107,7 +107,7 @@ final class Failover {
 
   private Optional<String> spareDue() {
     // A catalog at another epoch would refuse the change, and so never lift the fence.
- if (!whole || self.fencedOff() || self.site().epoch() != self.pair().epoch()) {
+    if (!whole || self.fencedOff() || self.site().epoch() != self.pair().epoch()) {
       return Optional.empty();
     }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
@@ -119,8 +119,10 @@ final class Failover {
   }
 
   private boolean worthRecruiting(Peers.Peer spare) {
-    return partnerSilent() ? !spare.silence.lasted(SPARE_SILENCE_MILLIS)
-        : !spare.silence.lasted(SPARE_BEAT_MILLIS) && spare.length + WARM_ENTRIES >= peers.get(self.partner()).length;
+    return partnerSilent()
+        ? !spare.silence.lasted(SPARE_SILENCE_MILLIS)
+        : !spare.silence.lasted(SPARE_BEAT_MILLIS)
+            && spare.length + WARM_ENTRIES >= peers.get(self.partner()).length;
   }
 
   private boolean partnerSilent() {
@@ -145,9 +147,10 @@ final class Failover {
   /** After a restart it asks for the same two members, which voids the change that it forgot. */
   private void propose() {
     if (!asking && fenceDurable && self.fencedOff()) {
-      
+
       asking = true;
-      self.catalog.propose(change == null ? self.pair().renewed(self.depot) : change, _ -> asking = false);
+      self.catalog.propose(
+          change == null ? self.pair().renewed(self.depot) : change, _ -> asking = false);
     }
   }
 

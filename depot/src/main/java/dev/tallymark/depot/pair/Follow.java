@@ -70,7 +70,7 @@ final class Follow extends Session {
             () -> {
               self.log.truncate(claim.end().position());
               Standing synced = self.standing().syncedIn(claim.synced());
- self.save(self.isMember() ? synced : synced.fence());
+              self.save(self.isMember() ? synced : synced.fence());
               afterSync(this::finishAdopting);
             });
     catchUp.proceed();

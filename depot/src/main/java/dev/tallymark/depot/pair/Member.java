@@ -31,28 +31,26 @@ public final class Member {
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
-private final Orientation orientation;
-private final Failover failover;
+  private final Orientation orientation;
+  private final Failover failover;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
   private @Nullable String lost;
 
-
-  
   private long sinceBeatMillis = SLOW_TICK_MILLIS;
 
   public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
     this.listener = listener;
     self = new Self(host, catalog, site, log);
     peers = new Peers(site, host);
- outOfStep = new Silence(host.clock());
+    outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
-failover = new Failover(self, peers, outOfStep, steps);
+    failover = new Failover(self, peers, outOfStep, steps);
   }
 
   public void start() {
- outOfStep.broken();
+    outOfStep.broken();
     learn(Pair.of(self.site()));
     tick(0);
   }
@@ -260,7 +258,8 @@ failover = new Failover(self, peers, outOfStep, steps);
     failover.tick();
 
     // On the same instants as the closes, so that an idle process wakes once for both.
-    boolean watchful = !orientation.done() || (self.isMember() && (peers.includeSpares() || !streaming()));
+    boolean watchful =
+        !orientation.done() || (self.isMember() && (peers.includeSpares() || !streaming()));
     long period = watchful ? FAST_TICK_MILLIS : SLOW_TICK_MILLIS;
     long wall = self.host.clock().wallMillis();
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
@@ -277,7 +276,9 @@ failover = new Failover(self, peers, outOfStep, steps);
           new Message.Beat(
               self.incarnation,
               to.incarnation,
-              self.pair(), self.standing().fenced(), serving,
+              self.pair(),
+              self.standing().fenced(),
+              serving,
               log.name(),
               log.length(),
               committed));
@@ -285,7 +286,9 @@ failover = new Failover(self, peers, outOfStep, steps);
   }
 
   private boolean adoptingFrom(String survivor) {
-    return session instanceof Follow follow && follow.peer.equals(survivor) && !follow.adopted()
+    return session instanceof Follow follow
+        && follow.peer.equals(survivor)
+        && !follow.adopted()
         && !peers.get(survivor).silence.lasted(SLOW_TICK_MILLIS);
   }
 

@@ -20,7 +20,7 @@ sealed interface Message {
       long echo,
       Pair pair,
       boolean fenced,
- boolean serving,
+      boolean serving,
       long log,
       long length,
       Point committed)

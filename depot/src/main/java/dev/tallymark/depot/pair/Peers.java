@@ -13,16 +13,16 @@ import java.util.TreeMap;
 final class Peers {
   static final class Peer {
     final String name;
- final Silence silence;
+    final Silence silence;
     long incarnation;
 
     /** It has said which pair it knows of, since this process started. */
     boolean answered;
 
     /** The last epoch in which it is known to have been fenced, as a recruited spare is. */
- long fencedIn = -1;
+    long fencedIn = -1;
 
- boolean serving;
+    boolean serving;
     long log;
     long length;
 
@@ -72,7 +72,7 @@ final class Peers {
     peer.incarnation = beat.incarnation();
     peer.answered |= beat.echo() == ownIncarnation;
     peer.fencedIn = Math.max(peer.fencedIn, beat.fenced() ? beat.pair().epoch() : -1);
- peer.serving = beat.serving();
+    peer.serving = beat.serving();
     peer.log = beat.log();
     peer.length = beat.length();
     committed = Math.max(committed, beat.committed().position());

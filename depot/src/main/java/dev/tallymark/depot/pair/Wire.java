@@ -16,7 +16,7 @@ final class Wire {
       case Message.Beat m -> {
         m.pair().write(out.octet(0).fixed(m.incarnation()).fixed(m.echo()));
         out.flag(m.fenced()).flag(m.serving());
- m.committed().write(out.fixed(m.log()).natural(m.length()));
+        m.committed().write(out.fixed(m.log()).natural(m.length()));
       }
       case Message.Hello m -> m.pair().write(invitation(m.invitation(), out.octet(1)));
       case Message.State m -> {
@@ -60,7 +60,9 @@ final class Wire {
           new Message.Beat(
               in.fixed(),
               in.fixed(),
-              Pair.read(in), in.flag(), in.flag(),
+              Pair.read(in),
+              in.flag(),
+              in.flag(),
               in.fixed(),
               in.natural(),
               Point.read(in));
