@@ -3,8 +3,10 @@ package dev.tallymark.depot;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Topic;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -71,10 +73,11 @@ class WallClockTest {
   @Test
   void anIdleSecondCostsOneMessageAndOneSyncAtEachMember() {
     rig.world.run(5500);
-    long messages = rig.world.network().messages();
+    var topics = new ArrayList<Topic>();
+    rig.world.network().tap(message -> topics.add(message.topic()));
     long syncs = rig.a.disk().syncs() + rig.b.disk().syncs();
     rig.world.run(100_000);
-    assertThat(rig.world.network().messages() - messages).isEqualTo(200);
+    assertThat(topics).filteredOn(Topic.PAIR::equals).hasSize(200);
     assertThat(rig.a.disk().syncs() + rig.b.disk().syncs() - syncs).isEqualTo(200);
   }
 }
