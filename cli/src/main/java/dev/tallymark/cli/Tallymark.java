@@ -1,6 +1,7 @@
 package dev.tallymark.cli;
 
 import dev.tallymark.cli.bench.BenchCommand;
+import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
       UpCommand.class,
       DownCommand.class,
       ConfigureCommand.class,
+      AddDepotCommand.class,
       NodeCommand.class,
       ProxyCommand.class,
       BenchCommand.class

@@ -16,6 +16,6 @@ public final class ProxyMain {
   }
 
   public static void run(FleetDir dir) throws IOException, InterruptedException {
-    Daemon.run(dir, Transport.PROXY, () -> new ProxyServer(dir.config()).start());
+    Daemon.run(dir, Transport.PROXY, () -> new ProxyServer(dir).start());
   }
 }

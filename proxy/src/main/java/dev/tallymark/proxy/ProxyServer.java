@@ -5,6 +5,7 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.http.Bodies;
 import dev.tallymark.server.http.Exchange;
 import dev.tallymark.server.http.Problem;
@@ -15,9 +16,6 @@ import dev.tallymark.server.wire.Switchboard;
 import dev.tallymark.server.wire.Transport;
 import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** The proxy's sockets and calls. It listens on loopback alone, and so asks for no token. */
@@ -28,20 +26,15 @@ final class ProxyServer {
 
   private final FleetConfig config;
   private final Endpoint self;
-  private final Set<String> names = new HashSet<>();
+  private final Sites sites;
   private final Relay relay;
   private final Bodies bodies = new Bodies(new Budget(4L * MAX_FAULTS_BYTES));
 
-  ProxyServer(FleetConfig config) {
-    this.config = config;
+  ProxyServer(FleetDir dir) throws IOException {
+    config = dir.config();
     self = config.proxy().orElseThrow(() -> new BadConfig("This fleet was made without --proxy."));
-    var depots = new HashMap<String, String>();
-    for (Endpoint node : config.nodes()) {
-      names.add(node.name());
-      node.depot().ifPresent(depot -> depots.put(node.name(), depot));
-    }
-    names.addAll(depots.values());
-    relay = new Relay(depots);
+    sites = new Sites(dir);
+    relay = new Relay(sites);
   }
 
   /** Returns once it listens. Closing the result stops it. */
@@ -69,7 +62,7 @@ final class ProxyServer {
 
   private void set(Exchange exchange, JsonNode json) {
     try {
-      relay.set(Faults.parse(json, names::contains));
+      relay.set(Faults.parse(json, sites::learn));
     } catch (IOException e) {
       throw new Problem(400, "The tap's file cannot be written: " + e + ".");
     }

@@ -21,16 +21,15 @@ final class Relay {
   // What a waiting message costs besides its bytes.
   private static final int TIMER_BYTES = 256;
 
-  private final Map<String, String> depots;
+  private final Sites sites;
   private final Map<String, Connection> nodes = new ConcurrentHashMap<>();
   private final Budget held = Budget.ofHeap(HELD_SHARE_OF_HEAP);
   private final Stats stats = new Stats();
   private final Tap tap = new Tap();
   private volatile Faults faults = Faults.NONE;
 
-  /** {@code depots} has the depot of each node that belongs to one. */
-  Relay(Map<String, String> depots) {
-    this.depots = depots;
+  Relay(Sites sites) {
+    this.sites = sites;
   }
 
   Stats stats() {
@@ -49,6 +48,7 @@ final class Relay {
 
       @Override
       public void opened(Connection connection) {
+        sites.learn(connection.peer());
         Connection old = nodes.put(connection.peer(), connection);
         if (old != null) {
           old.loop().execute(old::close);
@@ -83,10 +83,10 @@ final class Relay {
     if (LinkText.isSeal(envelope.topic(), envelope.body())) {
       stats.count(Counter.SEALS);
     }
-    if (siteOf(envelope.from()).equals(siteOf(envelope.to()))) {
+    if (sites.of(envelope.from()).equals(sites.of(envelope.to()))) {
       return;
     }
-    if (depots.containsKey(envelope.from())) {
+    if (sites.isAtDepot(envelope.from())) {
       stats.count(Counter.MESSAGES_LEAVING_DEPOTS);
       stats.add(Counter.BYTES_LEAVING_DEPOTS, bytes);
     }
@@ -124,14 +124,10 @@ final class Relay {
   }
 
   private boolean isCut(String from, String to) {
-    boolean cut = faults.separates(from, to, this::siteOf);
+    boolean cut = faults.separates(from, to, sites::of);
     if (cut) {
       stats.count(Counter.DROPPED);
     }
     return cut;
-  }
-
-  private String siteOf(String node) {
-    return depots.getOrDefault(node, node);
   }
 }

@@ -11,6 +11,7 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Credentials;
@@ -45,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProxyServerTest {
   private static final int MESSAGES = 2_000;
 
-  @TempDir Path temp;
+  private final Path temp;
 
   private final HttpClient http = HttpClient.newHttpClient();
   private final Loop loop = new Loop(Loop.threads(1));
@@ -54,7 +55,8 @@ class ProxyServerTest {
   private final FleetConfig config;
   private final Vertx proxy;
 
-  ProxyServerTest() throws Exception {
+  ProxyServerTest(@TempDir Path temp) throws Exception {
+    this.temp = temp;
     var here = List.of(Address.LOOPBACK);
     var blueprint = new Blueprint(2, 0, 1, 1, OptionalLong.empty(), true, here, here);
     var ports = new LinkedHashSet<Integer>();
@@ -64,7 +66,9 @@ class ProxyServerTest {
       }
     }
     config = blueprint.place(Tokens.create(blueprint.depotNames()), _ -> ports.removeFirst());
-    proxy = new ProxyServer(config).start();
+    var dir = new FleetDir(temp);
+    FleetDir.writeJson(dir.fleetFile(), config);
+    proxy = new ProxyServer(dir).start();
     for (Endpoint node : config.nodes()) {
       var board =
           new Switchboard(

@@ -54,6 +54,11 @@ final class NodeServer {
       String depot = self.depot().get();
       var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis));
       listen(supervisor, Api.depot(loop, self.name(), depot, genesis, supervisor));
+      if (!genesis.fleet().sites().containsKey(depot)) {
+        // A depot that has joined talks only with its own site and the tally nodes, so it calls
+        // them, and nobody has to learn its address.
+        loop.execute(() -> genesis.fleet().tallies().forEach(transport::stayReachableBy));
+      }
     } else {
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());

@@ -78,7 +78,7 @@ public final class ConfigureCommand extends FleetCommand {
     return firstPort + number;
   }
 
-  private static void check(String option, List<String> names, int least, String kept) {
+  static void check(String option, List<String> names, int least, String kept) {
     if (!names.stream().allMatch(HOST.asMatchPredicate())
         || Set.copyOf(names).size() < names.size()) {
       throw new BadConfig(option + " takes names or IPv4 addresses, each once.");

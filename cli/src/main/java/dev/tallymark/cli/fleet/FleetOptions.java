@@ -122,7 +122,7 @@ final class FleetOptions {
   void requireAgreement(FleetDir dir, FleetConfig config) throws IOException {
     var sites = config.sites();
     OptionalLong closing = config.closeAllowanceMillis();
-    agree(dir, "--depots", depots == null || depots == sites.size());
+    agree(dir, "--depots", depots == null || depots == config.foundingDepots().size());
     agree(dir, "--tallies", tallies == null || tallies == config.tallies().size());
     agree(dir, "--shards", shards == null || shards == config.shards().size());
     agree(dir, "--spares", spares == null || spares == sites.firstEntry().getValue().size() - 2);

@@ -41,10 +41,13 @@ final class Ports {
             "tallymark-ports-" + System.getProperty("user.name")));
   }
 
-  /** The claim lasts for as long as {@code owner}, a directory, exists. */
-  List<Integer> claim(Path owner, int count) throws IOException {
+  /**
+   * The claim lasts for as long as {@code owner}, a directory, exists. It replaces one for the same
+   * purpose.
+   */
+  List<Integer> claim(Path owner, String purpose, int count) throws IOException {
     try (var _ = Folders.lock(register.resolve("lock"))) {
-      Path own = register.resolve(Tokens.hash(owner.toString()) + ".claim");
+      Path own = register.resolve(Tokens.hash(owner + "\n" + purpose) + ".claim");
       Files.deleteIfExists(own);
       Set<Integer> claimed = claimed();
       // From a random place, so that other users, with registers of their own, seldom collide.

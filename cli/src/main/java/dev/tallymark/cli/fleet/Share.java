@@ -51,7 +51,7 @@ record Share(
     return share;
   }
 
-  private static Path file(FleetDir dir) {
+  static Path file(FleetDir dir) {
     return dir.run("share.json");
   }
 

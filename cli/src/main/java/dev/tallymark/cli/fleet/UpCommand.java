@@ -116,7 +116,8 @@ public final class UpCommand extends FleetCommand {
     }
     var here = List.of(Address.LOOPBACK);
     Blueprint blueprint = options.blueprint(proxy, here, here);
-    Iterator<Integer> ports = Ports.ofThisUser().claim(dir.root(), blueprint.ports()).iterator();
+    Iterator<Integer> ports =
+        Ports.ofThisUser().claim(dir.root(), "", blueprint.ports()).iterator();
     options.found(dir, blueprint, _ -> ports.next());
     return dir.config();
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param secret what a connection between processes must prove that it knows
  * @param closeAllowanceMillis empty with a manual clock
+ * @param tokenHashes of the founding tokens
  * @param nodes a depot's are in the order owner, replica, spares
  */
 public record FleetConfig(
@@ -54,10 +56,22 @@ public record FleetConfig(
     return sites;
   }
 
+  /** With the nodes of a depot that joins. That leaves {@link #founding} as it was. */
+  public FleetConfig with(List<Endpoint> joining) {
+    var all = Stream.concat(nodes.stream(), joining.stream()).toList();
+    return new FleetConfig(secret, closeAllowanceMillis, tokenHashes, shards, proxy, all);
+  }
+
+  /** The other depots have joined through the catalog, and older configurations lack them. */
+  public Set<String> foundingDepots() {
+    return tokenHashes.depots().keySet();
+  }
+
   /** Version 0 of the catalog. */
   public Fleet founding() {
     var sites = new TreeMap<String, Site>();
     sites().forEach((depot, names) -> sites.put(depot, foundingSite(depot, names)));
+    sites.keySet().retainAll(foundingDepots());
     var grants = new TreeMap<String, Grant>();
     grants.put(tokenHashes.admin(), new Grant.Admin());
     grants.put(tokenHashes.analyst(), new Grant.Analyst());

@@ -36,6 +36,13 @@ public record Tokens(String admin, String analyst, SortedMap<String, String> dep
     }
   }
 
+  /** These, and one for a new depot. */
+  public Tokens with(String depot) {
+    var byDepot = new TreeMap<>(depots);
+    byDepot.putIfAbsent(depot, fresh());
+    return new Tokens(admin, analyst, byDepot);
+  }
+
   public Tokens hashes() {
     var byDepot = new TreeMap<String, String>();
     depots.forEach((depot, token) -> byDepot.put(depot, hash(token)));

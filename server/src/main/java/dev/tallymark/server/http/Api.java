@@ -53,7 +53,9 @@ public final class Api {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, genesis.fleet());
     boolean wallClock = genesis.closeAllowanceMillis().isPresent();
-    var programs = new ProgramCalls(wallClock, supervisor, bodies(), examiner);
+    Bodies bodies = bodies();
+    var programs = new ProgramCalls(wallClock, supervisor, bodies, examiner);
+    var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis.schema(), supervisor);
     routes.add("GET", "/v1/health", health(name, supervisor, Tally::health));
     routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
@@ -63,6 +65,8 @@ public final class Api {
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
+    routes.add("GET", "/v1/depots", gate.forAnalysts(roster::list));
+    routes.add("PUT", "/v1/depots/:name", gate.forAdmin(roster::add));
 
     Consumer<Exchange> elsewhere = gate.forAnyDepot(misdirected("a tally node", "the depot"));
     routes.add("POST", FACTS, elsewhere);

@@ -36,6 +36,12 @@ public final class Problem extends RuntimeException {
         503, "This node cannot serve now: " + reason + ". Try again, here or at another node.");
   }
 
+  static Problem noQuorum() {
+    return new Problem(
+        503,
+        "Most of the tally nodes could not be reached, so the change may or may not take effect. Send it again.");
+  }
+
   static Problem overloaded() {
     return new Problem(429, "This node has too much under way. Send the request again shortly.");
   }

@@ -88,7 +88,7 @@ final class ProgramCalls {
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {
-            throw noQuorum();
+            throw Problem.noQuorum();
           }
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED) {
@@ -143,7 +143,7 @@ final class ProgramCalls {
                     machines.catalog().propose(new Change.RemoveProgram(program.id()), done),
                 outcome -> {
                   if (outcome == Catalog.Outcome.UNKNOWN) {
-                    throw noQuorum();
+                    throw Problem.noQuorum();
                   }
                   exchange.response().setStatusCode(204);
                   exchange.end();
@@ -190,11 +190,5 @@ final class ProgramCalls {
     } catch (CharacterCodingException _) {
       throw new Problem(400, "The body must be the program's source, in UTF-8.");
     }
-  }
-
-  private static Problem noQuorum() {
-    return new Problem(
-        503,
-        "Most of the tally nodes could not be reached, so the change may or may not take effect. Send it again.");
   }
 }

@@ -60,6 +60,11 @@ public final class Transport {
     }
   }
 
+  /** Keeps a connection to a peer that does not know this node's address. */
+  public void stayReachableBy(String peer) {
+    route(proxied ? PROXY : peer).keepOpen();
+  }
+
   private Route route(String peer) {
     return routes.computeIfAbsent(
         peer, _ -> new Route(board, peer, () -> addresses.apply(peer), listener));
