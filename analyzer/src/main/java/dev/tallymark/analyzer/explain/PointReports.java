@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.explain.Explanation.Need;
 import dev.tallymark.analyzer.explain.Explanation.Subgoal;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.Diagnostics;
@@ -13,6 +14,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -82,14 +84,32 @@ final class PointReports {
   }
 
   private Need need(Rule rule, Needs.Reason reason) {
+    Substitution written = written(rule);
     Wait wait = reason.waitFor();
+    if (wait instanceof Wait.Close(var stream, Wait.One(var depot), var through)) {
+      wait = new Wait.Close(stream, new Wait.One(written.apply(depot)), through);
+    }
     Span source = reason.source().span();
     return new Need(
         Words.stream(wait),
         Coordination.of(wait).word(),
         Words.depots(wait),
-        Words.through(wait.through().stream().map(time -> plain(time, rule)).toList()),
+        Words.through(
+            wait.through().stream().map(time -> plain(written.apply(time), rule)).toList()),
         "%s on line %d".formatted(Words.quote(source), Diagnostics.line(source)));
+  }
+
+  /** An argument such as {@code t + 1h} has become a variable; this gives the argument back. */
+  private static Substitution written(Rule rule) {
+    var arguments = new HashMap<Term.Variable, Term>();
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Comparison(var operator, Term.Variable made, var value, _)
+          && operator == Literal.Operator.EQUAL
+          && !Words.name(made.name()).equals(made.name())) {
+        arguments.put(made, value);
+      }
+    }
+    return Substitution.of(arguments);
   }
 
   /** Writes {@code w} for {@code bucket(w, 1h)} where the rule shows that to be the same. */

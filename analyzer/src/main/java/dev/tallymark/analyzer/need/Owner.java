@@ -41,6 +41,10 @@ record Owner(Optional<Term> depot, List<Literal> where) {
     all.add(Literals.equal(name, depot.get()));
     var definitions = new Definitions(all, known);
     Term value = definitions.apply(name);
+    if (isOne(known) && !value.equals(depot.get())) {
+      // Where the two differ there is no binding, and the analyst expects the depot that was named.
+      return Owner.of(depot.get());
+    }
     if (!(value instanceof Variable)) {
       return Owner.of(value);
     }

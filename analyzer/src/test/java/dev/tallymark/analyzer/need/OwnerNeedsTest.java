@@ -46,6 +46,7 @@ class OwnerNeedsTest {
           seen(d, t), !hub(d)                               | every depot
           seen(d, t), (d = "d1"; d = "d2")                  | depot "d1"; depot "d2"
           seen(n, t), region(n, r)                          | depot n
+          seen(n, t), n = "d1"                              | depot n
           seen(n, t), seen(_, t)                            | every depot
           seen(d, t), region(d, r)                          | each depot d with region(d, r)
           seen(d, t), region(d, "north")                    | each depot d with region(d, "north")

@@ -138,6 +138,12 @@ class TimeNeedsTest {
   }
 
   @Test
+  void anArgumentIsShownAsItWasWritten() {
+    assertThat(Analyzed.needs("o", RELATIONS + "o(t) :- scan{at: t}, !packed{at: t + 1h}."))
+        .containsExactly("packed, every depot, t + 1h");
+  }
+
+  @Test
   void eachStreamHasItsOwnTime() {
     assertThat(Analyzed.needs("o", program("packed{at: u}, customs{at: v}, u + 1h <= v, v <= t")))
         .containsExactly("packed, every depot, t - 1h", "customs, every depot, t");
