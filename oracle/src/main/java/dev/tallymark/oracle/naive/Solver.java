@@ -96,14 +96,7 @@ final class Solver {
       Turn turn, Subgoal.Fold fold, Map<String, Object> bindings, List<Map<String, Object>> out) {
     var members = new LinkedHashSet<Map<String, Object>>();
     for (List<Subgoal> branch : fold.body()) {
-      long atoms =
-          branch.stream()
-              .filter(
-                  s ->
-                      s instanceof Subgoal.Match
-                          || s instanceof Subgoal.Read
-                          || s instanceof Subgoal.Tick)
-              .count();
+      long atoms = branch.stream().filter(Solver::countsAsAnAtom).count();
       for (Map<String, Object> solution : beneath(turn, branch, bindings)) {
         var member = new HashMap<>(solution);
         member.keySet().removeIf(name -> atoms > 1 && name.startsWith(Flattener.WILDCARD));
@@ -126,6 +119,13 @@ final class Solver {
         .map(member -> names.stream().map(name -> member.getOrDefault(name, result)).toList())
         .distinct()
         .forEach(values -> bind(names, values, bindings, out));
+  }
+
+  // As in Soufflé, an inner aggregate does and a negation does not.
+  private static boolean countsAsAnAtom(Subgoal subgoal) {
+    return !(subgoal instanceof Subgoal.Compare
+        || subgoal instanceof Subgoal.Range
+        || subgoal instanceof Subgoal.None);
   }
 
   private List<Map<String, Object>> beneath(

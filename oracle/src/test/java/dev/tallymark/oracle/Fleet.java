@@ -1,0 +1,181 @@
+package dev.tallymark.oracle;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import dev.tallymark.seal.Cut;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.tallymark.analyzer.plan.Plan;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.seal.Time;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.oracle.random.RandomCases;
+
+/**
+ * An engine for each depot, and for each later stage on each shard, perhaps on twins. A stage takes
+ * tuples from both twins of a shard, and the cut of whichever sealed last, so its cuts can fall.
+ */
+final class Fleet implements Runner {
+  private final Case subject;
+  private final Plan plan;
+  private final int shards;
+  private final RandomGenerator random;
+  private final Consumer<Answer> answers;
+  private final Roster roster;
+  private final int streams;
+  private final int pace;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Wire> wires = new ArrayList<>();
+
+  Fleet(Case subject, Plan plan, int shards, RandomGenerator random, Consumer<Answer> answers) {
+    this.subject = subject;
+    this.plan = plan;
+    this.shards = shards;
+    this.random = random;
+    this.answers = answers;
+    roster = new Roster(subject.depots());
+    streams = plan.schema().streams().size();
+    int twins = 1 + random.nextInt(2);
+    for (int depot = 0; depot < roster.size(); depot++) {
+      nodes.add(new Node(0, depot));
+    }
+    for (int stage = 1; stage < plan.stages().size(); stage++) {
+      for (int copy = 0; copy < shards * twins; copy++) {
+        nodes.add(new Node(stage, copy % shards));
+      }
+    }
+    for (Node from : nodes) {
+      nodes.stream().filter(to -> to.stage > from.stage).forEach(to -> connect(from, to));
+    }
+    pace = 1 + random.nextInt(2 * wires.size() + 1);
+  }
+
+  private void connect(Node from, Node to) {
+    var wire =
+        new Wire(
+            message -> to.pump.engine().receive(message.relation(), message.tuple()),
+            cut -> to.sealed(from, cut));
+    from.out.put(to, wire);
+    wires.add(wire);
+  }
+
+  @Override
+  public void take(Event event) {
+    Node depot = nodes.get(roster.indexOf(event.depot()));
+    int stream = plan.schema().streamNumber(event.stream());
+    if (plan.stages().getFirst().stateless() && random.nextInt(10) == 0) {
+      depot.pump.drain();
+      depot.sealFinished();
+      depot.pump.startAfresh();
+    }
+    switch (event) {
+      case Fact fact -> depot.pump.engine().fact(stream, Values.encode(fact.values()));
+      case Event.Close close -> {
+        depot.closes = depot.closes.after(stream, close.depot(), close.through());
+        depot.pump.engine().advance(depot.closes);
+      }
+    }
+    for (int steps = random.nextInt(pace + 1); steps > 0 && !wires.isEmpty(); steps--) {
+      wires.get(random.nextInt(wires.size())).step(random);
+      Node node = nodes.get(random.nextInt(nodes.size()));
+      node.pump.sip();
+      node.sealFinished();
+    }
+  }
+
+  @Override
+  public void announce() {
+    nodes.subList(0, roster.size()).forEach(depot -> depot.pump.engine().advance(depot.closes));
+  }
+
+  @Override
+  public void settle() {
+    if (random.nextInt(8) == 0) {
+      wires.forEach(Wire::repeatAll);
+    }
+    // Senders come before their receivers, so one pass is enough.
+    for (Node node : nodes) {
+      node.pump.drain();
+      node.sealFinished();
+      for (Wire wire : node.out.values()) {
+        while (!wire.isIdle()) {
+          wire.step(random);
+        }
+      }
+    }
+  }
+
+  private final class Node {
+    final int stage;
+
+    /** Which depot, or which shard. */
+    final int place;
+
+    final Pump pump;
+    final Map<Node, Wire> out = new LinkedHashMap<>();
+    final Map<List<Integer>, Cut> heard = new LinkedHashMap<>();
+    Cut closes;
+    Optional<Cut> announced = Optional.empty();
+
+    Node(int stage, int place) {
+      this.stage = stage;
+      this.place = place;
+      var own = stage == 0 ? new Roster(List.of(roster.names().get(place))) : roster;
+      closes = Cut.level(own, streams, Time.NEVER);
+      pump = new Pump(subject, plan, stage, random, this::send);
+    }
+
+    void send(int number, Tuple tuple) {
+      List<Object> values = Values.decode(tuple.values());
+      if (values.stream().anyMatch(value -> value.toString().contains(RandomCases.PRIVATE))) {
+        throw new Violation(Violation.Promise.PRIVATE, "stage " + stage + " sent " + values);
+      }
+      switch (plan.stages().get(stage).sends().get(number)) {
+        case Send.Answer(_, int output) -> answers.accept(Answer.of(plan.outputs().get(output), tuple));
+        case Send.Broadcast(String relation, int to) -> send(relation, tuple, n -> n.stage == to);
+        case Send.ByKey(String relation, int to, List<Integer> key) -> {
+          int shard = Values.shardOf(tuple.values(), key, shards);
+          send(relation, tuple, n -> n.stage == to && n.place == shard);
+        }
+      }
+    }
+
+    void send(String relation, Tuple tuple, Predicate<Node> isReceiver) {
+      out.forEach(
+          (node, wire) -> {
+            if (isReceiver.test(node)) {
+              wire.send(relation, tuple);
+            }
+          });
+    }
+
+    void sealFinished() {
+      Optional<Cut> finished = pump.engine().finished();
+      if (finished.isPresent() && !finished.equals(announced)) {
+        announced = finished;
+        out.values().forEach(wire -> wire.seal(finished.get()));
+      }
+    }
+
+    void sealed(Node from, Cut cut) {
+      heard.put(List.of(from.stage, from.place), cut);
+      if (heard.size() < roster.size() + (stage - 1) * shards) {
+        return;
+      }
+      List<Cut> depots = IntStream.range(0, roster.size()).mapToObj(d -> heard.get(List.of(0, d))).toList();
+      long horizon = depots.stream().mapToLong(Cut::horizon).max().orElseThrow();
+      var meet = new Cut(roster, streams, horizon, (s, d) -> depots.get(d).through(s));
+      for (var sender : heard.entrySet()) {
+        meet = sender.getKey().getFirst() == 0 ? meet : meet.meet(sender.getValue());
+      }
+      pump.engine().advance(meet);
+    }
+  }
+}

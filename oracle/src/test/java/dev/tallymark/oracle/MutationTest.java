@@ -1,0 +1,114 @@
+package dev.tallymark.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.Function;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.analyzer.plan.Layout;
+import java.util.List;
+import java.util.Optional;
+import dev.tallymark.analyzer.plan.Plan;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import java.util.stream.Stream;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.language.core.Term;
+import org.junit.jupiter.api.Test;
+import java.util.function.UnaryOperator;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.oracle.Violation.Promise;
+import dev.tallymark.oracle.random.RandomCases;
+
+/** The judge must notice a plan that is wrong by the least possible amount. */
+class MutationTest {
+  private static final int CASES = 300;
+  private static final Set<Promise> WRONG_ANSWER =
+      Set.of(Promise.SOUND, Promise.COMPLETE, Promise.FINAL);
+
+  @Test
+  void aNeedThatIsOneMillisecondTooSmall() {
+    assertCaught(stage -> withNeeds(stage, wait -> shifted(wait, -1)));
+  }
+
+  @Test
+  void aNeedThatLacksOneDepot() {
+    assertCaught(stage -> withNeeds(stage, MutationTest::withoutTheLastDepot));
+  }
+
+  @Test
+  void stateThatIsForgottenOneMillisecondEarly() {
+    assertCaught(stage -> withSpent(stage, wait -> shifted(wait, -1)));
+  }
+
+  @Test
+  void stateThatIsForgottenWithoutWaitingForOneDepot() {
+    assertCaught(stage -> withSpent(stage, MutationTest::withoutTheLastDepot));
+  }
+
+  // A difference from the unchanged plan would be too easy: only the oracle's verdict counts.
+  private static void assertCaught(UnaryOperator<Stage> mutation) {
+    var layout = new Layout.OneProcess();
+    int caught = 0;
+    for (long seed = 0; seed < 10 * CASES && caught < 3; seed++) {
+      Case subject = RandomCases.of(seed);
+      Optional<Plan> plan = Judge.compile(subject, layout).value();
+      if (plan.isEmpty()) {
+        continue;
+      }
+      try {
+        Judge.check(subject, mutated(plan.get(), mutation), layout, seed);
+      } catch (Violation violation) {
+        caught += WRONG_ANSWER.contains(violation.promise) ? 1 : 0;
+      }
+    }
+    assertThat(caught).isEqualTo(3);
+  }
+
+  private static Plan mutated(Plan plan, UnaryOperator<Stage> mutation) {
+    List<Stage> stages = plan.stages().stream().map(mutation).toList();
+    return new Plan(plan.schema(), stages, plan.outputs(), plan.streams(), plan.ticks());
+  }
+
+  private static Stage withNeeds(Stage stage, Function<Wait, Stream<Wait>> change) {
+    UnaryOperator<Step> mutation =
+        step ->
+            step instanceof Step.Decide d
+                ? new Step.Decide(
+                    d.head(), d.candidate(), d.point(), d.then(), all(d.need(), change), d.order())
+                : step;
+    List<List<Step>> strata =
+        stage.strata().stream().map(steps -> steps.stream().map(mutation).toList()).toList();
+    return new Stage(stage.tables(), strata, stage.sends(), stage.stateless());
+  }
+
+  private static Stage withSpent(Stage stage, Function<Wait, Stream<Wait>> change) {
+    List<Table> tables =
+        stage.tables().stream()
+            .map(t -> new Table(t.relation(), t.received(), t.row(), t.complete(), all(t.spent(), change)))
+            .toList();
+    return new Stage(tables, stage.strata(), stage.sends(), stage.stateless());
+  }
+
+  private static List<Wait> all(List<Wait> waits, Function<Wait, Stream<Wait>> change) {
+    return waits.stream().flatMap(change).toList();
+  }
+
+  private static Stream<Wait> shifted(Wait wait, long by) {
+    if (!(wait instanceof Wait.Close close)) {
+      return Stream.of(wait);
+    }
+    List<Term> through =
+        close.through().stream()
+            .<Term>map(t -> new Term.Call(Functor.ADD, List.of(t, new Term.Numeric(by, t.type())), t.type()))
+            .toList();
+    return Stream.of(new Wait.Close(close.stream(), close.owners(), through));
+  }
+
+  private static Stream<Wait> withoutTheLastDepot(Wait wait) {
+    if (!(wait instanceof Wait.Close(String stream, Wait.Every _, List<Term> through))) {
+      return Stream.of(wait);
+    }
+    return Stream.of("d000", "d001")
+        .map(depot -> new Wait.Close(stream, new Wait.One(new Term.Symbol(depot)), through));
+  }
+}

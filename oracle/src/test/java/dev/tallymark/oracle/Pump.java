@@ -1,0 +1,75 @@
+package dev.tallymark.oracle;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Engine;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.tallymark.analyzer.plan.Plan;
+import java.util.random.RandomGenerator;
+import java.io.UncheckedIOException;
+import dev.tallymark.engine.Values;
+
+/** An engine that is run in small sips, and now and then replaced by its own saved state. */
+final class Pump {
+  private static final long MOST_SIPS = 20_000_000;
+
+  private final Engine.Setup setup;
+  private final Engine.Sink sink;
+  private final RandomGenerator random;
+  private final long fuel;
+  private final int restorePercent;
+  private Engine engine;
+
+  Pump(Case subject, Plan plan, int stage, RandomGenerator random, Engine.Sink sink) {
+    var statics = new LinkedHashMap<String, List<byte[]>>();
+    subject.statics().forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
+    this.setup = new Engine.Setup(plan.schema(), plan.stages().get(stage), statics, subject.since());
+    this.sink = sink;
+    this.random = random;
+    fuel = List.of(1L, 7L, 100_000L).get(random.nextInt(3));
+    restorePercent = List.of(0, 0, 2, 15).get(random.nextInt(4));
+    engine = Engines.create(setup, sink);
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
+  /** Whether nothing is left to do. */
+  boolean sip() {
+    if (!engine.run(fuel)) {
+      return false;
+    }
+    if (random.nextInt(100) < restorePercent) {
+      restore();
+    }
+    return true;
+  }
+
+  void drain() {
+    for (long sips = 0; !sip(); sips++) {
+      if (sips == MOST_SIPS) {
+        throw new Violation(Violation.Promise.ENDS, "the engine never ran out of work");
+      }
+    }
+  }
+
+  /** A stateless stage may be started anywhere in a depot's log. */
+  void startAfresh() {
+    drain();
+    engine = Engines.create(setup, sink);
+  }
+
+  private void restore() {
+    try {
+      var saved = new ByteArrayOutputStream();
+      engine.save(saved);
+      engine = Engines.restore(setup, sink, new ByteArrayInputStream(saved.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

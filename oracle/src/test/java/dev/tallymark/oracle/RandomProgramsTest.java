@@ -1,0 +1,18 @@
+package dev.tallymark.oracle;
+
+import dev.tallymark.analyzer.plan.Layout;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.oracle.random.RandomCases;
+
+/** Random programs, facts and interleavings, held to every promise that {@link Judge} knows. */
+class RandomProgramsTest {
+  @Test
+  void inOneProcess() {
+    Campaign.run(1_000, RandomCases::of, _ -> new Layout.OneProcess());
+  }
+
+  @Test
+  void onAFleetOfOneToThreeShards() {
+    Campaign.run(600, RandomCases::of, seed -> new Layout.Fleet(1 + Math.floorMod(seed, 3)));
+  }
+}
