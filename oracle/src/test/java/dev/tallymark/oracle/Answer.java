@@ -1,15 +1,15 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Need;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.seal.Need;
-import dev.tallymark.language.core.Relation;
 import java.util.Set;
-import dev.tallymark.engine.Tuple;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.engine.Values;
 
 /** What a subscriber would see. */
 record Answer(Row row, long stamp, Need need) {

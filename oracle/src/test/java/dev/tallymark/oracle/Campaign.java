@@ -1,25 +1,26 @@
 package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.analyzer.plan.Layout;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Result;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Judges the cases of a run of seeds, and shrinks the first failures of each kind. {@code
@@ -132,7 +133,9 @@ final class Campaign {
 
   private String report() {
     return failures.entrySet().stream()
-        .flatMap(e -> e.getValue().stream().limit(SHRUNK_OF_EACH_KIND).map(s -> Map.entry(e.getKey(), s)))
+        .flatMap(
+            e ->
+                e.getValue().stream().limit(SHRUNK_OF_EACH_KIND).map(s -> Map.entry(e.getKey(), s)))
         .toList()
         .parallelStream()
         .map(failure -> shrunk(failure.getKey(), failure.getValue()))

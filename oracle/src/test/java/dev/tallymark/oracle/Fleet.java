@@ -1,22 +1,22 @@
 package dev.tallymark.oracle;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Cut;
-import java.util.stream.IntStream;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tallymark.analyzer.plan.Plan;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.seal.Time;
-import dev.tallymark.engine.Tuple;
-import dev.tallymark.engine.Values;
-import dev.tallymark.oracle.random.RandomCases;
+import java.util.stream.IntStream;
 
 /**
  * An engine for each depot, and for each later stage on each shard, perhaps on twins. A stage takes
@@ -138,7 +138,8 @@ final class Fleet implements Runner {
         throw new Violation(Violation.Promise.PRIVATE, "stage " + stage + " sent " + values);
       }
       switch (plan.stages().get(stage).sends().get(number)) {
-        case Send.Answer(_, int output) -> answers.accept(Answer.of(plan.outputs().get(output), tuple));
+        case Send.Answer(_, int output) ->
+            answers.accept(Answer.of(plan.outputs().get(output), tuple));
         case Send.Broadcast(String relation, int to) -> send(relation, tuple, n -> n.stage == to);
         case Send.ByKey(String relation, int to, List<Integer> key) -> {
           int shard = Values.shardOf(tuple.values(), key, shards);
@@ -169,7 +170,8 @@ final class Fleet implements Runner {
       if (heard.size() < roster.size() + (stage - 1) * shards) {
         return;
       }
-      List<Cut> depots = IntStream.range(0, roster.size()).mapToObj(d -> heard.get(List.of(0, d))).toList();
+      List<Cut> depots =
+          IntStream.range(0, roster.size()).mapToObj(d -> heard.get(List.of(0, d))).toList();
       long horizon = depots.stream().mapToLong(Cut::horizon).max().orElseThrow();
       var meet = new Cut(roster, streams, horizon, (s, d) -> depots.get(d).through(s));
       for (var sender : heard.entrySet()) {

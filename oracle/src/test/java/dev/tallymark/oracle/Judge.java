@@ -1,31 +1,31 @@
 package dev.tallymark.oracle;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Depots;
-import dev.tallymark.language.Language;
 import dev.tallymark.analyzer.plan.Layout;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.tallymark.seal.Need;
-import org.jspecify.annotations.Nullable;
 import dev.tallymark.analyzer.plan.Plan;
-import java.util.random.RandomGenerator;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
-import dev.tallymark.seal.Roster;
 import dev.tallymark.language.core.Schema;
-import java.util.Set;
 import dev.tallymark.language.core.Source;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import dev.tallymark.seal.Time;
 import dev.tallymark.oracle.Answer.Row;
 import dev.tallymark.oracle.Violation.Promise;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Plays a case to a runner, closes everything for ever, and holds the answers to each promise. */
 final class Judge {
@@ -199,7 +199,10 @@ final class Judge {
 
   private boolean follows(Answer answer, List<Fact> given, long horizon) {
     Row row = answer.row();
-    return oracle.model(given, horizon).getOrDefault(row.relation(), Set.of()).contains(row.values());
+    return oracle
+        .model(given, horizon)
+        .getOrDefault(row.relation(), Set.of())
+        .contains(row.values());
   }
 
   private static List<Row> minus(Set<Row> left, Set<Row> right) {

@@ -1,16 +1,16 @@
 package dev.tallymark.oracle;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import dev.tallymark.seal.Depots;
-import java.util.function.Function;
-import java.util.List;
-import dev.tallymark.seal.Need;
-import java.util.random.RandomGenerator;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.ToLongFunction;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 
 /**
  * A random program that is put together from parts whose need LANGUAGE.md's table states. Its
@@ -60,8 +60,12 @@ final class KnownNeed {
   Need of(List<Object> row, Case subject, Schema schema) {
     var outer =
         new Outer(
-            (String) row.get(0), (String) row.get(1), (String) row.get(2), (Long) row.get(3),
-            (Long) row.get(4), subject);
+            (String) row.get(0),
+            (String) row.get(1),
+            (String) row.get(2),
+            (Long) row.get(3),
+            (Long) row.get(4),
+            subject);
     return Need.of(parts.stream().map(part -> part.apply(outer, schema)).toList());
   }
 
@@ -84,7 +88,10 @@ final class KnownNeed {
       case 3 -> {
         // A threshold streams, unless there are points beneath it.
         if (beneath.size() == 1) {
-          points.add(random.nextBoolean() ? "count : " + body + " >= 1" : "max " + time + " : " + body + " > 1");
+          points.add(
+              random.nextBoolean()
+                  ? "count : " + body + " >= 1"
+                  : "max " + time + " : " + body + " > 1");
           return;
         }
         points.add("!" + body);
@@ -148,7 +155,9 @@ final class KnownNeed {
       case 2 -> {
         through(below, true, time -> time, beneath);
         beneath.add(new Beneath("pack", false, time -> time + k));
-        return define("H(p, d, t) :- L(p, d, t), !{ pack{item: p, at: u}, t < u, u <= t + %d }.".formatted(k), lower);
+        return define(
+            "H(p, d, t) :- L(p, d, t), !{ pack{item: p, at: u}, t < u, u <= t + %d }.".formatted(k),
+            lower);
       }
       case 3 -> {
         through(below, true, time -> time, beneath);
@@ -162,7 +171,8 @@ final class KnownNeed {
         through(below, false, time -> time, beneath);
         beneath.add(new Beneath("move", false, time -> time));
         return define(
-            "H(p, d, t) :- L(p, d, t).\nH(p, n, t) :- H(p, d, u), move(p, d, n, t), u <= t.", lower);
+            "H(p, d, t) :- L(p, d, t).\nH(p, n, t) :- H(p, d, u), move(p, d, n, t), u <= t.",
+            lower);
       }
       case 1 -> {
         through(below, true, time -> time, beneath);
@@ -170,7 +180,8 @@ final class KnownNeed {
       }
       default -> {
         through(below, true, time -> time, beneath);
-        return define("H(p, d, t) :- L(p, d, t) ; N(p, d, t).".replace("N", relation(0, beneath)), lower);
+        return define(
+            "H(p, d, t) :- L(p, d, t) ; N(p, d, t).".replace("N", relation(0, beneath)), lower);
       }
     }
   }
@@ -178,7 +189,8 @@ final class KnownNeed {
   // Its own point asks nothing new, but is listed so that no threshold is put above it.
   private String defineTemporal(String lower, int k, List<Beneath> beneath) {
     beneath.add(beneath.getLast());
-    return define("H(p, d, t) :- L(p, d, t), !{ H(_, d, s), t - %d <= s, s < t }.".formatted(k), lower);
+    return define(
+        "H(p, d, t) :- L(p, d, t), !{ H(_, d, s), t - %d <= s, s < t }.".formatted(k), lower);
   }
 
   private static void through(

@@ -1,16 +1,17 @@
 package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.Comparator;
-import dev.tallymark.seal.Cut;
+
 import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import dev.tallymark.seal.Need;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
-import dev.tallymark.oracle.random.RandomCases;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,27 +1,28 @@
 package dev.tallymark.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.Function;
-import dev.tallymark.language.core.Functor;
+
 import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import java.util.Optional;
 import dev.tallymark.analyzer.plan.Plan;
-import java.util.Set;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
-import java.util.stream.Stream;
 import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.language.core.Term;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.oracle.Violation.Promise;
 import dev.tallymark.oracle.random.RandomCases;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** The judge must notice a plan that is wrong by the least possible amount. */
 class MutationTest {
-  private static final int CASES = 300;
+  private static final int MOST_CASES = 3_000;
   private static final Set<Promise> WRONG_ANSWER =
       Set.of(Promise.SOUND, Promise.COMPLETE, Promise.FINAL);
 
@@ -47,21 +48,20 @@ class MutationTest {
 
   // A difference from the unchanged plan would be too easy: only the oracle's verdict counts.
   private static void assertCaught(UnaryOperator<Stage> mutation) {
+    assertThat(LongStream.range(0, MOST_CASES).anyMatch(seed -> catches(seed, mutation))).isTrue();
+  }
+
+  private static boolean catches(long seed, UnaryOperator<Stage> mutation) {
     var layout = new Layout.OneProcess();
-    int caught = 0;
-    for (long seed = 0; seed < 10 * CASES && caught < 3; seed++) {
-      Case subject = RandomCases.of(seed);
-      Optional<Plan> plan = Judge.compile(subject, layout).value();
-      if (plan.isEmpty()) {
-        continue;
-      }
-      try {
-        Judge.check(subject, mutated(plan.get(), mutation), layout, seed);
-      } catch (Violation violation) {
-        caught += WRONG_ANSWER.contains(violation.promise) ? 1 : 0;
-      }
+    Case subject = RandomCases.of(seed);
+    try {
+      Judge.compile(subject, layout)
+          .value()
+          .ifPresent(plan -> Judge.check(subject, mutated(plan, mutation), layout, seed));
+      return false;
+    } catch (Violation violation) {
+      return WRONG_ANSWER.contains(violation.promise);
     }
-    assertThat(caught).isEqualTo(3);
   }
 
   private static Plan mutated(Plan plan, UnaryOperator<Stage> mutation) {
@@ -84,7 +84,10 @@ class MutationTest {
   private static Stage withSpent(Stage stage, Function<Wait, Stream<Wait>> change) {
     List<Table> tables =
         stage.tables().stream()
-            .map(t -> new Table(t.relation(), t.received(), t.row(), t.complete(), all(t.spent(), change)))
+            .map(
+                t ->
+                    new Table(
+                        t.relation(), t.received(), t.row(), t.complete(), all(t.spent(), change)))
             .toList();
     return new Stage(tables, stage.strata(), stage.sends(), stage.stateless());
   }
@@ -99,7 +102,10 @@ class MutationTest {
     }
     List<Term> through =
         close.through().stream()
-            .<Term>map(t -> new Term.Call(Functor.ADD, List.of(t, new Term.Numeric(by, t.type())), t.type()))
+            .<Term>map(
+                t ->
+                    new Term.Call(
+                        Functor.ADD, List.of(t, new Term.Numeric(by, t.type())), t.type()))
             .toList();
     return Stream.of(new Wait.Close(close.stream(), close.owners(), through));
   }

@@ -1,19 +1,19 @@
 package dev.tallymark.oracle;
 
-import java.util.function.Consumer;
-import dev.tallymark.seal.Cut;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import java.util.random.RandomGenerator;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.language.core.Schema;
-import dev.tallymark.analyzer.plan.Send;
 import java.util.Set;
 import java.util.SplittableRandom;
-import dev.tallymark.seal.Time;
-import dev.tallymark.engine.Values;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** One engine that sees every depot. */
 final class OneProcess implements Runner {

@@ -1,16 +1,16 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Values;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import dev.tallymark.engine.Engines;
-import dev.tallymark.engine.Engine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
 import java.util.random.RandomGenerator;
-import java.io.UncheckedIOException;
-import dev.tallymark.engine.Values;
 
 /** An engine that is run in small sips, and now and then replaced by its own saved state. */
 final class Pump {
@@ -25,8 +25,11 @@ final class Pump {
 
   Pump(Case subject, Plan plan, int stage, RandomGenerator random, Engine.Sink sink) {
     var statics = new LinkedHashMap<String, List<byte[]>>();
-    subject.statics().forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
-    this.setup = new Engine.Setup(plan.schema(), plan.stages().get(stage), statics, subject.since());
+    subject
+        .statics()
+        .forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
+    this.setup =
+        new Engine.Setup(plan.schema(), plan.stages().get(stage), statics, subject.since());
     this.sink = sink;
     this.random = random;
     fuel = List.of(1L, 7L, 100_000L).get(random.nextInt(3));

@@ -1,8 +1,8 @@
 package dev.tallymark.oracle;
 
 import dev.tallymark.analyzer.plan.Layout;
-import org.junit.jupiter.api.Test;
 import dev.tallymark.oracle.random.RandomCases;
+import org.junit.jupiter.api.Test;
 
 /** Random programs, facts and interleavings, held to every promise that {@link Judge} knows. */
 class RandomProgramsTest {

@@ -1,6 +1,5 @@
 package dev.tallymark.oracle;
 
-
 /** Something that runs a plan, and hands each answer to whom it was told. */
 interface Runner {
   /** Takes an event, and perhaps does some of the work that follows. */

@@ -1,6 +1,5 @@
 package dev.tallymark.oracle;
 
-
 /** A promise of LANGUAGE.md or of the engine's contract that a run broke. */
 final class Violation extends RuntimeException {
   enum Promise {

@@ -1,13 +1,13 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.seal.Cut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import dev.tallymark.seal.Cut;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import dev.tallymark.engine.Tuple;
 
 /** From one engine to another: it delays and reorders tuples, and repeats them much later. */
 final class Wire {
