@@ -13,7 +13,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Leash {
   private static final Logger LOG = LoggerFactory.getLogger(Leash.class);
-  private static final long SLICE = 100_000;
+
+  /** Well under a millisecond, which is how long one program can keep another waiting. */
+  private static final long SLICE = 8_000;
 
   private final long maxFuel;
   private final long maxBytes;

@@ -8,6 +8,7 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Packer;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Suspended;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class LogReader implements Outlink.Cursor {
   private static final int ENTRIES_A_TURN = 512;
 
-  /** Programs further than this behind the first are a backfill, and give way to it. */
-  private static final int BACKFILL_ENTRIES = 16;
+  /** Programs further than this behind the log are a backfill, which gives way to the others. */
+  private static final int BACKFILL_ENTRIES = 64;
 
   /** Without closes, a seal still tells the twin how much it need not ask for again. */
   private static final long POSITION_SEAL_MILLIS = 2_000;
@@ -57,11 +58,15 @@ final class LogReader implements Outlink.Cursor {
   @Override
   public void fill(Outflow flow, long now) {
     var packer = new Packer(body -> flow.send(body, now));
+    Pace pace = Pace.decode(flow.terms());
     int entries = 0;
     Long position = programsAt.lowerKey(log.length());
     while (position != null && entries < ENTRIES_A_TURN) {
-      boolean backfill = programsAt.lastKey() - position > BACKFILL_ENTRIES;
-      if ((backfill ? flow.hasRoomToSpare() : flow.hasRoom()) && step(position, flow, packer)) {
+      boolean room =
+          isBackfill(position) && position < programsAt.lastKey()
+              ? flow.hasRoomToSpare()
+              : flow.hasRoom();
+      if (room && step(position, flow, pace, packer)) {
         entries++;
         position = programsAt.lowerKey(Math.min(position + 2, log.length()));
       } else {
@@ -76,12 +81,14 @@ final class LogReader implements Outlink.Cursor {
   }
 
   /** Takes the programs at a position past its entry, as many as can go. */
-  private boolean step(long position, Outflow flow, Packer packer) {
+  private boolean step(long position, Outflow flow, Pace pace, Packer packer) {
     boolean any = false;
     for (long program : requireNonNull(programsAt.remove(position))) {
       Part part = parts.get(program);
       Optional<Derivation> derived =
-          part != null && flow.hasRoom() ? part.at(position) : Optional.empty();
+          part != null && flow.hasRoom() && allows(pace, program, position)
+              ? part.at(position)
+              : Optional.empty();
       derived.ifPresent(derivation -> derivation.toShard(shard).forEach(packer::addAll));
       place(program, derived.isPresent() ? position + 1 : position);
       any |= derived.isPresent();
@@ -89,6 +96,16 @@ final class LogReader implements Outlink.Cursor {
     moved |= any;
     passedPromise |= any && !(log.read(position) instanceof Entry.Facts);
     return any;
+  }
+
+  private boolean isBackfill(long position) {
+    return log.length() - position > BACKFILL_ENTRIES;
+  }
+
+  private boolean allows(Pace pace, long program, long position) {
+    Long limit = pace.limits().get(program);
+    return !pace.held().contains(program)
+        && (limit == null || !isBackfill(position) || log.prefix(position).horizon() < limit);
   }
 
   private void place(long program, long position) {
@@ -104,17 +121,16 @@ final class LogReader implements Outlink.Cursor {
         part.suspended().ifPresent(reason -> suspended.add(new Suspended(program, reason)));
       }
     }
-    boolean current =
-        programsAt.headMap(log.length()).values().stream()
-            .flatMap(List::stream)
-            .noneMatch(this::runs);
+    boolean current = runningBefore(log.length()).isEmpty();
+    List<Long> backfilling = runningBefore(log.length() - BACKFILL_ENTRIES);
     if (sealed == null
         || passedPromise
         || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
         || (current && !sealed.current())
+        || !backfilling.equals(sealed.backfilling())
         || !holding.equals(sealed.holding())
         || !suspended.equals(sealed.suspended())) {
-      sealed = new DepotClaim(coverage(), current, holding, suspended);
+      sealed = new DepotClaim(coverage(), current, backfilling, holding, suspended);
       sealedAt = now;
       moved = false;
       passedPromise = false;
@@ -122,8 +138,12 @@ final class LogReader implements Outlink.Cursor {
     }
   }
 
-  private boolean runs(long program) {
-    return parts.get(program) instanceof Part part && part.suspended().isEmpty();
+  private List<Long> runningBefore(long position) {
+    return programsAt.headMap(position).values().stream()
+        .flatMap(List::stream)
+        .filter(program -> parts.get(program) instanceof Part part && part.suspended().isEmpty())
+        .sorted()
+        .toList();
   }
 
   private Coverage coverage() {

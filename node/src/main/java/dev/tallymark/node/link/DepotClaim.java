@@ -8,11 +8,16 @@ import java.util.List;
  * What a depot's seal claims.
  *
  * @param current whether every program that the depot can run has reached the end of its log
+ * @param backfilling the programs that it runs and that are far behind the end of its log
  * @param holding what candidates that are pending at the depot itself wait for
  * @param suspended why the depot has stopped evaluating some programs
  */
 public record DepotClaim(
-    Coverage coverage, boolean current, List<Holding> holding, List<Suspended> suspended) {
+    Coverage coverage,
+    boolean current,
+    List<Long> backfilling,
+    List<Holding> holding,
+    List<Suspended> suspended) {
 
   public record Holding(long program, int stream, long needed) {}
 
@@ -20,6 +25,7 @@ public record DepotClaim(
     var out = new Out();
     coverage.write(out);
     return out.flag(current)
+        .list(backfilling, (program, o) -> o.natural(program))
         .list(holding, (h, o) -> o.natural(h.program).natural(h.stream).signed(h.needed))
         .list(suspended, Suspended::write)
         .toBytes();
@@ -30,6 +36,7 @@ public record DepotClaim(
     return new DepotClaim(
         Coverage.read(in),
         in.flag(),
+        in.list(In::natural),
         in.list(_ -> new Holding(in.natural(), in.index(), in.signed())),
         in.list(Suspended::read));
   }

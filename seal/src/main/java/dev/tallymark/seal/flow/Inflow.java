@@ -21,6 +21,11 @@ public final class Inflow {
 
     /** False to hold the sender back. */
     boolean hasRoom();
+
+    /** Anything finer that the sender should know of its room. */
+    default byte[] terms() {
+      return new byte[0];
+    }
   }
 
   private static final int MAX_WAITING_SEALS = 32;
@@ -88,7 +93,12 @@ public final class Inflow {
     bytesSinceAck = 0;
     wire.accept(
         new Reply.Ack(
-            name, acknowledged, serialInEffect, held.missing(knownSent), receiver.hasRoom()));
+            name,
+            acknowledged,
+            serialInEffect,
+            held.missing(knownSent),
+            receiver.hasRoom(),
+            receiver.terms()));
   }
 
   private boolean applySeals() {

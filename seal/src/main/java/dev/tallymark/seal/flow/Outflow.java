@@ -40,6 +40,7 @@ public final class Outflow {
   private long count;
   private long bytesInFlight;
   private boolean credit = true;
+  private byte[] terms = new byte[0];
 
   private Forward.@Nullable Seal unacknowledgedSeal;
   private long serial;
@@ -69,6 +70,11 @@ public final class Outflow {
     return hasRoom() && inFlight.size() < Held.WINDOW / 2 && bytesInFlight < WINDOW_BYTES / 2;
   }
 
+  /** The receiver's terms, as last heard. Empty if it has none. */
+  public byte[] terms() {
+    return terms;
+  }
+
   public void send(byte[] body, long now) {
     if (isSettled()) {
       askedAt = now;
@@ -91,6 +97,7 @@ public final class Outflow {
         ack.held() <= count && ack.serial() <= serial, "only what was sent is acknowledged");
     unanswered = 0;
     credit = ack.credit();
+    terms = ack.terms();
     if (unacknowledgedSeal != null && ack.serial() == serial) {
       unacknowledgedSeal = null;
       roundTrip = (3 * roundTrip + Math.min(now - sealedAt, MAX_RETRY_MILLIS / 2)) / 4;
@@ -133,7 +140,12 @@ public final class Outflow {
   }
 
   private boolean isSettled() {
-    return credit && unacknowledgedSeal == null && inFlight.isEmpty() && unsent.isEmpty();
+    // Terms may have come in an old acknowledgement, so a sender that has any keeps asking.
+    return credit
+        && terms.length == 0
+        && unacknowledgedSeal == null
+        && inFlight.isEmpty()
+        && unsent.isEmpty();
   }
 
   private boolean windowIsOpen() {

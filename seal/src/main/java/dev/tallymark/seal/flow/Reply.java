@@ -15,19 +15,22 @@ public sealed interface Reply {
    *
    * @param missing later messages that are known to have been sent, and are not held
    * @param credit whether more data is welcome
+   * @param terms which data is, if not all; the sender's owner reads them
    */
-  record Ack(FlowName flow, long held, long serial, List<Long> missing, boolean credit)
+  record Ack(
+      FlowName flow, long held, long serial, List<Long> missing, boolean credit, byte[] terms)
       implements Reply {}
 
   default void write(Out out) {
     switch (this) {
       case Open(long half, byte[] have) -> out.octet(0).fixed(half).bytes(have);
-      case Ack(var flow, long held, long serial, var missing, boolean credit) -> {
+      case Ack(var flow, long held, long serial, var missing, boolean credit, byte[] terms) -> {
         flow.write(out.octet(1));
         out.natural(held)
             .natural(serial)
             .list(missing, (number, o) -> o.natural(number))
-            .flag(credit);
+            .flag(credit)
+            .bytes(terms);
       }
     }
   }
@@ -36,7 +39,13 @@ public sealed interface Reply {
     return switch (in.octet()) {
       case 0 -> new Open(in.fixed(), in.bytes());
       case 1 ->
-          new Ack(FlowName.read(in), in.natural(), in.natural(), in.list(In::natural), in.flag());
+          new Ack(
+              FlowName.read(in),
+              in.natural(),
+              in.natural(),
+              in.list(In::natural),
+              in.flag(),
+              in.bytes());
       default -> throw new In.Malformed("not a receiver's message");
     };
   }

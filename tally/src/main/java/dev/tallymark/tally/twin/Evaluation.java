@@ -37,6 +37,7 @@ final class Evaluation {
   private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
   private long backlog;
+  private boolean rested;
 
   /** {@code saved} has a section for each stage, or is empty for a new program. */
   Evaluation(Planned planned, Outlet outlet, Iterator<InputStream> saved) throws IOException {
@@ -75,21 +76,33 @@ final class Evaluation {
     stages.values().forEach(stage -> stage.sealed(shard, finished));
   }
 
-  void advance(Cut fromDepots) {
-    stages.values().forEach(stage -> stage.advance(fromDepots));
+  void sealed(Cut fromDepots) {
+    stages.values().forEach(stage -> stage.sealed(fromDepots));
   }
 
   /** Works for a while, and says whether it has come to rest. */
   boolean work() {
     boolean done = true;
     for (TallyStage stage : stages.values()) {
-      done &= leash.run(stage.engine());
+      done &= stage.work(leash);
     }
     if (done) {
       leash.rest();
       backlog = 0;
     }
+    rested |= done;
     return done;
+  }
+
+  /** Whether it has been at rest since this was last asked. */
+  boolean hasRested() {
+    boolean since = rested;
+    rested = false;
+    return since;
+  }
+
+  long stateBytes() {
+    return stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }
 
   /** The tuples taken since it was last at rest. */

@@ -10,6 +10,7 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Suspended;
@@ -20,9 +21,11 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.flow.Forward;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +39,6 @@ final class Frontier {
     void take(List<Item> items);
 
     void moved();
-
-    boolean hasRoom();
   }
 
   /** A depot that has been silent this long does not keep a node from serving what it has. */
@@ -54,6 +55,8 @@ final class Frontier {
   private Fleet fleet;
   private @Nullable Roster roster;
   private @Nullable Cut usualCut;
+  private byte[] terms = Pace.FREE.encode();
+  private int backfilling;
 
   Frontier(Host host, int shard, Genesis genesis, Receiver receiver) {
     this.host = host;
@@ -152,8 +155,33 @@ final class Frontier {
         .allMatch(source -> source.current || source.link().silentMillis() > PATIENCE_MILLIS);
   }
 
-  void resume() {
-    sources.values().forEach(source -> source.link().resume());
+  boolean isPaced() {
+    return terms.length > 0;
+  }
+
+  boolean isBackfilling() {
+    return backfilling > 0;
+  }
+
+  /** The earliest close among the depots that are heard, and are far behind for this program. */
+  OptionalLong slowestBackfill(long program) {
+    return sources.values().stream()
+        .filter(
+            source ->
+                source.behind.contains(program) && source.link().silentMillis() <= PATIENCE_MILLIS)
+        .mapToLong(source -> source.coverage.of(program).horizon())
+        .min();
+  }
+
+  /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
+  void setPace(Pace pace) {
+    byte[] newer = pace.encode();
+    if (!Arrays.equals(newer, terms)) {
+      terms = newer;
+      sources.values().stream()
+          .filter(source -> source.restrained)
+          .forEach(source -> source.link().resume());
+    }
   }
 
   void stop() {
@@ -193,6 +221,8 @@ final class Frontier {
     final String depot;
     Coverage coverage = Coverage.nothing();
     boolean current;
+    boolean restrained;
+    List<Long> behind = List.of();
     List<DepotClaim.Holding> holding = List.of();
     List<Suspended> suspended = List.of();
     private @Nullable Inlink link;
@@ -243,6 +273,8 @@ final class Frontier {
       }
       coverage = claim.coverage();
       current |= claim.current();
+      backfilling += claim.backfilling().size() - behind.size();
+      behind = claim.backfilling();
       holding = claim.holding();
       suspended = claim.suspended();
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
@@ -258,7 +290,13 @@ final class Frontier {
 
     @Override
     public boolean hasRoom() {
-      return receiver.hasRoom();
+      return true;
+    }
+
+    @Override
+    public byte[] terms() {
+      restrained = terms.length > 0;
+      return terms;
     }
   }
 }

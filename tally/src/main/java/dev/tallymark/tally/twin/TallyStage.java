@@ -1,7 +1,10 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.tally.exchange.Finished;
@@ -17,9 +20,12 @@ final class TallyStage {
   private final Engine engine;
   private final Map<Feeder, Optional<Cut>> feeders = new LinkedHashMap<>();
   private @Nullable Cut depots;
+  private boolean news;
+  private Optional<Cut> given;
 
   TallyStage(Planned planned, int number, Engine engine) {
     this.engine = engine;
+    given = engine.finished();
     for (int earlier = 1; earlier < number; earlier++) {
       if (planned.plan().stages().get(earlier).sends().stream()
           .anyMatch(send -> targetOf(send) == number)) {
@@ -49,17 +55,34 @@ final class TallyStage {
     Optional<Cut> known = feeders.get(feeder);
     if (known != null && known.filter(cut -> cut.includes(finished.cut())).isEmpty()) {
       feeders.put(feeder, Optional.of(finished.cut()));
-      depots = null;
+      news = true;
     }
   }
 
-  /** Gives the engine the cut that all its senders have reached, if there is news of one. */
   @SuppressWarnings("ReferenceEquality") // A new object is the news; comparing would cost as much.
-  void advance(Cut fromDepots) {
-    if (fromDepots != depots && feeders.values().stream().allMatch(Optional::isPresent)) {
-      depots = fromDepots;
-      engine.advance(
-          feeders.values().stream().flatMap(Optional::stream).reduce(fromDepots, Cut::meet));
+  void sealed(Cut fromDepots) {
+    news |= fromDepots != depots;
+    depots = fromDepots;
+  }
+
+  /**
+   * Works for a while, and says whether it has come to rest. The engine is given one cut at a time,
+   * so a busy one skips those that were overtaken meanwhile.
+   */
+  boolean work(Leash leash) {
+    if (isDue() && engine.finished().equals(given)) {
+      news = false;
+      given =
+          Optional.of(
+              feeders.values().stream()
+                  .flatMap(Optional::stream)
+                  .reduce(requireNonNull(depots), Cut::meet));
+      engine.advance(given.get());
     }
+    return leash.run(engine) && !isDue();
+  }
+
+  private boolean isDue() {
+    return news && depots != null && feeders.values().stream().allMatch(Optional::isPresent);
   }
 }

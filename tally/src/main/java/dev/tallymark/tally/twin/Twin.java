@@ -56,8 +56,11 @@ public final class Twin {
   /** The time between checkpoints, as a multiple of the time that the last one took. */
   private static final long CHECKPOINT_REST = 50;
 
-  /** Tuples that the engines have yet to work through, beyond which senders get no credit. */
-  private static final long MAX_BACKLOG = 200_000;
+  /** A change of pace is a message to every depot that waits. */
+  private static final long PACE_MILLIS = 20;
+
+  /** Tuples that the engines have yet to work through, beyond which other shards get no credit. */
+  private static final long MAX_BACKLOG = 2_000_000;
 
   private final Host host;
   private final int shard;
@@ -71,6 +74,8 @@ public final class Twin {
   private final Blob checkpoint;
   private final Alarm turn;
   private final Alarm heartbeat;
+  private final Pacer pacer;
+  private final Alarm pacing;
 
   // Engines send into this, so that a failing disk is never taken for a failing program.
   private final List<Runnable> leaving = new ArrayList<>();
@@ -93,6 +98,8 @@ public final class Twin {
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
     frontier = new Frontier(host, shard, genesis, new FromDepots());
+    pacer = new Pacer(frontier);
+    pacing = new Alarm(host.clock(), this::pace);
     inbox = new Inbox(host, shard, new FromShards());
     evaluations = new Evaluations(plans, (planned, item) -> leaving.add(() -> send(planned, item)));
     checkpoint = new Blob(host.disk(), keyOf(shard));
@@ -173,6 +180,7 @@ public final class Twin {
   public void stop() {
     turn.stop();
     heartbeat.stop();
+    pacing.stop();
     frontier.stop();
     inbox.listenTo(List.of());
     outboxes().forEach(outbox -> outbox.serve(List.of()));
@@ -184,7 +192,7 @@ public final class Twin {
       cutDue = now() + CUT_MILLIS;
       evaluations
           .all()
-          .forEach(evaluation -> evaluation.advance(frontier.cutOf(evaluation.program().id())));
+          .forEach(evaluation -> evaluation.sealed(frontier.cutOf(evaluation.program().id())));
       notary.retry();
     }
     boolean atRest = evaluations.work();
@@ -202,8 +210,10 @@ public final class Twin {
     }
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
       congested = false;
-      frontier.resume();
       inbox.resume();
+    }
+    if (!atRest || frontier.isBackfilling() || frontier.isPaced()) {
+      pacing.within(PACE_MILLIS);
     }
     if (!atRest || sealsMoved) {
       turn.by(atRest ? cutDue : now());
@@ -239,7 +249,13 @@ public final class Twin {
 
   private void reorder() {
     List<Long> running = evaluations.ids();
-    programs.stream().filter(program -> !running.contains(program)).forEach(notary::forget);
+    programs.stream()
+        .filter(program -> !running.contains(program))
+        .forEach(
+            program -> {
+              notary.forget(program);
+              pacer.forget(program);
+            });
     caughtUp &= programs.containsAll(running);
     programs = running;
     frontier.follow(fleet, programs);
@@ -290,9 +306,8 @@ public final class Twin {
     turn.by(cutDue);
   }
 
-  private boolean hasRoom() {
-    congested |= evaluations.backlog() >= MAX_BACKLOG;
-    return !congested;
+  private void pace() {
+    frontier.setPace(pacer.paceFor(evaluations.all(), now()));
   }
 
   private long now() {
@@ -314,11 +329,6 @@ public final class Twin {
       unsaved = true;
       Twin.this.moved();
     }
-
-    @Override
-    public boolean hasRoom() {
-      return Twin.this.hasRoom();
-    }
   }
 
   private final class FromShards implements Inbox.Receiver {
@@ -335,7 +345,8 @@ public final class Twin {
 
     @Override
     public boolean hasRoom() {
-      return Twin.this.hasRoom();
+      congested |= evaluations.backlog() >= MAX_BACKLOG;
+      return !congested;
     }
   }
 }

@@ -1,0 +1,118 @@
+package dev.tallymark.depot.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Pace;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.flow.FlowName;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.seal.flow.Outflow;
+import dev.tallymark.seal.flow.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class LogReaderTest {
+  private static final Schema SCHEMA =
+      Language.schema(new Source("schema", ".stream s(depot: symbol owner, at: time clock)"))
+          .orElseThrow();
+  private static final Genesis GENESIS = SmallFleet.genesis(SCHEMA, 1, 0, 1, 1);
+  private static final FlowName FLOW = new FlowName(1, 2);
+  private static final int CLOSES = 200;
+
+  private final List<Forward> wire = new ArrayList<>();
+  private final Outflow flow = new Outflow(FLOW, wire::add);
+  private final Map<Long, Part> parts = new TreeMap<>(Map.of(1L, part(1), 2L, part(2)));
+  private final LogReader reader =
+      new LogReader(
+          new Ticking(), parts, 0, new Order(List.of(1L, 2L), Coverage.nothing()), () -> {});
+
+  @Test
+  void aProgramThatIsHeldStaysBehindAndTheOthersAreSealed() {
+    DepotClaim claim = fill(new Pace(List.of(2L), new TreeMap<>()));
+    assertThat(claim.coverage().of(1).horizon()).isEqualTo(CLOSES);
+    assertThat(claim.coverage().of(2).position()).isZero();
+    assertThat(claim.backfilling()).containsExactly(2L);
+
+    claim = fill(Pace.FREE);
+    assertThat(claim.coverage().exceptions()).isEmpty();
+    assertThat(claim.coverage().usual().horizon()).isEqualTo(CLOSES);
+  }
+
+  @Test
+  void aBackfillStopsAtItsLimit() {
+    DepotClaim claim = fill(new Pace(List.of(), new TreeMap<>(Map.of(2L, 50L))));
+    assertThat(claim.coverage().of(1).horizon()).isEqualTo(CLOSES);
+    assertThat(claim.coverage().of(2).horizon()).isEqualTo(50);
+  }
+
+  @Test
+  void aLimitDoesNotHoldBackAProgramThatIsNearlyLive() {
+    assertThat(
+            fill(new Pace(List.of(), new TreeMap<>(Map.of(2L, CLOSES - 5L))))
+                .coverage()
+                .of(2)
+                .horizon())
+        .isEqualTo(CLOSES);
+  }
+
+  private DepotClaim fill(Pace pace) {
+    flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, pace.encode()), 0);
+    reader.fill(flow, 0);
+    return DepotClaim.decode(((Forward.Seal) wire.getLast()).claim());
+  }
+
+  private static Part part(long id) {
+    String source = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
+    return new StatelessPart(
+        Planned.of(new Deployment(id, "p" + id, source, 0), GENESIS), new Ticking());
+  }
+
+  /** For each time from 1 on, a fact and then a close. */
+  private record Ticking() implements CommittedLog {
+    @Override
+    public boolean leads() {
+      return true;
+    }
+
+    @Override
+    public long length() {
+      return 2 * CLOSES;
+    }
+
+    @Override
+    public Entry read(long position) {
+      long time = position / 2 + 1;
+      return position % 2 == 0
+          ? new Entry.Facts(0, List.of(Values.encode(List.of("d000", time))))
+          : new Entry.Close(marks(time));
+    }
+
+    @Override
+    public Prefix prefix(long position) {
+      return new Prefix(position, position, marks(position / 2), position / 2, List.of());
+    }
+
+    @Override
+    public void watch(Runnable watcher) {}
+
+    private static List<Mark> marks(long time) {
+      return List.of(new Mark(time, time), new Mark(time, 0));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A twin's terms for the programs that it cannot take at full speed. They slow those programs
+ * alone: the depot leaves them where they are in its log, and seals the others past them (I6).
+ *
+ * @param held programs that have more than they can work through
+ * @param limits for programs that are far behind the log, the close at which to stop. A depot that
+ *     ran ahead of the others would fill the twin with tuples that it cannot yet forget.
+ */
+public record Pace(List<Long> held, SortedMap<Long, Long> limits) {
+  public static final Pace FREE = new Pace(List.of(), Collections.emptySortedMap());
+
+  public byte[] encode() {
+    return equals(FREE)
+        ? new byte[0]
+        : new Out()
+            .list(held, (program, out) -> out.natural(program))
+            .list(
+                limits.entrySet(),
+                (limit, out) -> out.natural(limit.getKey()).signed(limit.getValue()))
+            .toBytes();
+  }
+
+  public static Pace decode(byte[] terms) {
+    if (terms.length == 0) {
+      return FREE;
+    }
+    var in = new In(terms);
+    var pace = new Pace(in.list(In::natural), new TreeMap<>());
+    for (int left = in.index(); left > 0; left--) {
+      pace.limits.put(in.natural(), in.signed());
+    }
+    return pace;
+  }
+}

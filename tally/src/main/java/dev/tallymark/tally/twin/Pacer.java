@@ -1,0 +1,62 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.Pace;
+import dev.tallymark.seal.Time;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Decides how fast the depots may send for each program. It affects time and memory, never answers.
+ */
+final class Pacer {
+  /** Tuples that a program has yet to work through. */
+  private static final long MAX_BACKLOG = 100_000;
+
+  private static final long MAX_BUSY_MILLIS = 1_000;
+
+  /** A backfill that takes less than this may run as it likes, which saves many round trips. */
+  private static final long SMALL_STATE_BYTES = 16 << 20;
+
+  /** How far a depot's backfill may run ahead of the slowest, in event time. */
+  private static final long LEAD_MILLIS = 120_000;
+
+  private final Frontier frontier;
+  private final Map<Long, Long> busySince = new HashMap<>();
+  private final Set<Long> held = new TreeSet<>();
+
+  Pacer(Frontier frontier) {
+    this.frontier = frontier;
+  }
+
+  Pace paceFor(Collection<Evaluation> evaluations, long now) {
+    var limits = new TreeMap<Long, Long>();
+    for (Evaluation evaluation : evaluations) {
+      long program = evaluation.program().id();
+      if (evaluation.hasRested()) {
+        forget(program);
+      } else if (now - busySince.computeIfAbsent(program, _ -> now) > MAX_BUSY_MILLIS
+          || evaluation.backlog() > MAX_BACKLOG) {
+        held.add(program);
+      }
+      if (frontier.isBackfilling() && evaluation.stateBytes() > SMALL_STATE_BYTES) {
+        frontier
+            .slowestBackfill(program)
+            .ifPresent(
+                horizon ->
+                    limits.put(
+                        program, Math.min(horizon, Time.FOR_EVER - LEAD_MILLIS) + LEAD_MILLIS));
+      }
+    }
+    return new Pace(List.copyOf(held), limits);
+  }
+
+  void forget(long program) {
+    busySince.remove(program);
+    held.remove(program);
+  }
+}
