@@ -1,0 +1,48 @@
+package dev.tallymark.analyzer.place;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallymark.analyzer.plan.Table;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.analyzer.PlanText;
+import dev.tallymark.analyzer.Plans;
+
+class LifetimesTest {
+  private static String lifetime(String example, int stage, String relation) {
+    Table table = Plans.table(Plans.example(example, Plans.SHARDED), stage, relation);
+    return PlanText.of(table.complete()) + " " + PlanText.of(table.spent());
+  }
+
+  @Test
+  void aWitnessGoesAsSoonAsNoCandidateThatItCancelsCanArrive() {
+    assertThat(lifetime("missing", 1, "scan/parcel,at"))
+        .isEqualTo("[scan at all through at] [scan at all through at - 1ms]");
+  }
+
+  @Test
+  void aCandidateIsRememberedOnlyUntilItsOwnDepotHasClosed() {
+    assertThat(lifetime("missing", 1, "missing/candidates"))
+        .isEqualTo("[scan at depot through at] []");
+  }
+
+  @Test
+  void aWitnessOutlastsTheCandidatesThatStillWaitAtAnEarlierPoint() {
+    assertThat(lifetime("missing_unless_contained", 2, "scan/parcel,at"))
+        .contains("scan at all through at + 24h - 1ms");
+  }
+
+  @Test
+  void whatIsCountedStaysUntilItsWindowIsDecided() {
+    assertThat(lifetime("worst_depot", 2, "missing"))
+        .endsWith("] [scan at all through bucket(hour, 1h) + 25h - 1ms]");
+  }
+
+  @Test
+  void aPageStaysForTheHourThatItSilences() {
+    assertThat(lifetime("page_once", 0, "page")).endsWith("[scan at depot through at + 1h]");
+  }
+
+  @Test
+  void whatNoTimeBoundsStaysForEver() {
+    assertThat(lifetime("reached", 1, "reached")).endsWith("[dispatch at all for ever]");
+  }
+}

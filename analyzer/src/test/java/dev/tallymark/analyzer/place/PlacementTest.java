@@ -1,0 +1,119 @@
+package dev.tallymark.analyzer.place;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Rule;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.explain.Analyzed;
+
+class PlacementTest {
+  private static Plan plan(String rules) {
+    return Plans.plan(".decl r(p: symbol) .output r " + rules, Plans.SHARDED);
+  }
+
+  private static Plan example(String name) {
+    return Plans.example(name, Plans.SHARDED);
+  }
+
+  @Test
+  void whatOneDepotCanDecideSendsOnlyItsResults() {
+    assertThat(Plans.sends(example("page_once"), 0))
+        .containsExactly("page(depot, at) to 1 by [depot]");
+    assertThat(Plans.steps(example("page_once"), 1)).isEmpty();
+  }
+
+  @Test
+  void atomsMeetAtADepotOnlyIfTheyShareItsName() {
+    String join = "r(p) :- scan{parcel: p, depot: d}, customs{parcel: p, depot: e}%s.";
+    assertThat(Plans.steps(plan(join.formatted(", d = e")), 1)).isEmpty();
+    assertThat(Plans.steps(plan(join.formatted("")), 1)).hasSize(1);
+  }
+
+  @Test
+  void missingSendsEachScanOnce() {
+    Plan plan = example("missing");
+    assertThat(Plans.steps(plan, 0))
+        .satisfiesExactlyInAnyOrder(
+            candidate -> assertThat(candidate).endsWith("!= \"delivered\"."),
+            witness -> assertThat(witness).endsWith(" = \"delivered\"."));
+    assertThat(Plans.sends(plan, 0))
+        .containsExactly(
+            "missing/candidates(parcel, depot, at) to 1 by [parcel]",
+            "scan/parcel,at(parcel, at) to 1 by [parcel]");
+  }
+
+  @Test
+  void aWitnessThatGoesElsewhereTooIsSentInFull() {
+    assertThat(Plans.steps(example("missing_unless_contained"), 0))
+        .contains("join scan/parcel,at(p, u) :- scan(p, _, u, _, _, _, _).");
+  }
+
+  @Test
+  void aShardDerivesWhatFollowsFromTuplesThatItGetsAnyway() {
+    assertThat(Plans.sends(example("late_per_route"), 0))
+        .containsExactly("late(parcel, route, hour) to 1 by [route]");
+  }
+
+  @Test
+  void recursionPivotsOnAColumnThatItKeeps() {
+    assertThat(Plans.sends(example("reached"), 0))
+        .containsExactly("reached/step(parcel, from, hub) to 1 by [parcel]");
+  }
+
+  @Test
+  void recursionWithoutSuchAColumnIsGathered() {
+    assertThat(Plans.sends(example("missing_unless_contained"), 0))
+        .contains(
+            "inside(item, container, from, linked) to 2 by []",
+            "packed/item,container,at(item, container, at) to 2 by []");
+  }
+
+  @Test
+  void candidatesFromTicksGoToTheirWitnesses() {
+    Plan plan = example("no_deliveries");
+    assertThat(Plans.sends(plan, 0)).containsExactly("scan/at,name(at, name) to 2 by [name]");
+    assertThat(Plans.sends(plan, 1))
+        .containsExactly("no_deliveries/candidates/routed(name, at) to 2 by [name]");
+  }
+
+  @Test
+  void witnessesGoToEveryShardThatHasAStaticCandidate() {
+    assertThat(Plans.sends(plan("r(d) :- region(d, _), !{ customs{depot: d, at: t}, t < 9 }."), 0))
+        .containsExactly("customs/depot(depot) to all of 1");
+  }
+
+  @Test
+  void aRelationUnderTwoKeysHasTwoNames() {
+    Plan plan =
+        plan(
+            """
+            .decl in(i: symbol, c: symbol) in(i, c) :- packed{item: i, container: c}.
+            r(c) :- in(i, c), in(c, o), i != o.
+            """);
+    assertThat(Plans.sends(plan, 0))
+        .containsExactly("in(i, c) to 1 by [c]", "in/routed(i, c) to 1 by [i]");
+  }
+
+  @Test
+  void aSummaryIsBroadcastRatherThanAStreamGathered() {
+    Plan plan =
+        plan(
+            """
+            .decl load(w: time, n: number)
+            load(w, n) :- tick(1h, w), n = count : { customs{at: t}, bucket(t, 1h) = w }.
+            r(p) :- load(w, n), n > 9, dispatch{parcel: p, at: t}, w <= t, t < w + 1h.
+            """);
+    assertThat(Plans.sends(plan, 2)).containsExactly("load(w, n) to all of 3");
+    assertThat(Plans.sends(plan, 0)).noneMatch(send -> send.endsWith("by []"));
+  }
+
+  @Test
+  void saysWhereARuleRuns() {
+    List<Rule> rules = Analyzed.program(Analyzed.example("missing").text()).rules();
+    Plan plan = Plans.plan(Analyzed.example("missing").text(), Plans.SHARDED);
+    assertThat(Whereabouts.of(plan, rules.getFirst()))
+        .containsExactly("at each depot", "on a shard, by parcel");
+  }
+}
