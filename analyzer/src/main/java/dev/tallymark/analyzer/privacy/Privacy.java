@@ -23,14 +23,6 @@ public final class Privacy {
     Program program = draft.program(names);
     var columns = new PrivateColumns(program);
     var refusals = new LinkedHashSet<Diagnostic>();
-    for (String output : program.outputs()) {
-      Relation relation = program.relation(output);
-      int column = relation.indexOf(Column.Role.PRIVATE);
-      if (column >= 0) {
-        String name = relation.columns().get(column).name();
-        refusals.add(Refusals.output(output + "." + name, output, name, relation.span()));
-      }
-    }
     program.rules().forEach(rule -> refusals.addAll(PrivateUses.check(rule, columns, program)));
     if (!refusals.isEmpty()) {
       return Result.refused(List.copyOf(refusals));

@@ -43,6 +43,6 @@ class LifetimesTest {
 
   @Test
   void whatNoTimeBoundsStaysForEver() {
-    assertThat(lifetime("reached", 1, "reached")).endsWith("[dispatch at all for ever]");
+    assertThat(lifetime("reached", 1, "reached")).isEqualTo("[dispatch at all for ever] [dispatch at hub for ever]");
   }
 }

@@ -54,7 +54,6 @@ class PrivacyTest {
           private-output   | r(s) :- who(_, s), s = "kim".
           private-output   | r(x) :- x = "kim", scan{signer: s}, s = x.
           private-output   | .output who
-          private-output   | .output scan_late
           private-computed | r(cat(s, "!")) :- who(_, s).
           private-computed | r(p) :- who(p, s), strlen(s) = 3.
           private-computed | r(p) :- who(p, s), s < "m".

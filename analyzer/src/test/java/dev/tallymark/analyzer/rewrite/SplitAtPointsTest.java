@@ -42,7 +42,7 @@ class SplitAtPointsTest {
   void anAtomOnAResultIsJoinedAfterTheAggregate() {
     assertThat(steps("r(q) :- sent(p, _, t), m = max u : { sent(p, _, u), u < t }, sent(q, _, m)."))
         .contains("join r/candidates(p, t) :- sent(p, _, t).")
-        .anyMatch(step -> step.startsWith("join r(q) :- r/passed(max), sent(q, _, m)"));
+        .anyMatch(step -> step.startsWith("join r(q) :- r/passed(m), sent(q, _, m)"));
   }
 
   @Test

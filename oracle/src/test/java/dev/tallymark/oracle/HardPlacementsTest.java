@@ -1,0 +1,43 @@
+package dev.tallymark.oracle;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.io.InputStream;
+import dev.tallymark.analyzer.plan.Plan;
+import java.util.stream.Stream;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.oracle.random.RandomCases;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Programs written to reach each corner of the planner, which random ones seldom do. */
+class HardPlacementsTest {
+  private static final int SEEDS = Integer.getInteger("tallymark.cases", 12);
+
+  static Stream<Named<String>> programs() throws IOException {
+    try (InputStream in = HardPlacementsTest.class.getResourceAsStream("/hard-placements.dl")) {
+      return Stream.of(new String(requireNonNull(in).readAllBytes(), UTF_8).split("\n\n"))
+          .map(program -> Named.of(program.lines().findFirst().orElseThrow(), program));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("programs")
+  void keepsEveryPromiseOnAnyNumberOfShards(String program) {
+    int answers = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Case subject = RandomCases.around(program, seed);
+      Layout layout = seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4);
+      Plan plan = Judge.compile(subject, layout).orElseThrow();
+      try {
+        answers += Judge.check(subject, plan, layout, seed).size();
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed %d, %s: %s".formatted(seed, layout, failure), failure);
+      }
+    }
+    assertThat(answers).as("answers over all seeds").isPositive();
+  }
+}
