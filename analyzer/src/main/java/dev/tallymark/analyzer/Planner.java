@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.rewrite.AlignWindows;
+import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -37,13 +39,13 @@ public final class Planner {
             .map(rule -> new Clause(rule, rule, analysis.strata().order(rule)))
             .map(UnifyEqualVariables::apply)
             .toList();
-    var written = new Draft(clauses, List.of(), Map.of());
-    return Result.of(written, files(program, layout))
+    Draft plain = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
+    // One process has no depots to work for it, but it refuses what a fleet would refuse.
+    return Result.of(PartialAggregates.apply(plain, analysis, names), files(program, layout))
         .then(draft -> Privacy.enforce(draft, names))
         .then(
-            confined -> {
-              // One process has no depot to leave, so it is spared the work of confining.
-              Draft draft = layout instanceof Layout.OneProcess ? written : confined;
+            forDepots -> {
+              Draft draft = layout instanceof Layout.OneProcess ? plain : forDepots;
               return LeakCheck.check(plan(draft, analysis, layout, names));
             });
   }

@@ -54,6 +54,7 @@ final class ConfinePrivateValues {
   static Result<Draft> apply(Draft draft, PrivateColumns columns, Homes homes, Namespace names) {
     var pass = new ConfinePrivateValues(homes, names);
     pass.ranks.addAll(draft.ranks());
+    pass.written.putAll(draft.written());
     for (Clause clause : draft.clauses()) {
       Rule rule = clause.rule();
       if (homes.local(rule.body())) {
@@ -122,7 +123,9 @@ final class ConfinePrivateValues {
           Points.counted(point).isEmpty()
               ? Points.with(point, body)
               : Points.with(point, body, inner.counted);
-      written.put(confined, point);
+      if (!confined.equals(point)) {
+        written.put(confined, point);
+      }
       return confined;
     }
 

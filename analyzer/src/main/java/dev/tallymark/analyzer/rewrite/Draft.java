@@ -16,6 +16,12 @@ import java.util.stream.Stream;
 public record Draft(
     List<Clause> clauses, List<Step.Rank> ranks, Map<Literal.Point, Literal.Point> written) {
 
+  /** The point that the analyst wrote, however often it has been rewritten since. */
+  public Literal.Point asWritten(Literal.Point point) {
+    Literal.Point before = written.get(point);
+    return before == null ? point : asWritten(before);
+  }
+
   public Program program(Namespace names) {
     return names.program(
         Stream.concat(clauses.stream().map(Clause::rule), ranks.stream().map(Steps::asRule))

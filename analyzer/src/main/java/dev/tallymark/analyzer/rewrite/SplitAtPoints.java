@@ -69,7 +69,7 @@ public final class SplitAtPoints {
           last
               ? head
               : names.declare(clause.name("passed"), needed, clause.rule().body(), clause.span());
-      List<Wait> need = needs.need(draft.written().getOrDefault(point, point));
+      List<Wait> need = needs.need(draft.asWritten(point));
       steps.add(
           new Step.Decide(passed, candidate, point, List.copyOf(then), need, order(clause, point)));
       if (last) {

@@ -50,15 +50,16 @@ public final class StreamThresholds {
     return new Draft(done, pass.ranks, draft.written());
   }
 
-  /** Earlier rewrites change an aggregate's body and variables, but not its place. */
+  /** Earlier rewrites change an aggregate's body and variables, but not its place or its result. */
+  static boolean streams(Aggregate aggregate, Clause clause, Analysis analysis) {
+    return analysis.thresholds(clause.source()).stream()
+        .map(Threshold::aggregate)
+        .anyMatch(a -> a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()));
+  }
+
   private Optional<Aggregate> streaming(Clause clause) {
     for (Literal literal : clause.rule().body()) {
-      if (literal instanceof Aggregate aggregate
-          && analysis.thresholds(clause.source()).stream()
-              .map(Threshold::aggregate)
-              .anyMatch(
-                  a ->
-                      a.span().equals(aggregate.span()) && a.result().equals(aggregate.result()))) {
+      if (literal instanceof Aggregate aggregate && streams(aggregate, clause, analysis)) {
         return Optional.of(aggregate);
       }
     }

@@ -73,7 +73,7 @@ class PlacementTest {
   @Test
   void candidatesFromTicksGoToTheirWitnesses() {
     Plan plan = example("no_deliveries");
-    assertThat(Plans.sends(plan, 0)).containsExactly("scan/at,name(at, name) to 2 by [name]");
+    assertThat(Plans.sends(plan, 0)).containsExactly("scan/name,w(name, w) to 2 by [name]");
     assertThat(Plans.sends(plan, 1))
         .containsExactly("no_deliveries/candidates/routed(name, at) to 2 by [name]");
   }

@@ -42,13 +42,13 @@ class ProjectInputsTest {
   }
 
   @Test
-  void whatIsCountedStaysDistinctButWhatIsMaximizedNeedNot() {
-    String rule = "r(p) :- region(p, _), 3 = %s : { dispatch{parcel: p, at: t}, t < 9 }.";
-    assertThat(leaving(rule.formatted("count")))
+  void whatIsAveragedStaysDistinctButWhatIsMaximizedNeedNot() {
+    String rule = "r(p) :- region(p, _), %s : { dispatch{parcel: p, at: t}, t < 9 }.";
+    assertThat(leaving(rule.formatted("3.0 = mean t")))
         .singleElement()
         .asString()
         .contains("(parcel, depot, next, at)");
-    assertThat(leaving(rule.formatted("max t"))).singleElement().asString().contains("(parcel, at)");
+    assertThat(leaving(rule.formatted("3 = max t"))).singleElement().asString().contains("(parcel, at)");
   }
 
   @Test

@@ -1,0 +1,120 @@
+package dev.tallymark.analyzer.rewrite;
+
+import java.util.ArrayList;
+import dev.tallymark.language.core.Functor;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Map;
+import java.util.Optional;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Term.Variable;
+
+/**
+ * Turns {@code w <= t, t < w + 1h} into {@code w = bucket(t, 1h)} where {@code w} is known to be a
+ * whole hour. A fact then names its window by itself, so the window can be a key, and a depot can
+ * work on it without knowing the ticks.
+ */
+public final class AlignWindows {
+  private final Namespace names;
+  private final Map<Point, Point> written;
+
+  private AlignWindows(Draft draft, Namespace names) {
+    this.names = names;
+    this.written = new HashMap<>(draft.written());
+  }
+
+  public static Draft apply(Draft draft, Namespace names) {
+    var pass = new AlignWindows(draft, names);
+    List<Clause> clauses =
+        draft.clauses().stream()
+            .map(c -> c.part(c.rule().head(), pass.align(c.rule().body(), Map.of())))
+            .toList();
+    return new Draft(clauses, draft.ranks(), pass.written);
+  }
+
+  /** {@code around} has the period of each outer variable that is a multiple of one. */
+  private List<Literal> align(List<Literal> body, Map<Variable, Long> around) {
+    var periods = new LinkedHashMap<>(around);
+    body.forEach(literal -> notePeriod(literal, periods));
+    var aligned = new ArrayList<Literal>();
+    for (Literal literal : body) {
+      aligned.add(literal instanceof Point point ? align(point, periods) : literal);
+    }
+    periods.forEach((start, period) -> alignTo(start, period, aligned));
+    return aligned;
+  }
+
+  private Point align(Point point, Map<Variable, Long> periods) {
+    Point aligned = Points.with(point, align(point.body(), periods));
+    if (!aligned.equals(point)) {
+      written.put(aligned, point);
+    }
+    return aligned;
+  }
+
+  private void notePeriod(Literal literal, Map<Variable, Long> periods) {
+    if (literal instanceof Literal.Atom atom
+        && names.relation(atom.relation()).kind() instanceof Relation.Tick(long period)
+        && atom.arguments().getFirst() instanceof Variable start) {
+      periods.put(start, period);
+    } else if (literal instanceof Comparison(var operator, Variable start, Term.Call call, _)
+        && operator == Literal.Operator.EQUAL
+        && call.functor() == Functor.BUCKET
+        && call.arguments().getLast() instanceof Term.Numeric(long period, _)
+        && period > 0) {
+      periods.put(start, period);
+    }
+  }
+
+  private static void alignTo(Variable start, long period, List<Literal> body) {
+    Term length = new Term.Numeric(period, start.type());
+    Term end = new Term.Call(Functor.ADD, List.of(start, length), start.type());
+    for (Literal.Atom atom : Literals.atoms(body)) {
+      for (Term time : atom.arguments()) {
+        if (time instanceof Variable && time.type() == Type.TIME && !time.equals(start)) {
+          Optional<Literal> from = stating(slack(start, time, false), body);
+          Optional<Literal> until = stating(slack(time, end, true), body);
+          if (from.isPresent() && until.isPresent()) {
+            Term bucket = new Term.Call(Functor.BUCKET, List.of(time, length), time.type());
+            body.remove(until.get());
+            body.set(
+                body.indexOf(from.get()),
+                new Comparison(Literal.Operator.EQUAL, start, bucket, from.get().span()));
+          }
+        }
+      }
+    }
+  }
+
+  /** The comparison that says no more and no less than that this is not negative. */
+  private static Optional<Literal> stating(Linear slack, List<Literal> body) {
+    return body.stream().filter(literal -> slack(literal).equals(Optional.of(slack))).findFirst();
+  }
+
+  private static Optional<Linear> slack(Literal literal) {
+    if (!(literal instanceof Comparison(var operator, var left, var right, _))
+        || !Linear.isInteger(left.type())) {
+      return Optional.empty();
+    }
+    return switch (operator) {
+      case LESS -> Optional.of(slack(left, right, true));
+      case LESS_OR_EQUAL -> Optional.of(slack(left, right, false));
+      case GREATER -> Optional.of(slack(right, left, true));
+      case GREATER_OR_EQUAL -> Optional.of(slack(right, left, false));
+      default -> Optional.empty();
+    };
+  }
+
+  private static Linear slack(Term low, Term high, boolean strictly) {
+    Linear gap = Linear.of(new Term.Numeric(strictly ? 1 : 0, Type.NUMBER));
+    return Linear.of(high).minus(Linear.of(low)).minus(gap);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tallymark.analyzer.rewrite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallymark.analyzer.plan.Plan;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.analyzer.Plans;
+
+class PartialAggregatesTest {
+  private static Plan plan(String test) {
+    return Plans.plan(
+        ".decl r(x: symbol, w: time) .output r r(x, w) :- region(_, x), tick(1h, w), " + test + ".",
+        Plans.SHARDED);
+  }
+
+  private static boolean splits(String test) {
+    return Plans.sends(plan(test), 0).stream().anyMatch(send -> send.startsWith("r/share"));
+  }
+
+  @Test
+  void aDepotSendsOneNumberForEachWindow() {
+    Plan plan = plan("9 > count : { region(d, x), scan{depot: d, parcel: p, at: t}, w <= t, t < w + 1h }");
+    assertThat(Plans.sends(plan, 0))
+        .containsExactly("r/share(name, w, depot, count) to 2 by [name]");
+    assertThat(Plans.steps(plan, 0))
+        .anyMatch(step -> step.contains("after [scan at d through"));
+    assertThat(Plans.steps(plan, 2))
+        .singleElement()
+        .asString()
+        .contains("sum count : { r/share(", "region(", "through w + 1h - 1ms]");
+  }
+
+  @Test
+  void sumsOfWholeNumbersAddUpButMeansDoNot() {
+    assertThat(splits("9 = sum t : { scan{at: t}, bucket(t, 1h) = w }")).isTrue();
+    assertThat(splits("9.0 = mean t : { scan{at: t}, bucket(t, 1h) = w }")).isFalse();
+  }
+
+  @Test
+  void whatTwoDepotsCouldBothCountIsNotSplit() {
+    assertThat(splits("9 > count : { scan{parcel: p, at: t}, region(_, x), bucket(t, 1h) = w }"))
+        .isFalse();
+  }
+
+  @Test
+  void aWindowThatADepotCannotFindIsNotSplit() {
+    assertThat(splits("9 > count : { scan{at: t}, w <= t, t < w + 2h }")).isFalse();
+  }
+
+  @Test
+  void aThresholdGoesOnStreaming() {
+    assertThat(
+            splits(
+                "count : { scan{at: t}, bucket(t, 1h) = w } > 9, !{ customs{at: u}, u <= w }"))
+        .isFalse();
+  }
+}
