@@ -42,7 +42,7 @@ public final class Planner {
     Draft plain = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
     // One process has no depots to work for it, but it refuses what a fleet would refuse.
     return Result.of(PartialAggregates.apply(plain, analysis, names), files(program, layout))
-        .then(draft -> Privacy.enforce(draft, names))
+        .then(draft -> Privacy.enforce(draft, analysis.needs(), names))
         .then(
             forDepots -> {
               Draft draft = layout instanceof Layout.OneProcess ? plain : forDepots;

@@ -1,5 +1,9 @@
 package dev.tallymark.analyzer.place;
 
+import java.util.HashMap;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Homes;
@@ -16,15 +20,20 @@ import java.util.List;
  */
 record Division(List<Step> ambient, List<Step> atDepots, List<Step> onShards, Homes homes) {
 
-  static Division of(List<Step> steps, NeedLiterals needLiterals, Namespace names) {
-    List<Rule> rules = steps.stream().map(needLiterals::withNeed).toList();
-    Homes homes = Homes.of(names.program(rules));
+  static Division of(List<Step> steps, Namespace names) {
+    var needs = new HashMap<Literal.Point, List<Wait>>();
+    for (Step step : steps) {
+      if (step instanceof Step.Decide decide) {
+        needs.computeIfAbsent(decide.point(), _ -> new ArrayList<>()).addAll(decide.need());
+      }
+    }
+    Homes homes =
+        Homes.of(Steps.program(steps, names), point -> needs.getOrDefault(point, List.of()));
     var division = new Division(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), homes);
-    for (int i = 0; i < steps.size(); i++) {
-      Step step = steps.get(i);
+    for (Step step : steps) {
       if (homes.feeds().feed(step.head().relation()) != Feeds.Feed.STREAMS) {
         division.ambient.add(step);
-      } else if (homes.local(rules.get(i).body())) {
+      } else if (homes.local(Steps.asRule(step).body())) {
         division.atDepots.add(step);
       } else {
         division.onShards.add(step);

@@ -28,9 +28,9 @@ final class Lifetimes {
   private final Needs needs;
 
   /** {@code steps} are those of every stage, since a tuple is complete when its senders are. */
-  Lifetimes(List<Step> steps, NeedLiterals needLiterals, Namespace names) {
+  Lifetimes(List<Step> steps, Namespace names) {
     this.names = names;
-    this.needLiterals = needLiterals;
+    this.needLiterals = new NeedLiterals(names);
     this.needs = Needs.of(names.program(steps.stream().map(needLiterals::timing).toList()));
   }
 

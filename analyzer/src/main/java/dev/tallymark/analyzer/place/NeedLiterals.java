@@ -39,17 +39,6 @@ final class NeedLiterals {
             Span.NOWHERE);
   }
 
-  /** All that the step reads and all that it waits for. */
-  Rule withNeed(Step step) {
-    Rule rule = Steps.asRule(step);
-    if (!(step instanceof Step.Decide decide)) {
-      return rule;
-    }
-    var body = new ArrayList<>(rule.body());
-    body.addAll(of(decide));
-    return new Rule(rule.head(), body, rule.span());
-  }
-
   /** A rule that is settled when the step has derived all that it will. */
   Rule timing(Step step) {
     return step instanceof Step.Decide decide

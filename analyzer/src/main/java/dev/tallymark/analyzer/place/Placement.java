@@ -15,12 +15,10 @@ import java.util.stream.IntStream;
 /** Decides where each step runs, and what travels between those places. */
 public final class Placement {
   private final Namespace names;
-  private final NeedLiterals needLiterals;
   private final List<String> outputs;
 
   private Placement(List<String> outputs, Namespace names) {
     this.names = names;
-    this.needLiterals = new NeedLiterals(names);
     this.outputs = outputs;
   }
 
@@ -83,12 +81,12 @@ public final class Placement {
   }
 
   private Division divide(List<Step> steps) {
-    return Division.of(steps, needLiterals, names);
+    return Division.of(steps, names);
   }
 
   private List<Stage> build(List<Outline> outlines, Division division, boolean fleet) {
     SendOnce.apply(outlines, division.ambient(), names);
-    var builder = new StageBuilder(outlines, division.ambient(), needLiterals, names);
+    var builder = new StageBuilder(outlines, division.ambient(), names);
     return IntStream.range(0, outlines.size())
         .mapToObj(stage -> builder.build(outlines.get(stage), fleet && stage == 0))
         .toList();

@@ -28,11 +28,11 @@ final class StageBuilder {
 
   /** {@code ambient} are the steps that no stream feeds. They run wherever they are read. */
   StageBuilder(
-      List<Outline> outlines, List<Step> ambient, NeedLiterals needLiterals, Namespace names) {
+      List<Outline> outlines, List<Step> ambient, Namespace names) {
     var all = new ArrayList<>(ambient);
     outlines.forEach(outline -> all.addAll(outline.steps));
     this.names = names;
-    this.lifetimes = new Lifetimes(all, needLiterals, names);
+    this.lifetimes = new Lifetimes(all, names);
     this.feeds = Feeds.of(Steps.program(all, names));
     this.ambient = byHead(ambient);
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.privacy;
 
+import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.Homes;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 public final class Privacy {
   private Privacy() {}
 
-  public static Result<Draft> enforce(Draft draft, Namespace names) {
+  public static Result<Draft> enforce(Draft draft, Needs needs, Namespace names) {
     Program program = draft.program(names);
     var columns = new PrivateColumns(program);
     var refusals = new LinkedHashSet<Diagnostic>();
@@ -27,7 +28,7 @@ public final class Privacy {
     if (!refusals.isEmpty()) {
       return Result.refused(List.copyOf(refusals));
     }
-    Homes homes = Homes.of(program);
+    Homes homes = draft.homes(needs, names);
     for (Clause clause : draft.clauses()) {
       carried(clause.rule(), columns, homes).ifPresent(refusals::add);
     }

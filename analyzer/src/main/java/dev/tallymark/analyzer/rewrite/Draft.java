@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -20,6 +21,11 @@ public record Draft(
   public Literal.Point asWritten(Literal.Point point) {
     Literal.Point before = written.get(point);
     return before == null ? point : asWritten(before);
+  }
+
+  /** {@code needs} is that of the program as it was written. */
+  public Homes homes(Needs needs, Namespace names) {
+    return Homes.of(program(names), point -> needs.need(asWritten(point)));
   }
 
   public Program program(Namespace names) {

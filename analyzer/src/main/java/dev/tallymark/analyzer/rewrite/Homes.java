@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.rewrite;
 
+import java.util.function.Function;
+import dev.tallymark.analyzer.plan.Wait;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Dependencies;
@@ -33,9 +35,11 @@ public final class Homes {
   }
 
   private final Feeds feeds;
+  private final Function<Literal.Point, List<Wait>> needs;
   private final Map<String, Home> homes = new HashMap<>();
 
-  private Homes(Program program) {
+  private Homes(Program program, Function<Literal.Point, List<Wait>> needs) {
+    this.needs = needs;
     feeds = Feeds.of(program);
     for (List<String> component : feeds.dependencies().components()) {
       Relation first = program.relation(component.getFirst());
@@ -47,8 +51,10 @@ public final class Homes {
     }
   }
 
-  public static Homes of(Program program) {
-    return new Homes(program);
+  /** {@code needs} says what each point will wait for. */
+  public static Homes of(Program program, Function<Literal.Point, List<Wait>> needs) {
+    var known = new HashMap<Literal.Point, List<Wait>>();
+    return new Homes(program, point -> known.computeIfAbsent(point, needs));
   }
 
   public Feeds feeds() {
@@ -59,12 +65,21 @@ public final class Homes {
     return homes.containsKey(relation);
   }
 
-  /** Whether each binding of the body follows from the facts of one depot. */
+  /** Whether each binding of the body follows from the facts and closes of one depot. */
   public boolean local(List<Literal> body) {
     List<Atom> atoms = changing(body);
     return body.stream().anyMatch(literal -> literal instanceof Atom && !feeds.fixed(literal))
         && atoms.stream().allMatch(atom -> local(atom.relation()))
-        && (atoms.size() == 1 || !owners(body).isEmpty());
+        && (atoms.size() == 1 || !owners(body).isEmpty())
+        && body.stream().allMatch(literal -> waitsOnlyFor(owners(body), literal));
+  }
+
+  private boolean waitsOnlyFor(List<Term> owners, Literal literal) {
+    return !(literal instanceof Literal.Point point)
+        || needs.apply(point).stream()
+            .allMatch(
+                wait ->
+                    wait instanceof Wait.Close(_, Wait.One(var depot), _) && owners.contains(depot));
   }
 
   /** The terms that name the owner of every atom in these literals that is not static. */

@@ -37,7 +37,7 @@ public final class PartialAggregates {
   private PartialAggregates(Draft draft, Analysis analysis, Namespace names) {
     this.analysis = analysis;
     this.names = names;
-    this.homes = Homes.of(draft.program(names));
+    this.homes = draft.homes(analysis.needs(), names);
     this.written = new HashMap<>(draft.written());
   }
 
