@@ -1,7 +1,5 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.rewrite.AlignWindows;
-import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -9,11 +7,13 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.privacy.LeakCheck;
 import dev.tallymark.analyzer.privacy.Privacy;
+import dev.tallymark.analyzer.rewrite.AlignWindows;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.DropUnused;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
 import dev.tallymark.analyzer.rewrite.Steps;

@@ -1,12 +1,13 @@
 package dev.tallymark.analyzer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.language.core.Diagnostic;
+
+import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.language.core.Diagnostic;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.analyzer.explain.Analyzed;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,16 +1,16 @@
 package dev.tallymark.analyzer;
 
-import java.util.ArrayList;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.analyzer.plan.Table;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Plans programs over the Northgate schema, and reads parts of the plans as text. */
 public final class Plans {

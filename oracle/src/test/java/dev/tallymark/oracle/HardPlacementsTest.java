@@ -1,14 +1,15 @@
 package dev.tallymark.oracle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.oracle.random.RandomCases;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.tallymark.analyzer.plan.Plan;
 import java.util.stream.Stream;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.oracle.random.RandomCases;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

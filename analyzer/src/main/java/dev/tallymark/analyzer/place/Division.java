@@ -1,15 +1,14 @@
 package dev.tallymark.analyzer.place;
 
-import java.util.HashMap;
-import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.language.core.Literal;
-import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.language.core.Rule;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /**

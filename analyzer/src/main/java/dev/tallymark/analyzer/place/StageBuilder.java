@@ -27,8 +27,7 @@ final class StageBuilder {
   private final Map<String, List<Step>> ambient;
 
   /** {@code ambient} are the steps that no stream feeds. They run wherever they are read. */
-  StageBuilder(
-      List<Outline> outlines, List<Step> ambient, Namespace names) {
+  StageBuilder(List<Outline> outlines, List<Step> ambient, Namespace names) {
     var all = new ArrayList<>(ambient);
     outlines.forEach(outline -> all.addAll(outline.steps));
     this.names = names;

@@ -5,10 +5,8 @@ import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
 import java.util.LinkedHashSet;
@@ -32,9 +30,11 @@ public final class Privacy {
     for (Clause clause : draft.clauses()) {
       carried(clause.rule(), columns, homes).ifPresent(refusals::add);
     }
-    return refusals.isEmpty()
-        ? ConfinePrivateValues.apply(draft, columns, homes, names)
-        : Result.refused(List.copyOf(refusals));
+    if (!refusals.isEmpty()) {
+      return Result.refused(List.copyOf(refusals));
+    }
+    Draft lifted = LiftPrivateTests.apply(draft, columns, homes);
+    return ConfinePrivateValues.apply(lifted, columns, lifted.homes(needs, names), names);
   }
 
   /** A relation with a private column exists only at depots, so they must run all its rules. */

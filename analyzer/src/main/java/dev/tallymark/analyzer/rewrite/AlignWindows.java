@@ -1,21 +1,21 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Map;
 import java.util.Optional;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.bound.Linear;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.language.core.Literal.Point;
-import dev.tallymark.language.core.Term.Variable;
 
 /**
  * Turns {@code w <= t, t < w + 1h} into {@code w = bucket(t, 1h)} where {@code w} is known to be a

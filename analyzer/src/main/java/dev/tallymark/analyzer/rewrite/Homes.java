@@ -1,11 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.function.Function;
-import dev.tallymark.analyzer.plan.Wait;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
@@ -16,6 +15,7 @@ import dev.tallymark.language.core.Term;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -79,7 +79,8 @@ public final class Homes {
         || needs.apply(point).stream()
             .allMatch(
                 wait ->
-                    wait instanceof Wait.Close(_, Wait.One(var depot), _) && owners.contains(depot));
+                    wait instanceof Wait.Close(_, Wait.One(var depot), _)
+                        && owners.contains(depot));
   }
 
   /** The terms that name the owner of every atom in these literals that is not static. */

@@ -1,26 +1,26 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Substitution;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Literal.Aggregate;
-import dev.tallymark.language.core.Literal.Atom;
-import dev.tallymark.language.core.Literal.Point;
-import dev.tallymark.language.core.Term.Variable;
 
 /**
  * Has each depot count or sum its own facts, and the shard add up the depots' results (I5). A

@@ -1,10 +1,11 @@
 package dev.tallymark.analyzer.place;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.analyzer.plan.Table;
-import org.junit.jupiter.api.Test;
+
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.plan.Table;
+import org.junit.jupiter.api.Test;
 
 class LifetimesTest {
   private static String lifetime(String example, int stage, String relation) {
@@ -43,6 +44,7 @@ class LifetimesTest {
 
   @Test
   void whatNoTimeBoundsStaysForEver() {
-    assertThat(lifetime("reached", 1, "reached")).isEqualTo("[dispatch at all for ever] [dispatch at hub for ever]");
+    assertThat(lifetime("reached", 1, "reached"))
+        .isEqualTo("[dispatch at all for ever] [dispatch at hub for ever]");
   }
 }

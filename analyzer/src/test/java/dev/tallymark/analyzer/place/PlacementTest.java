@@ -1,12 +1,13 @@
 package dev.tallymark.analyzer.place;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Rule;
-import org.junit.jupiter.api.Test;
+
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Rule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class PlacementTest {
   private static Plan plan(String rules) {

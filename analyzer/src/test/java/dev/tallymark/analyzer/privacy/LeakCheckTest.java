@@ -1,24 +1,27 @@
 package dev.tallymark.analyzer.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.analyzer.plan.Step;
-import org.junit.jupiter.api.Test;
+
 import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.place.Placement;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Plans that skip the privacy pass, as if it had a hole. */
 class LeakCheckTest {
   private static List<String> findings(String rules) {
     Program program = Analyzed.program(".decl r(x: symbol) .output r " + rules);
     List<Step> steps =
-        program.rules().stream().<Step>map(rule -> new Step.Join(rule.head(), rule.body())).toList();
+        program.rules().stream()
+            .<Step>map(rule -> new Step.Join(rule.head(), rule.body()))
+            .toList();
     List<Stage> stages =
         Placement.stages(steps, List.of("r"), new Layout.Fleet(2), new Namespace(program));
     var plan = new Plan(program.schema(), stages, List.of(), List.of("scan"), false);

@@ -1,13 +1,14 @@
 package dev.tallymark.analyzer.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.language.core.Diagnostic;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Result;
-import org.junit.jupiter.api.Test;
+
 import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,7 @@ class PrivacyTest {
       strings = {
         "r(p) :- scan{parcel: p, signer: \"kim\"}, customs{parcel: p}.",
         "r(p) :- scan{parcel: p, signer: s}, s != \"kim\", customs{parcel: p}.",
+        "r(p) :- scan{parcel: p, at: t, signer: s}, !{ customs{parcel: p, at: u}, u < t, s != \"kim\" }.",
         "r(p) :- who(p, \"kim\"), customs{parcel: p}.",
         "r(p) :- scan{parcel: p, depot: d, signer: s}, signed(e, z, _), d = e, s != z, customs{parcel: p}.",
         "r(p) :- signed(d, s, t), !{ signed(d, s, u), u < t }, dispatch{parcel: p, next: d}.",

@@ -1,9 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Plans;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.analyzer.Plans;
 
 class AlignWindowsTest {
   private static List<String> steps(String window) {
@@ -22,7 +23,8 @@ class AlignWindowsTest {
 
   @Test
   void anyOtherWindowStays() {
-    for (String window : List.of("w < t, t < w + 1h", "w <= t, t <= w + 1h", "w <= t, t < w + 2h")) {
+    for (String window :
+        List.of("w < t, t < w + 1h", "w <= t, t <= w + 1h", "w <= t, t < w + 2h")) {
       assertThat(steps(window)).noneMatch(step -> step.contains("bucket"));
     }
   }

@@ -1,8 +1,9 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.tallymark.analyzer.Plans;
+import org.junit.jupiter.api.Test;
 
 /** Linearizing a closure, and pushing demand into it. */
 class DemandTest {

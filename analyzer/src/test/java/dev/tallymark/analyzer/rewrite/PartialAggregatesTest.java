@@ -1,9 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.plan.Plan;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.analyzer.Plans;
 
 class PartialAggregatesTest {
   private static Plan plan(String test) {
@@ -18,11 +19,11 @@ class PartialAggregatesTest {
 
   @Test
   void aDepotSendsOneNumberForEachWindow() {
-    Plan plan = plan("9 > count : { region(d, x), scan{depot: d, parcel: p, at: t}, w <= t, t < w + 1h }");
+    Plan plan =
+        plan("9 > count : { region(d, x), scan{depot: d, parcel: p, at: t}, w <= t, t < w + 1h }");
     assertThat(Plans.sends(plan, 0))
         .containsExactly("r/share(name, w, depot, count) to 2 by [name]");
-    assertThat(Plans.steps(plan, 0))
-        .anyMatch(step -> step.contains("after [scan at d through"));
+    assertThat(Plans.steps(plan, 0)).anyMatch(step -> step.contains("after [scan at d through"));
     assertThat(Plans.steps(plan, 2))
         .singleElement()
         .asString()
@@ -49,8 +50,7 @@ class PartialAggregatesTest {
   @Test
   void aThresholdGoesOnStreaming() {
     assertThat(
-            splits(
-                "count : { scan{at: t}, bucket(t, 1h) = w } > 9, !{ customs{at: u}, u <= w }"))
+            splits("count : { scan{at: t}, bucket(t, 1h) = w } > 9, !{ customs{at: u}, u <= w }"))
         .isFalse();
   }
 }

@@ -1,9 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Plans;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.analyzer.Plans;
 
 class ProjectInputsTest {
   private static List<String> leaving(String body) {
@@ -48,7 +49,10 @@ class ProjectInputsTest {
         .singleElement()
         .asString()
         .contains("(parcel, depot, next, at)");
-    assertThat(leaving(rule.formatted("3 = max t"))).singleElement().asString().contains("(parcel, at)");
+    assertThat(leaving(rule.formatted("3 = max t")))
+        .singleElement()
+        .asString()
+        .contains("(parcel, at)");
   }
 
   @Test

@@ -1,9 +1,10 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Plans;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.analyzer.Plans;
 
 class StreamThresholdsTest {
   private static final String SEEN =

@@ -1,11 +1,12 @@
 package dev.tallymark.analyzer.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Optional;
-import dev.tallymark.language.core.Rule;
-import org.junit.jupiter.api.Test;
+
 import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.language.core.Rule;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 
 class UnifyEqualVariablesTest {
   private static String unified(String body) {
