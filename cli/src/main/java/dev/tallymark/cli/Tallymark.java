@@ -25,6 +25,7 @@ import picocli.CommandLine.Command;
       ConfigureCommand.class,
       AddDepotCommand.class,
       NodeCommand.class,
+      SimulateCommand.class,
       ProxyCommand.class,
       BenchCommand.class
     })

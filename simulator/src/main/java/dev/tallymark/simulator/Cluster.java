@@ -1,0 +1,118 @@
+package dev.tallymark.simulator;
+
+import java.util.ArrayList;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.function.Function;
+import dev.tallymark.node.fleet.Genesis;
+import java.util.HashMap;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.World;
+import dev.tallymark.tally.TallyNode;
+
+/** The production code on the machines of a world, with the records that it is judged by. */
+final class Cluster {
+  private final World world;
+  private final Genesis genesis;
+  private final List<Machine<Node.AtTally>> tallies = new ArrayList<>();
+  private final SortedMap<String, DepotRecord> depots = new TreeMap<>();
+  private final Map<String, String> depotOfNode = new HashMap<>();
+  private final List<Machine<? extends Node>> machines = new ArrayList<>();
+  private final NavigableMap<Long, Fleet> fleets = new TreeMap<>();
+
+  Cluster(World world, Genesis genesis) {
+    this.world = world;
+    this.genesis = genesis;
+    fleets.put(0L, genesis.fleet());
+    for (String name : genesis.fleet().tallies()) {
+      tallies.add(add(name, host -> {
+        Catalog catalog = recorded(Catalogs.member(host, genesis));
+        return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
+      }));
+    }
+    genesis.fleet().sites().forEach((depot, site) -> addSite(depot, site.nodes()));
+  }
+
+  /** Its machines are not started. */
+  DepotRecord addSite(String depot, List<String> nodes) {
+    var record = new DepotRecord(depot, world, genesis.schema());
+    depots.put(depot, record);
+    for (String name : nodes) {
+      depotOfNode.put(name, depot);
+      record.machines().add(add(name, host -> {
+        Catalog catalog = recorded(Catalogs.follower(host, genesis));
+        var node = new DepotNode(host, genesis, catalog);
+        node.log().watch(() -> record.follow(node.log()));
+        return new Node.AtDepot(catalog, node);
+      }));
+    }
+    return record;
+  }
+
+  World world() {
+    return world;
+  }
+
+  Genesis genesis() {
+    return genesis;
+  }
+
+  List<Machine<Node.AtTally>> tallies() {
+    return tallies;
+  }
+
+  List<Machine<? extends Node>> machines() {
+    return machines;
+  }
+
+  SortedMap<String, DepotRecord> depots() {
+    return depots;
+  }
+
+  /** Empty for a tally node. */
+  Optional<DepotRecord> depotOf(String node) {
+    return Optional.ofNullable(depotOfNode.get(node)).map(depots::get);
+  }
+
+  /** Every version of the catalog that some node has had. */
+  NavigableMap<Long, Fleet> fleets() {
+    return fleets;
+  }
+
+  Fleet newestFleet() {
+    return fleets.lastEntry().getValue();
+  }
+
+  static boolean serves(Machine<? extends Node> machine) {
+    return machine.isUp() && machine.node().health() instanceof Health.Serving;
+  }
+
+  private <N extends Node> Machine<N> add(String name, Function<Host, N> boot) {
+    Machine<N> machine = world.add(name, boot);
+    machines.add(machine);
+    return machine;
+  }
+
+  private Catalog recorded(Catalog catalog) {
+    record(catalog.current());
+    catalog.watch(this::record);
+    return catalog;
+  }
+
+  private void record(Fleet fleet) {
+    Fleet known = fleets.putIfAbsent(fleet.version(), fleet);
+    // Comparing a thousand sites at each of two thousand nodes would be most of a run.
+    boolean same = known == null || (fleet.sites().size() > 50 ? known.programs().equals(fleet.programs()) : known.equals(fleet));
+    Violation.check(same, "the catalog has one history", fleet.version());
+  }
+}

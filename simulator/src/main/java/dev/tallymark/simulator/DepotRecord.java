@@ -1,0 +1,132 @@
+package dev.tallymark.simulator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import dev.tallymark.seal.Mark;
+import java.util.NavigableMap;
+import dev.tallymark.language.core.Schema;
+import java.util.Set;
+import dev.tallymark.seal.Time;
+import java.util.TreeMap;
+import dev.tallymark.engine.Values;
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Point;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.World;
+import dev.tallymark.oracle.Fact;
+
+/**
+ * What a depot has committed, put together from what each of its owners has shown, and checked as
+ * it grows (I2). The scanner holds it against what was sent and acknowledged.
+ */
+final class DepotRecord {
+  private final String name;
+  private final World world;
+  private final Schema schema;
+  private final Streams streams;
+  private final List<Machine<Node.AtDepot>> machines = new ArrayList<>();
+  private final List<Long> digests = new ArrayList<>();
+  private final Set<Fact> facts = new LinkedHashSet<>();
+
+  /** For each stream, its closes and the step of the world at which each was committed. */
+  private final List<NavigableMap<Long, Long>> closes = new ArrayList<>();
+
+  private boolean mending;
+
+  DepotRecord(String name, World world, Schema schema) {
+    this.name = name;
+    this.world = world;
+    this.schema = schema;
+    streams = new Streams(schema);
+    schema.streams().forEach(_ -> closes.add(new TreeMap<>(Map.of(Time.NEVER, 0L))));
+  }
+
+  String name() {
+    return name;
+  }
+
+  List<Machine<Node.AtDepot>> machines() {
+    return machines;
+  }
+
+  Set<Fact> facts() {
+    return facts;
+  }
+
+  long closed(int stream) {
+    return closes.get(stream).lastKey();
+  }
+
+  boolean hadClosed(int stream, long through, long step) {
+    Map.Entry<Long, Long> close = closes.get(stream).ceilingEntry(through);
+    return close != null && close.getValue() <= step;
+  }
+
+  long horizon() {
+    return closes.stream().mapToLong(stream -> stream.lowerKey(Time.FOR_EVER)).max().orElseThrow();
+  }
+
+  long count(int stream, long through) {
+    String named = schema.streams().get(stream).name();
+    return facts.stream().filter(fact -> fact.stream().equals(named) && fact.clock() <= through).count();
+  }
+
+  /** Whether one of its disks has lost data, which may not have been copied back yet. */
+  boolean isMending() {
+    return mending;
+  }
+
+  void setMending(boolean mending) {
+    this.mending = mending;
+  }
+
+  void follow(CommittedLog log) {
+    if (!log.leads()) {
+      return;
+    }
+    int common = (int) Math.min(log.length(), digests.size());
+    Violation.check(common == 0 || log.prefix(common).digest() == digests.get(common - 1), "a depot's log has one history", name);
+    if (log.length() > digests.size()) {
+      while (digests.size() < log.length()) {
+        Entry entry = log.read(digests.size());
+        digests.add(log.prefix(digests.size() + 1L).digest());
+        add(entry);
+      }
+      checkDurable();
+    }
+  }
+
+  void checkDurable() {
+    if (!digests.isEmpty()) {
+      var end = new Point(digests.size(), digests.getLast());
+      long copies = machines.stream().filter(machine -> new Log(machine.disk().durableView(), streams).passesThrough(end)).count();
+      Violation.check(copies >= (mending ? 1 : 2), "what is committed is durable on two disks", name, copies);
+    }
+  }
+
+  private void add(Entry entry) {
+    switch (entry) {
+      case Entry.Facts(int stream, List<byte[]> rows) -> {
+        for (byte[] row : rows) {
+          var fact = new Fact(schema.streams().get(stream).name(), name, streams.clock(stream, row), Values.decode(row));
+          Violation.check(fact.clock() > closed(stream), "no fact is taken below a close", fact);
+          Violation.check(facts.add(fact), "a fact is held once", fact);
+        }
+      }
+      case Entry.Close(List<Mark> marks) -> {
+        for (int stream = 0; stream < marks.size(); stream++) {
+          Mark mark = marks.get(stream);
+          Violation.check(mark.through() >= closed(stream), "a close is never taken back", name);
+          Violation.check(mark.count() == count(stream, mark.through()), "a close counts its facts", name, mark);
+          closes.get(stream).putIfAbsent(mark.through(), world.steps());
+        }
+      }
+      case Entry.Join _ -> {}
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.fakes.Machine;
+
+/**
+ * Says when a disk may lose data, so that the last copy of something acknowledged never goes. A site
+ * loses one disk at a time. So do the catalog's voters, unless all depot nodes have a current copy.
+ */
+final class Losses {
+  private static final long LOOK_MILLIS = 200;
+
+  private final Cluster cluster;
+  private final Function<DepotRecord, Scanner> scanners;
+  private final List<String> voters;
+
+  /** The voters that have lost data, and have not caught up. */
+  private final Set<String> behind = new TreeSet<>();
+
+  /** The version that only the depots' copies have, until the voters have gone on from it. */
+  private OptionalLong salvaging = OptionalLong.empty();
+
+  Losses(Cluster cluster, Function<DepotRecord, Scanner> scanners) {
+    this.cluster = cluster;
+    this.scanners = scanners;
+    voters = Catalogs.voters(cluster.genesis().fleet());
+    cluster.world().network().tap(message -> {
+      if (behind.contains(message.from()) && Catalogs.showsVoter(message) && !requireNonNull(cluster.world().machine(message.from())).disk().isCorrupt()) {
+        behind.remove(message.from());
+      }
+    });
+  }
+
+  /** Does the harm to that machine's disk, if it may be done. */
+  void atOne(Machine<? extends Node> machine, Runnable harm) {
+    Optional<DepotRecord> depot = cluster.depotOf(machine.name());
+    if (depot.isPresent()) {
+      if (!depot.get().isMending() && !isSalvaging()) {
+        depot.get().setMending(true);
+        harm.run();
+        awaitMending(depot.get(), machine);
+      }
+    } else if (!voters.contains(machine.name())) {
+      harm.run();
+    } else if (voters.size() > 1 && !isSalvaging() && behind.stream().allMatch(machine.name()::equals)) {
+      harm.run();
+      behind.add(machine.name());
+    }
+  }
+
+  /** Does the harm to every tally node's disk, if it may be done. */
+  void atAllTallies(Runnable harm) {
+    long version = cluster.newestFleet().version();
+    boolean copied =
+        cluster.machines().stream().noneMatch(machine -> machine.disk().isCorrupt())
+            && cluster.depots().values().stream()
+                .flatMap(depot -> depot.machines().stream())
+                .allMatch(machine -> Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version() == version);
+    if (copied) {
+      salvaging = OptionalLong.of(version);
+      harm.run();
+      behind.addAll(voters.size() > 1 ? voters : List.of());
+    }
+  }
+
+  private boolean isSalvaging() {
+    return salvaging.isPresent() && cluster.newestFleet().version() == salvaging.getAsLong();
+  }
+
+  private void awaitMending(DepotRecord depot, Machine<? extends Node> machine) {
+    if (machine.disk().isCorrupt()) {
+      cluster.world().after(LOOK_MILLIS, () -> awaitMending(depot, machine));
+    } else {
+      scanners.apply(depot).probe(() -> depot.setMending(false));
+    }
+  }
+}

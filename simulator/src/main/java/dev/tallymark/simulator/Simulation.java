@@ -1,0 +1,222 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import dev.tallymark.node.fleet.Change;
+import java.util.Collection;
+import java.util.function.Consumer;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import dev.tallymark.node.fleet.Site;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import dev.tallymark.seal.Time;
+import java.util.TreeMap;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+
+/** One seed: a cluster under load and faults, then healed, closed and judged. */
+public final class Simulation {
+  /** How long a healed cluster may take over anything. */
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  private static final long LOOK_MILLIS = 100;
+
+  private final long seed;
+  private final Consumer<String> out;
+  private final World world;
+  private final Dice dice;
+  private final Shape shape;
+  private final Workload workload;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final Map<String, Scanner> scanners = new TreeMap<>();
+  private final List<Script> scripts = new ArrayList<>();
+  private final List<Judge> judges = new ArrayList<>();
+  private final List<Subscriber> subscribers = new ArrayList<>();
+  private final SortedMap<String, Long> seen = new TreeMap<>();
+
+  private Simulation(long seed, OptionalInt depots, Consumer<String> out) {
+    this.seed = seed;
+    this.out = out;
+    world = new World(seed);
+    dice = new Dice(world.random());
+    shape = Shape.draw(dice.split(), depots);
+    workload = new Workload(shape, dice.split());
+    cluster = new Cluster(world, workload.genesis());
+    operator = new Operator(cluster, dice.split());
+  }
+
+  /**
+   * @param depots how many found the fleet, if the seed is not to say
+   * @param story is told what happens, line by line
+   */
+  public static Report run(long seed, OptionalInt depots, Consumer<String> story) {
+    var simulation = new Simulation(seed, depots, story);
+    try {
+      simulation.play();
+      return simulation.report(Optional.empty());
+    } catch (AssertionError | RuntimeException | StackOverflowError failure) {
+      simulation.tell("failed: " + failure);
+      simulation.cluster.depots().values().forEach(depot -> simulation.tell(depot.name() + " holds " + depot.facts()));
+      return simulation.report(Optional.of(failure));
+    }
+  }
+
+  private void play() {
+    tell(shape.toString());
+    Residency.watch(cluster);
+    cluster.machines().forEach(machine -> world.after(dice.upToOneOf(0, 300), machine::start));
+    cluster.depots().values().forEach(this::open);
+    IntStream.range(0, shape.newcomers()).forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i)));
+    IntStream.range(0, shape.programs()).forEach(i -> addProgram("p" + i, i > 0 && dice.percent(40)));
+    var losses = new Losses(cluster, depot -> requireNonNull(scanners.get(depot.name())));
+    var nemesis = new Nemesis(cluster, dice.split(), shape, losses, this::tell);
+    world.run(shape.millis());
+    seen.put("answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
+
+    tell("healing");
+    nemesis.heal();
+    recover();
+    closeAndAwaitProgress();
+    tell("closing for ever");
+    closeAll(Time.FOR_EVER);
+    judge();
+  }
+
+  private void open(DepotRecord depot) {
+    var scanner = new Scanner(world, dice.split(), depot);
+    scanners.put(depot.name(), scanner);
+    scripts.add(new Script(world, dice.split(), shape, workload, scanner));
+  }
+
+  private void addDepot(String depot) {
+    List<String> nodes = SmallFleet.nodes(depot, shape.spares());
+    operator.after(dice.between(0, shape.millis() / 2), new Change.AddSite(depot, nodes, "hash of " + depot), _ -> {
+      tell(depot + " is added");
+      DepotRecord record = cluster.addSite(depot, nodes);
+      record.machines().forEach(Machine::start);
+      open(record);
+    });
+  }
+
+  private void addProgram(String name, boolean toBeRemoved) {
+    operator.after(dice.upToOneOf(0, shape.millis() / 3, shape.millis()), workload.program(name), fleet -> {
+      Deployment program = requireNonNull(fleet.programs().get(name));
+      tell("added " + program);
+      var judge = new Judge(cluster, workload, program);
+      judges.add(judge);
+      for (int i = dice.between(1, 3); i > 0; i--) {
+        subscribers.add(new Subscriber(world, dice.split(), judge, cluster.tallies()));
+      }
+      if (toBeRemoved) {
+        operator.after(dice.upToOneOf(100, shape.millis() / 2), new Change.RemoveProgram(program.id()), _ -> {
+          tell("removed " + name);
+          if (dice.percent(50)) {
+            addProgram(name, false);
+          }
+        });
+      }
+    });
+  }
+
+  private void recover() {
+    // The scripts and the operator may have as much of their day left as a day is long.
+    await("every call succeeds in the end", 3L * shape.millis(), () ->
+        Stream.of(
+                Stream.of("the operator").filter(_ -> !operator.isIdle()),
+                Stream.of("a script").filter(_ -> !scripts.stream().allMatch(Script::isDone)),
+                busyScanners())
+            .flatMap(names -> names));
+    // Stragglers arrive, and a failover that had begun runs its course.
+    world.run(10_000);
+    await("every node serves again", 0, this::unwell);
+    scanners.values().forEach(scanner -> scanner.depot().machines().forEach(scanner::probeAt));
+    await("every call is answered", 0, this::busyScanners);
+    subscribers.forEach(Subscriber::settleDown);
+  }
+
+  private void closeAndAwaitProgress() {
+    long through = shape.wallClock() ? world.wallMillis() : Workload.LAST + dice.between(1, 5);
+    tell("closing through " + through);
+    if (!shape.wallClock()) {
+      closeAll(through);
+    }
+    await("every seal closes", 0, () -> subscribers.stream().filter(one -> one.judge().isRemoved() ? !one.hasEnded() : one.progress() < through));
+  }
+
+  private void closeAll(long through) {
+    scanners.values().forEach(scanner -> scanner.close(through, Scanner.ALL_STREAMS, () -> {}));
+    await("every depot closes", 0, this::busyScanners);
+  }
+
+  private void judge() {
+    scanners.values().forEach(Scanner::checkNothingMadeUp);
+    List<Judge> running = judges.stream().filter(judge -> !judge.isRemoved()).toList();
+    Violation.check(running.size() == cluster.newestFleet().programs().size(), "the catalog has the programs that were added and not removed");
+    for (Judge judge : running) {
+      cluster.tallies().forEach(machine -> subscribers.add(new Subscriber(world, dice.split(), judge, List.of(machine))));
+    }
+    subscribers.forEach(Subscriber::settleDown);
+    judges.forEach(Judge::checkWhatCame);
+    await("every answer comes at every node", 0, () -> subscribers.stream().filter(one -> !one.judge().isRemoved()).flatMap(one ->
+        one.judge().model().stream().filter(row -> !one.rows().contains(row)).map(row -> row + " is missing for " + one)));
+    // Time for an answer too many.
+    world.run(2_000);
+    judges.forEach(Judge::checkWhatCame);
+    await("every seal's evidence is at every node", 0, () -> cluster.tallies().stream()
+        .filter(machine -> !running.stream().allMatch(judge -> judge.seals().areAllAt(machine.node().tally())))
+        .map(Machine::name));
+    seen.put("answers", running.stream().mapToLong(judge -> judge.model().size()).sum());
+  }
+
+  private Stream<String> busyScanners() {
+    return scanners.values().stream().filter(scanner -> !scanner.isIdle()).map(scanner -> scanner.depot().name());
+  }
+
+  private Stream<String> unwell() {
+    return cluster.machines().stream().filter(machine -> !Cluster.serves(machine)).map(machine -> machine.name() + " " + (machine.isUp() ? machine.node().health() : "is down"));
+  }
+
+  /** Runs until nothing is left over. */
+  private void await(String promise, long extraMillis, Supplier<Stream<?>> leftOver) {
+    long end = world.now() + PATIENCE_MILLIS + extraMillis;
+    while (leftOver.get().findAny().isPresent()) {
+      if (world.now() >= end) {
+        throw new Violation(promise, Stream.concat(leftOver.get().limit(4), unwell().limit(4)).toArray());
+      }
+      world.run(LOOK_MILLIS);
+    }
+  }
+
+  private void tell(String what) {
+    out.accept("%7d %s".formatted(world.now(), what));
+  }
+
+  private Report report(Optional<Throwable> failure) {
+    Fleet fleet = cluster.newestFleet();
+    Collection<DepotRecord> depots = cluster.depots().values();
+    seen.put("steps", world.steps());
+    seen.put("seconds", world.now() / 1000);
+    seen.put("messages", world.network().messages());
+    seen.put("facts", depots.stream().mapToLong(depot -> depot.facts().size()).sum());
+    seen.put("seals", judges.stream().mapToLong(judge -> judge.seals().count()).sum());
+    seen.put("programs added", (long) judges.size());
+    seen.put("programs removed", judges.stream().filter(Judge::isRemoved).count());
+    seen.put("depots joined", (long) fleet.sites().size() - shape.depots());
+    seen.put("pairs changed", fleet.sites().values().stream().mapToLong(Site::epoch).sum());
+    seen.put("twins replaced", cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
+    seen.put("catalogs salvaged", fleet.version() / 1_000_000);
+    var fired = new TreeMap<String, Long>();
+    world.fired().forEach((fault, count) -> fired.put(fault.name().toLowerCase(Locale.ROOT).replace('_', ' '), count));
+    return new Report(seed, shape, failure, fired, seen, world.trace());
+  }
+}

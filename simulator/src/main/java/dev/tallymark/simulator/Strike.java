@@ -1,0 +1,30 @@
+package dev.tallymark.simulator;
+
+
+/** What the {@link Nemesis} can do. */
+public enum Strike {
+  CRASH,
+  POWER_CUT,
+  /** At a whole site, at all tally nodes, or everywhere. */
+  BLACKOUT,
+  /** A tally node is gone for long enough to be replaced. */
+  LONG_OUTAGE,
+  /** Another crash or power cut before the node has recovered from the last. */
+  RELAPSE,
+  PAUSE,
+  EMPTY_DISK,
+  OLD_DISK,
+  /** Every tally node's at once: both twins of each shard, and the catalog's voters. */
+  EMPTY_TALLY_DISKS,
+  CORRUPT_BLOCK,
+  FULL_DISK,
+  SLOW_DISK,
+  CLOCK_JUMP,
+  WEATHER,
+  /** Of a node, or of a site whose members still reach each other. */
+  ISOLATION,
+  PARTITION,
+  ONE_WAY_CUT,
+  /** Everything else goes on while the catalog's messages are lost. */
+  CATALOG_DOWN
+}

@@ -1,0 +1,118 @@
+package dev.tallymark.simulator;
+
+import java.util.ArrayList;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.analyzer.plan.Layout;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import java.util.SortedMap;
+import dev.tallymark.language.core.Source;
+import java.util.TreeMap;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.engine.Values;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.Language;
+import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.Oracle;
+import dev.tallymark.oracle.random.RandomCases;
+
+/** The random programs, static data and facts of one run. */
+final class Workload {
+  /** No program reads it. A fact that it acknowledges shows that a depot is whole again. */
+  static final String PROBE = "probe";
+
+  /** Private values that no program names, so that seeing one outside its site is a leak. */
+  static final String SECRET = "SECRET-";
+
+  /** No script has a later time. */
+  static final int LAST = 23;
+
+  private static final String SCHEMA_TEXT = RandomCases.SCHEMA + ".stream probe(depot: symbol owner, at: time clock)\n";
+  static final Schema SCHEMA = Language.schema(new Source("schema", SCHEMA_TEXT)).orElseThrow();
+
+  /** The naive evaluator is slow, so in a large fleet most depots only close. */
+  private static final int BUSY_DEPOTS = 8;
+
+  private static final List<String> FED = List.of("scan", "move", "pack");
+
+  private final Shape shape;
+  private final Dice dice;
+  private final Map<String, List<List<Object>>> statics;
+
+  Workload(Shape shape, Dice dice) {
+    this.shape = shape;
+    this.dice = dice;
+    statics = RandomCases.of(dice.random().nextLong()).statics();
+  }
+
+  Genesis genesis() {
+    var tuples = new TreeMap<String, List<byte[]>>();
+    statics.forEach((name, rows) -> tuples.put(name, rows.stream().map(Values::encode).toList()));
+    return new Genesis(
+        SCHEMA,
+        tuples,
+        shape.wallClock() ? OptionalLong.of(dice.between(0, 5_000)) : OptionalLong.empty(),
+        SmallFleet.genesis(SCHEMA, shape.depots(), shape.spares(), shape.tallies(), shape.shards()).fleet());
+  }
+
+  /** One that the compiler accepts. Under a wall clock it has no ticks, which would be too many. */
+  Change.AddProgram program(String name) {
+    while (true) {
+      long seed = dice.random().nextLong();
+      Case drawn = dice.percent(25) ? RandomCases.of(seed) : RandomCases.withoutLateStreams(seed);
+      String text = drawn.program();
+      if (!(shape.wallClock() && text.contains("tick("))
+          && Compiler.compile(SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards())).value().isPresent()) {
+        return new Change.AddProgram(name, text, eventTime(drawn.since()), true);
+      }
+    }
+  }
+
+  Oracle oracle(Deployment program) {
+    return new Oracle(SCHEMA_TEXT, statics, program.source(), program.since());
+  }
+
+  /** Facts of a depot, by the time of the script that they belong to. */
+  SortedMap<Long, List<Fact>> facts(String depot) {
+    var byTime = new TreeMap<Long, List<Fact>>();
+    boolean busy = depot.compareTo(SmallFleet.depot(3)) < 0 || dice.between(1, shape.depots()) <= BUSY_DEPOTS;
+    for (int round = busy ? dice.between(1, 4) : 0; round > 0; round--) {
+      for (Fact fact : continuation(List.of(depot), dice.random().nextLong(), -1)) {
+        byTime.computeIfAbsent(fact.clock(), _ -> new ArrayList<>()).add(adapted(fact));
+      }
+    }
+    return byTime;
+  }
+
+  /** Facts that some depots could still take if they were closed through a time. */
+  List<Fact> continuation(List<String> depots, long seed, long closed) {
+    var all = new Case(SCHEMA_TEXT, statics, depots, String.join("( ", FED) + "(", 0, List.of());
+    return RandomCases.continuation(all, seed, (_, _) -> closed);
+  }
+
+  /** A wall clock passes the script's few milliseconds at once, so there they come in bunches. */
+  long eventTime(long scriptTime) {
+    return shape.wallClock() ? scriptTime % 4 + scriptTime / 4 * (4L * shape.millis() / LAST) : scriptTime;
+  }
+
+  private Fact adapted(Fact fact) {
+    Relation stream = SCHEMA.streams().get(SCHEMA.streamNumber(fact.stream()));
+    long shift = eventTime(fact.clock()) - fact.clock();
+    var values = new ArrayList<>(fact.values());
+    for (int i = 0; i < values.size(); i++) {
+      if (stream.columns().get(i).type() == Type.TIME) {
+        values.set(i, (Long) values.get(i) + shift);
+      } else if (values.get(i).equals(RandomCases.PRIVATE + "y")) {
+        values.set(i, SECRET + "y");
+      }
+    }
+    return new Fact(fact.stream(), fact.depot(), fact.clock() + shift, List.copyOf(values));
+  }
+}
