@@ -8,6 +8,8 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -15,8 +17,27 @@ import java.util.stream.IntStream;
 /** A running program with its plan for this fleet, which every node works out alike. */
 public record Planned(Deployment program, Plan plan, Genesis genesis) {
 
+  private static final int RECENT_KEPT = 8;
+
+  /** Nodes that share a thread, as in the simulator, would spend most of their time compiling. */
+  private static final ThreadLocal<Deque<Planned>> RECENT = ThreadLocal.withInitial(ArrayDeque::new);
+
   /** The catalog holds only programs that were accepted. */
   public static Planned of(Deployment program, Genesis genesis) {
+    Deque<Planned> recent = RECENT.get();
+    for (Planned planned : recent) {
+      if (planned.genesis == genesis && planned.program.equals(program)) {
+        return planned;
+      }
+    }
+    recent.add(compile(program, genesis));
+    if (recent.size() > RECENT_KEPT) {
+      recent.removeFirst();
+    }
+    return recent.getLast();
+  }
+
+  private static Planned compile(Deployment program, Genesis genesis) {
     var layout = new Layout.Fleet(genesis.fleet().shards().size());
     Plan plan =
         Compiler.compile(genesis.schema(), new Source(program.name(), program.source()), layout)
