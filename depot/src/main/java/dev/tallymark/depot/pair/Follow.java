@@ -49,6 +49,11 @@ final class Follow extends Session {
     send(state);
   }
 
+  /** Asks for nothing, which brings a Gone if the peer has left the session. */
+  void probe() {
+    send(new Message.Fetch(name, 0, 0));
+  }
+
   @Override
   void receive(Message.InSession message) {
     switch (message) {

@@ -190,6 +190,9 @@ public final class Member {
   /** A spare copies what a serving owner has committed. */
   private void warm(String owner, Message.Beat beat) {
     boolean busy = session instanceof Warm || adoptingFrom(self.pair().replica());
+    if (busy && session instanceof Follow recruited) {
+      recruited.probe(); // the replica may have gone back to its owner without a word
+    }
     if (orientation.done() && !self.isMember() && !busy) {
       self.belongTo(beat.log(), true);
       var warm = new Warm(self, owner, beat.committed(), () -> enter(null));
