@@ -1,25 +1,29 @@
 package dev.tallymark.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalInt;
 import dev.tallymark.simulator.Campaign;
 import dev.tallymark.simulator.Report;
 import dev.tallymark.simulator.Simulation;
 import java.io.PrintWriter;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "simulate", description = "Runs whole clusters in virtual time, under faults, and checks every promise.")
+@Command(
+    name = "simulate",
+    description = "Runs whole clusters in virtual time, under faults, and checks every promise.")
 final class SimulateCommand implements Callable<Integer> {
   private static final int MAX_LINE = 300;
 
   @Spec private CommandSpec spec;
 
-  @Option(names = "--seed", description = "The first seed. Without --seeds: replay it, and tell its story.")
+  @Option(
+      names = "--seed",
+      description = "The first seed. Without --seeds: replay it, and tell its story.")
   private @Nullable Long seed;
 
   @Option(names = "--seeds", description = "How many seeds to run (default: 200).")
@@ -34,7 +38,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (threads < 1 || (depots != null && depots < 1) || (seeds != null && seeds < 1)) {
-      throw new CommandLine.ParameterException(spec.commandLine(), "--seeds, --depots and --threads must be at least 1");
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--seeds, --depots and --threads must be at least 1");
     }
     // The nodes would report every fault that they are put through.
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
@@ -48,11 +53,22 @@ final class SimulateCommand implements Callable<Integer> {
       return report.failure().isEmpty() ? 0 : 1;
     }
     Campaign campaign =
-        Campaign.run(seed == null ? 0 : seed, seeds == null ? 200 : seeds, founders, threads,
-            report -> report.failure().ifPresent(failure -> out.println("seed " + report.seed() + " failed: " + oneLine(failure))));
+        Campaign.run(
+            seed == null ? 0 : seed,
+            seeds == null ? 200 : seeds,
+            founders,
+            threads,
+            report ->
+                report
+                    .failure()
+                    .ifPresent(
+                        failure ->
+                            out.println("seed " + report.seed() + " failed: " + oneLine(failure))));
     out.print(campaign.summary());
     if (!campaign.failures().isEmpty()) {
-      out.printf("%nTo replay one: tallymark simulate --seed %d%s%n", campaign.failures().getFirst().seed(), depots == null ? "" : " --depots " + depots);
+      out.printf(
+          "%nTo replay one: tallymark simulate --seed %d%s%n",
+          campaign.failures().getFirst().seed(), depots == null ? "" : " --depots " + depots);
     }
     out.flush();
     return campaign.failures().isEmpty() ? 0 : 1;

@@ -1,8 +1,6 @@
 package dev.tallymark.simulator;
 
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +12,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Many seeds, each on one thread, summed up. */
 public final class Campaign {
@@ -28,16 +28,20 @@ public final class Campaign {
   private Campaign() {}
 
   /** {@code each} is called for one report at a time, in no fixed order. */
-  public static Campaign run(long firstSeed, long seeds, OptionalInt depots, int threads, Consumer<Report> each) throws InterruptedException {
+  public static Campaign run(
+      long firstSeed, long seeds, OptionalInt depots, int threads, Consumer<Report> each)
+      throws InterruptedException {
     var campaign = new Campaign();
     var next = new AtomicLong();
-    Runnable worker = () -> {
-      for (long i = next.getAndIncrement(); i < seeds; i = next.getAndIncrement()) {
-        campaign.add(Simulation.run(firstSeed + i, depots, _ -> {}), each);
-      }
-    };
+    Runnable worker =
+        () -> {
+          for (long i = next.getAndIncrement(); i < seeds; i = next.getAndIncrement()) {
+            campaign.add(Simulation.run(firstSeed + i, depots, _ -> {}), each);
+          }
+        };
     try (var pool = Executors.newFixedThreadPool(threads)) {
-      for (Future<Object> done : pool.invokeAll(Collections.nCopies(threads, Executors.callable(worker)))) {
+      for (Future<Object> done :
+          pool.invokeAll(Collections.nCopies(threads, Executors.callable(worker)))) {
         done.get();
       }
     } catch (ExecutionException broken) {
@@ -60,11 +64,14 @@ public final class Campaign {
   }
 
   public String summary() {
-    return "%d seeds passed, %d failed%n%nFaults that fired%n%s%nWhat happened%n%s".formatted(passed, failed, table(fired), table(seen));
+    return "%d seeds passed, %d failed%n%nFaults that fired%n%s%nWhat happened%n%s"
+        .formatted(passed, failed, table(fired), table(seen));
   }
 
   private static String table(Map<String, Long> counts) {
-    return counts.entrySet().stream().map(count -> String.format(Locale.ROOT, "%,15d  %s%n", count.getValue(), count.getKey())).collect(Collectors.joining());
+    return counts.entrySet().stream()
+        .map(count -> String.format(Locale.ROOT, "%,15d  %s%n", count.getValue(), count.getKey()))
+        .collect(Collectors.joining());
   }
 
   private synchronized void add(Report report, Consumer<Report> each) {

@@ -1,24 +1,24 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayList;
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Fleet;
-import java.util.function.Function;
-import dev.tallymark.node.fleet.Genesis;
-import java.util.HashMap;
+import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.tally.TallyNode;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import dev.tallymark.catalog.Catalogs;
-import dev.tallymark.depot.DepotNode;
-import dev.tallymark.fakes.Machine;
-import dev.tallymark.fakes.World;
-import dev.tallymark.tally.TallyNode;
+import java.util.function.Function;
 
 /** The production code on the machines of a world, with the records that it is judged by. */
 final class Cluster {
@@ -35,10 +35,13 @@ final class Cluster {
     this.genesis = genesis;
     fleets.put(0L, genesis.fleet());
     for (String name : genesis.fleet().tallies()) {
-      tallies.add(add(name, host -> {
-        Catalog catalog = recorded(Catalogs.member(host, genesis));
-        return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
-      }));
+      tallies.add(
+          add(
+              name,
+              host -> {
+                Catalog catalog = recorded(Catalogs.member(host, genesis));
+                return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
+              }));
     }
     genesis.fleet().sites().forEach((depot, site) -> addSite(depot, site.nodes()));
   }
@@ -49,12 +52,17 @@ final class Cluster {
     depots.put(depot, record);
     for (String name : nodes) {
       depotOfNode.put(name, depot);
-      record.machines().add(add(name, host -> {
-        Catalog catalog = recorded(Catalogs.follower(host, genesis));
-        var node = new DepotNode(host, genesis, catalog);
-        node.log().watch(() -> record.follow(node.log()));
-        return new Node.AtDepot(catalog, node);
-      }));
+      record
+          .machines()
+          .add(
+              add(
+                  name,
+                  host -> {
+                    Catalog catalog = recorded(Catalogs.follower(host, genesis));
+                    var node = new DepotNode(host, genesis, catalog);
+                    node.log().watch(() -> record.follow(node.log()));
+                    return new Node.AtDepot(catalog, node);
+                  }));
     }
     return record;
   }
@@ -112,7 +120,11 @@ final class Cluster {
   private void record(Fleet fleet) {
     Fleet known = fleets.putIfAbsent(fleet.version(), fleet);
     // Comparing a thousand sites at each of two thousand nodes would be most of a run.
-    boolean same = known == null || (fleet.sites().size() > 50 ? known.programs().equals(fleet.programs()) : known.equals(fleet));
+    boolean same =
+        known == null
+            || (fleet.sites().size() > 50
+                ? known.programs().equals(fleet.programs())
+                : known.equals(fleet));
     Violation.check(same, "the catalog has one history", fleet.version());
   }
 }

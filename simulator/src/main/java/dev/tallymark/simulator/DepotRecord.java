@@ -1,24 +1,24 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import dev.tallymark.seal.Mark;
-import java.util.NavigableMap;
-import dev.tallymark.language.core.Schema;
-import java.util.Set;
-import dev.tallymark.seal.Time;
-import java.util.TreeMap;
-import dev.tallymark.engine.Values;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.oracle.Fact;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What a depot has committed, put together from what each of its owners has shown, and checked as
@@ -73,7 +73,9 @@ final class DepotRecord {
 
   long count(int stream, long through) {
     String named = schema.streams().get(stream).name();
-    return facts.stream().filter(fact -> fact.stream().equals(named) && fact.clock() <= through).count();
+    return facts.stream()
+        .filter(fact -> fact.stream().equals(named) && fact.clock() <= through)
+        .count();
   }
 
   /** Whether one of its disks has lost data, which may not have been copied back yet. */
@@ -90,7 +92,10 @@ final class DepotRecord {
       return;
     }
     int common = (int) Math.min(log.length(), digests.size());
-    Violation.check(common == 0 || log.prefix(common).digest() == digests.get(common - 1), "a depot's log has one history", name);
+    Violation.check(
+        common == 0 || log.prefix(common).digest() == digests.get(common - 1),
+        "a depot's log has one history",
+        name);
     if (log.length() > digests.size()) {
       while (digests.size() < log.length()) {
         Entry entry = log.read(digests.size());
@@ -104,8 +109,12 @@ final class DepotRecord {
   void checkDurable() {
     if (!digests.isEmpty()) {
       var end = new Point(digests.size(), digests.getLast());
-      long copies = machines.stream().filter(machine -> new Log(machine.disk().durableView(), streams).passesThrough(end)).count();
-      Violation.check(copies >= (mending ? 1 : 2), "what is committed is durable on two disks", name, copies);
+      long copies =
+          machines.stream()
+              .filter(machine -> new Log(machine.disk().durableView(), streams).passesThrough(end))
+              .count();
+      Violation.check(
+          copies >= (mending ? 1 : 2), "what is committed is durable on two disks", name, copies);
     }
   }
 
@@ -113,7 +122,12 @@ final class DepotRecord {
     switch (entry) {
       case Entry.Facts(int stream, List<byte[]> rows) -> {
         for (byte[] row : rows) {
-          var fact = new Fact(schema.streams().get(stream).name(), name, streams.clock(stream, row), Values.decode(row));
+          var fact =
+              new Fact(
+                  schema.streams().get(stream).name(),
+                  name,
+                  streams.clock(stream, row),
+                  Values.decode(row));
           Violation.check(fact.clock() > closed(stream), "no fact is taken below a close", fact);
           Violation.check(facts.add(fact), "a fact is held once", fact);
         }
@@ -122,7 +136,11 @@ final class DepotRecord {
         for (int stream = 0; stream < marks.size(); stream++) {
           Mark mark = marks.get(stream);
           Violation.check(mark.through() >= closed(stream), "a close is never taken back", name);
-          Violation.check(mark.count() == count(stream, mark.through()), "a close counts its facts", name, mark);
+          Violation.check(
+              mark.count() == count(stream, mark.through()),
+              "a close counts its facts",
+              name,
+              mark);
           closes.get(stream).putIfAbsent(mark.through(), world.steps());
         }
       }

@@ -1,8 +1,8 @@
 package dev.tallymark.simulator;
 
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** Choices from a seeded source. */
 record Dice(RandomGenerator random) {

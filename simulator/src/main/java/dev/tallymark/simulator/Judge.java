@@ -1,23 +1,23 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.Oracle;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
-import dev.tallymark.node.fleet.Deployment;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.seal.Need;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.tallymark.seal.Time;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.engine.Values;
-import dev.tallymark.oracle.Fact;
-import dev.tallymark.oracle.Oracle;
-import dev.tallymark.tally.Tally;
 
 /**
  * Holds one program's answers against the promises. What can be judged when an answer comes is
@@ -77,7 +77,8 @@ final class Judge {
 
   /** A subscriber that had been told of this progress got this answer for the first time. */
   void cameAfter(long progress, Row row, Need need) {
-    if (progress != Time.NEVER && need.parts().stream().allMatch(part -> part.through() <= progress)) {
+    if (progress != Time.NEVER
+        && need.parts().stream().allMatch(part -> part.through() <= progress)) {
       overtaken.add(new Overtaken(row, progress));
     }
   }
@@ -89,10 +90,18 @@ final class Judge {
 
   /** Only when every depot has closed for ever. */
   void checkWhatCame() {
-    answers.forEach((row, at) -> Violation.check(model().contains(row), "every answer is in the final model", row, "at " + at, program));
+    answers.forEach(
+        (row, at) ->
+            Violation.check(
+                model().contains(row),
+                "every answer is in the final model",
+                row,
+                "at " + at,
+                program));
     seals.checkNewcomers();
     for (Overtaken one : overtaken) {
-      Violation.check(!followsFromFactsThrough(one.row, one.progress), "progress is honest", one, program);
+      Violation.check(
+          !followsFromFactsThrough(one.row, one.progress), "progress is honest", one, program);
     }
   }
 
@@ -103,7 +112,10 @@ final class Judge {
     }
     List<String> depots = cluster.depots().keySet().stream().limit(4).toList();
     return through == Time.FOR_EVER
-        || IntStream.range(0, CONTINUATIONS).allMatch(seed -> modelOf(through, workload.continuation(depots, seed, through)).contains(row));
+        || IntStream.range(0, CONTINUATIONS)
+            .allMatch(
+                seed ->
+                    modelOf(through, workload.continuation(depots, seed, through)).contains(row));
   }
 
   private Set<Row> modelThrough(long through) {
@@ -112,10 +124,19 @@ final class Judge {
 
   private Set<Row> modelOf(long through, List<Fact> more) {
     Collection<DepotRecord> depots = cluster.depots().values();
-    List<Fact> facts = Stream.concat(depots.stream().flatMap(depot -> depot.facts().stream()).filter(fact -> fact.clock() <= through), more.stream()).toList();
+    List<Fact> facts =
+        Stream.concat(
+                depots.stream()
+                    .flatMap(depot -> depot.facts().stream())
+                    .filter(fact -> fact.clock() <= through),
+                more.stream())
+            .toList();
     long horizon = depots.stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
     var rows = new LinkedHashSet<Row>();
-    oracle.model(facts, Math.min(horizon, through)).forEach((relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
+    oracle
+        .model(facts, Math.min(horizon, through))
+        .forEach(
+            (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
     return rows;
   }
 }

@@ -1,18 +1,20 @@
 package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Function;
+
+import dev.tallymark.catalog.Catalogs;
+import dev.tallymark.fakes.Machine;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import dev.tallymark.catalog.Catalogs;
-import dev.tallymark.fakes.Machine;
+import java.util.function.Function;
 
 /**
- * Says when a disk may lose data, so that the last copy of something acknowledged never goes. A site
- * loses one disk at a time. So do the catalog's voters, unless all depot nodes have a current copy.
+ * Says when a disk may lose data, so that the last copy of something acknowledged never goes. A
+ * site loses one disk at a time. So do the catalog's voters, unless all depot nodes have a current
+ * copy.
  */
 final class Losses {
   private static final long LOOK_MILLIS = 200;
@@ -31,11 +33,17 @@ final class Losses {
     this.cluster = cluster;
     this.scanners = scanners;
     voters = Catalogs.voters(cluster.genesis().fleet());
-    cluster.world().network().tap(message -> {
-      if (behind.contains(message.from()) && Catalogs.showsVoter(message) && !requireNonNull(cluster.world().machine(message.from())).disk().isCorrupt()) {
-        behind.remove(message.from());
-      }
-    });
+    cluster
+        .world()
+        .network()
+        .tap(
+            message -> {
+              if (behind.contains(message.from())
+                  && Catalogs.showsVoter(message)
+                  && !requireNonNull(cluster.world().machine(message.from())).disk().isCorrupt()) {
+                behind.remove(message.from());
+              }
+            });
   }
 
   /** Does the harm to that machine's disk, if it may be done. */
@@ -49,7 +57,9 @@ final class Losses {
       }
     } else if (!voters.contains(machine.name())) {
       harm.run();
-    } else if (voters.size() > 1 && !isSalvaging() && behind.stream().allMatch(machine.name()::equals)) {
+    } else if (voters.size() > 1
+        && !isSalvaging()
+        && behind.stream().allMatch(machine.name()::equals)) {
       harm.run();
       behind.add(machine.name());
     }
@@ -62,7 +72,10 @@ final class Losses {
         cluster.machines().stream().noneMatch(machine -> machine.disk().isCorrupt())
             && cluster.depots().values().stream()
                 .flatMap(depot -> depot.machines().stream())
-                .allMatch(machine -> Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version() == version);
+                .allMatch(
+                    machine ->
+                        Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version()
+                            == version);
     if (copied) {
       salvaging = OptionalLong.of(version);
       harm.run();

@@ -1,21 +1,22 @@
 package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import dev.tallymark.node.Topic;
+
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.FakeNetwork;
 import dev.tallymark.fakes.Fault;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.Topic;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Strikes the cluster at random until it is told to heal it. Faults overlap. */
 final class Nemesis {
@@ -74,14 +75,16 @@ final class Nemesis {
   }
 
   private void strikeLater() {
-    world.after(dice.between(0, 2 * gapMillis), () -> {
-      if (!healed) {
-        Machine<? extends Node> machine = any();
-        strike(dice.among(strikes), machine);
-        cluster.depotOf(machine.name()).ifPresent(DepotRecord::checkDurable);
-        strikeLater();
-      }
-    });
+    world.after(
+        dice.between(0, 2 * gapMillis),
+        () -> {
+          if (!healed) {
+            Machine<? extends Node> machine = any();
+            strike(dice.among(strikes), machine);
+            cluster.depotOf(machine.name()).ifPresent(DepotRecord::checkDurable);
+            strikeLater();
+          }
+        });
   }
 
   private void strike(Strike strike, Machine<? extends Node> machine) {
@@ -90,7 +93,9 @@ final class Nemesis {
     switch (strike) {
       case CRASH, RELAPSE -> outage(machine, machine::crash, span());
       case POWER_CUT -> outage(machine, machine::powerCut, span());
-      case BLACKOUT -> (dice.percent(25) ? cluster.machines() : peersOf(machine)).forEach(each -> outage(each, each::powerCut, span()));
+      case BLACKOUT ->
+          (dice.percent(25) ? cluster.machines() : peersOf(machine))
+              .forEach(each -> outage(each, each::powerCut, span()));
       case LONG_OUTAGE -> {
         Machine<Node.AtTally> tally = dice.among(cluster.tallies());
         outage(tally, tally::powerCut, dice.between(20_000, 50_000));
@@ -100,24 +105,48 @@ final class Nemesis {
       case OLD_DISK -> {
         backUp(machine);
         FakeDisk.Copy old = dice.among(requireNonNull(backups.get(machine.name())));
-        later(() -> losses.atOne(machine, () -> outage(machine, () -> machine.restore(old), span())));
+        later(
+            () -> losses.atOne(machine, () -> outage(machine, () -> machine.restore(old), span())));
       }
-      case EMPTY_TALLY_DISKS -> losses.atAllTallies(() -> {
-        cluster.tallies().forEach(each -> outage(each, each::wipe, span()));
-        // Those are of a Raft log that is over.
-        cluster.tallies().forEach(each -> backups.remove(each.name()));
-      });
+      case EMPTY_TALLY_DISKS ->
+          losses.atAllTallies(
+              () -> {
+                cluster.tallies().forEach(each -> outage(each, each::wipe, span()));
+                // Those are of a Raft log that is over.
+                cluster.tallies().forEach(each -> backups.remove(each.name()));
+              });
       case CORRUPT_BLOCK -> losses.atOne(machine, disk::corruptBlock);
       case FULL_DISK -> during(() -> disk.setFull(true), () -> disk.setFull(false));
-      case SLOW_DISK -> during(() -> disk.setSyncMillis(1, 1 + dice.upToOneOf(30, 500, 3_000)), () -> disk.setSyncMillis(1, 3));
-      case CLOCK_JUMP -> during(() -> machine.jumpClock(dice.among(List.of(-1L, 1L)) * dice.upToOneOf(5_000, 86_400_000)), machine::setClockRight);
+      case SLOW_DISK ->
+          during(
+              () -> disk.setSyncMillis(1, 1 + dice.upToOneOf(30, 500, 3_000)),
+              () -> disk.setSyncMillis(1, 3));
+      case CLOCK_JUMP ->
+          during(
+              () ->
+                  machine.jumpClock(
+                      dice.among(List.of(-1L, 1L)) * dice.upToOneOf(5_000, 86_400_000)),
+              machine::setClockRight);
       case WEATHER -> network.setWeather(dice.among(WEATHERS));
-      case ISOLATION -> later(network.isolate(names(dice.percent(50) ? List.of(machine) : peersOf(machine))));
-      case PARTITION -> later(dice.percent(50) ? network.isolate(some()) : network.cut(List.of(machine.name()), some()));
-      case ONE_WAY_CUT -> later(dice.percent(50) ? network.cutOneWay(List.of(machine.name()), some()) : network.cutOneWay(some(), List.of(machine.name())));
+      case ISOLATION ->
+          later(network.isolate(names(dice.percent(50) ? List.of(machine) : peersOf(machine))));
+      case PARTITION ->
+          later(
+              dice.percent(50)
+                  ? network.isolate(some())
+                  : network.cut(List.of(machine.name()), some()));
+      case ONE_WAY_CUT ->
+          later(
+              dice.percent(50)
+                  ? network.cutOneWay(List.of(machine.name()), some())
+                  : network.cutOneWay(some(), List.of(machine.name())));
       case CATALOG_DOWN -> {
         boolean newsToo = dice.percent(50);
-        later(network.lose(message -> message.topic() == Topic.RAFT || (newsToo && message.topic() == Topic.CATALOG)));
+        later(
+            network.lose(
+                message ->
+                    message.topic() == Topic.RAFT
+                        || (newsToo && message.topic() == Topic.CATALOG)));
       }
     }
   }
@@ -130,16 +159,23 @@ final class Nemesis {
     backUp(machine);
     log.accept("  " + machine.name() + " is down for " + millis + " ms");
     fault.run();
-    world.after(millis, () -> {
-      machine.start();
-      if (strikes.contains(Strike.RELAPSE) && dice.percent(40)) {
-        world.after(dice.upToOneOf(5, 50, 500), () -> {
-          if (!healed) {
-            outage(machine, dice.percent(50) ? machine::crash : machine::powerCut, dice.upToOneOf(10, 500));
+    world.after(
+        millis,
+        () -> {
+          machine.start();
+          if (strikes.contains(Strike.RELAPSE) && dice.percent(40)) {
+            world.after(
+                dice.upToOneOf(5, 50, 500),
+                () -> {
+                  if (!healed) {
+                    outage(
+                        machine,
+                        dice.percent(50) ? machine::crash : machine::powerCut,
+                        dice.upToOneOf(10, 500));
+                  }
+                });
           }
         });
-      }
-    });
   }
 
   private void backUp(Machine<? extends Node> machine) {
@@ -158,11 +194,13 @@ final class Nemesis {
   }
 
   private void later(Runnable task) {
-    world.after(span(), () -> {
-      if (!healed) {
-        task.run();
-      }
-    });
+    world.after(
+        span(),
+        () -> {
+          if (!healed) {
+            task.run();
+          }
+        });
   }
 
   /** From so short that nobody notices, to long enough for a spare to take over. */

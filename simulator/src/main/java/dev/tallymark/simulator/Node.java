@@ -1,8 +1,8 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.Health;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.tally.Tally;
 
 /** One incarnation of a node, put together as the server does it. */

@@ -1,10 +1,10 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.Change;
-import java.util.function.Consumer;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.function.Consumer;
 
 /** Changes the catalog as a client would: at any tally node, again and again until it is sure. */
 final class Operator {
@@ -31,26 +31,37 @@ final class Operator {
 
   private void attempt(Change change, Consumer<Fleet> then) {
     boolean[] over = {false};
-    Runnable again = () -> {
-      if (!over[0]) {
-        over[0] = true;
-        cluster.world().after(100, () -> attempt(change, then));
-      }
-    };
+    Runnable again =
+        () -> {
+          if (!over[0]) {
+            over[0] = true;
+            cluster.world().after(100, () -> attempt(change, then));
+          }
+        };
     Machine<Node.AtTally> machine = dice.among(cluster.tallies());
     cluster.world().after(machine.isUp() ? PATIENCE_MILLIS : 0, again);
-    machine.call(node -> node.catalog().propose(change, outcome -> {
-      if (outcome == Outcome.UNKNOWN) {
-        again.run();
-      } else if (!over[0]) {
-        over[0] = true;
-        Violation.check(outcome != Outcome.REFUSED, "a good change is not refused", change);
-        Fleet fleet = node.catalog().current();
-        cluster.world().after(0, () -> {
-          then.accept(fleet);
-          underWay--;
-        });
-      }
-    }));
+    machine.call(
+        node ->
+            node.catalog()
+                .propose(
+                    change,
+                    outcome -> {
+                      if (outcome == Outcome.UNKNOWN) {
+                        again.run();
+                      } else if (!over[0]) {
+                        over[0] = true;
+                        Violation.check(
+                            outcome != Outcome.REFUSED, "a good change is not refused", change);
+                        Fleet fleet = node.catalog().current();
+                        cluster
+                            .world()
+                            .after(
+                                0,
+                                () -> {
+                                  then.accept(fleet);
+                                  underWay--;
+                                });
+                      }
+                    }));
   }
 }

@@ -11,4 +11,10 @@ import java.util.SortedMap;
  * @param seen how much of each thing of interest happened
  * @param trace equal for two runs only if they were the same, message for message
  */
-public record Report(long seed, Shape shape, Optional<Throwable> failure, SortedMap<String, Long> fired, SortedMap<String, Long> seen, long trace) {}
+public record Report(
+    long seed,
+    Shape shape,
+    Optional<Throwable> failure,
+    SortedMap<String, Long> fired,
+    SortedMap<String, Long> seen,
+    long trace) {}

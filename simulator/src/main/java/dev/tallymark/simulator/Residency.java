@@ -1,8 +1,9 @@
 package dev.tallymark.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
+
 import dev.tallymark.node.Batch;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** Watches the network and the tally nodes' disks for private values (I1). */
@@ -12,24 +13,43 @@ final class Residency {
   private Residency() {}
 
   static void watch(Cluster cluster) {
-    cluster.world().network().tap(message -> {
-      if (hasSecret(message.body())) {
-        Optional<DepotRecord> site = cluster.depotOf(message.from());
-        Violation.check(site.isPresent() && site.equals(cluster.depotOf(message.to())), "no private value leaves its site", message.from(), message.to(), message.topic());
-      }
-    });
-    cluster.tallies().forEach(machine -> machine.disk().observe(batch -> {
-      for (Batch.Edit edit : batch.edits()) {
-        if (edit instanceof Batch.Put(byte[] key, byte[] value)) {
-          Violation.check(!hasSecret(key) && !hasSecret(value), "no private value reaches a tally node's disk");
-        }
-      }
-    }));
+    cluster
+        .world()
+        .network()
+        .tap(
+            message -> {
+              if (hasSecret(message.body())) {
+                Optional<DepotRecord> site = cluster.depotOf(message.from());
+                Violation.check(
+                    site.isPresent() && site.equals(cluster.depotOf(message.to())),
+                    "no private value leaves its site",
+                    message.from(),
+                    message.to(),
+                    message.topic());
+              }
+            });
+    cluster
+        .tallies()
+        .forEach(
+            machine ->
+                machine
+                    .disk()
+                    .observe(
+                        batch -> {
+                          for (Batch.Edit edit : batch.edits()) {
+                            if (edit instanceof Batch.Put(byte[] key, byte[] value)) {
+                              Violation.check(
+                                  !hasSecret(key) && !hasSecret(value),
+                                  "no private value reaches a tally node's disk");
+                            }
+                          }
+                        }));
   }
 
   private static boolean hasSecret(byte[] bytes) {
     for (int at = 0; at + SECRET.length <= bytes.length; at++) {
-      if (bytes[at] == SECRET[0] && Arrays.equals(bytes, at, at + SECRET.length, SECRET, 0, SECRET.length)) {
+      if (bytes[at] == SECRET[0]
+          && Arrays.equals(bytes, at, at + SECRET.length, SECRET, 0, SECRET.length)) {
         return true;
       }
     }

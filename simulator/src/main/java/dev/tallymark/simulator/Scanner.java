@@ -1,20 +1,23 @@
 package dev.tallymark.simulator;
 
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Set;
-import dev.tallymark.engine.Values;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.oracle.Fact;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** A depot's client. It repeats each call, at any node of the site, until it has a definite reply. */
+/**
+ * A depot's client. It repeats each call, at any node of the site, until it has a definite reply.
+ */
 final class Scanner {
-  static final List<Integer> ALL_STREAMS = IntStream.range(0, Workload.SCHEMA.streams().size()).boxed().toList();
+  static final List<Integer> ALL_STREAMS =
+      IntStream.range(0, Workload.SCHEMA.streams().size()).boxed().toList();
 
   private static final long PATIENCE_MILLIS = 6_000;
   private static final long PROBE_CLOCK = 1L << 50;
@@ -51,37 +54,61 @@ final class Scanner {
 
   void close(long through, List<Integer> streams, Runnable then) {
     untilDefinite(
-        (node, done) -> node.close(through, streams, reply -> {
-          depot.follow(node.log());
-if (reply instanceof Depot.Closed) {
-            streams.forEach(stream -> Violation.check(depot.closed(stream) >= through, "an acknowledged close is committed", depot.name()));
-          }
-          done.accept(reply);
-        }),
+        (node, done) ->
+            node.close(
+                through,
+                streams,
+                reply -> {
+                  depot.follow(node.log());
+                  if (reply instanceof Depot.Closed) {
+                    streams.forEach(
+                        stream ->
+                            Violation.check(
+                                depot.closed(stream) >= through,
+                                "an acknowledged close is committed",
+                                depot.name()));
+                  }
+                  done.accept(reply);
+                }),
         _ -> then.run());
   }
 
   /** Runs the task when a new fact has been committed, which is never if the depot has left. */
   void probe(Runnable committed) {
-    append(List.of(newProbe()), false, reply -> {
-      if (reply instanceof Depot.Acked) {
-        committed.run();
-      }
-    });
+    append(
+        List.of(newProbe()),
+        false,
+        reply -> {
+          if (reply instanceof Depot.Acked) {
+            committed.run();
+          }
+        });
   }
 
   /** One try, with no second. */
   void probeAt(Machine<Node.AtDepot> machine) {
     underWay++;
-    machine.call(node -> appending(List.of(newProbe()), false).make(node.depot(), reply -> {
-      underWay--;
-      Violation.check(reply instanceof Depot.Acked || reply instanceof Depot.Late, "a healed depot takes every call", machine.name(), reply);
-    }));
+    machine.call(
+        node ->
+            appending(List.of(newProbe()), false)
+                .make(
+                    node.depot(),
+                    reply -> {
+                      underWay--;
+                      Violation.check(
+                          reply instanceof Depot.Acked || reply instanceof Depot.Late,
+                          "a healed depot takes every call",
+                          machine.name(),
+                          reply);
+                    }));
   }
 
   void checkNothingMadeUp() {
     for (Fact fact : depot.facts()) {
-      Violation.check(sent.contains(fact) || sent.stream().anyMatch(late -> isKept(late, fact)), "every fact was sent", fact);
+      Violation.check(
+          sent.contains(fact) || sent.stream().anyMatch(late -> isKept(late, fact)),
+          "every fact was sent",
+          fact);
     }
   }
 
@@ -94,28 +121,41 @@ if (reply instanceof Depot.Closed) {
     sent.addAll(facts);
     int stream = Workload.SCHEMA.streamNumber(facts.getFirst().stream());
     return (node, done) ->
-        node.append(stream, facts.stream().map(fact -> Values.encode(fact.values())).toList(), keepLate, reply -> {
-          // An owner replies before it tells those who watch its log.
-depot.follow(node.log());
-check(facts, stream, reply);
-          done.accept(reply);
-        });
+        node.append(
+            stream,
+            facts.stream().map(fact -> Values.encode(fact.values())).toList(),
+            keepLate,
+            reply -> {
+              // An owner replies before it tells those who watch its log.
+              depot.follow(node.log());
+              check(facts, stream, reply);
+              done.accept(reply);
+            });
   }
 
   private void check(List<Fact> facts, int stream, Depot.Reply reply) {
     Violation.check(!(reply instanceof Depot.Refused), "good facts are not refused", reply);
-    List<Integer> late = switch (reply) {
-      case Depot.Acked acked -> acked.late();
-      case Depot.Late refused -> refused.late();
-      default -> List.of();
-    };
+    List<Integer> late =
+        switch (reply) {
+          case Depot.Acked acked -> acked.late();
+          case Depot.Late refused -> refused.late();
+          default -> List.of();
+        };
     for (int line = 0; line < facts.size(); line++) {
       Fact fact = facts.get(line);
       if (late.contains(line)) {
-        Violation.check(fact.clock() <= depot.closed(stream) && !depot.facts().contains(fact), "only a new fact below a committed close is late", fact);
+        Violation.check(
+            fact.clock() <= depot.closed(stream) && !depot.facts().contains(fact),
+            "only a new fact below a committed close is late",
+            fact);
       }
       if (reply instanceof Depot.Acked) {
-        Violation.check(late.contains(line) ? depot.facts().stream().anyMatch(held -> isKept(fact, held)) : depot.facts().contains(fact), "an acknowledged fact is committed", fact);
+        Violation.check(
+            late.contains(line)
+                ? depot.facts().stream().anyMatch(held -> isKept(fact, held))
+                : depot.facts().contains(fact),
+            "an acknowledged fact is committed",
+            fact);
       }
     }
     if (reply instanceof Depot.Acked) {
@@ -124,33 +164,44 @@ check(facts, stream, reply);
   }
 
   private static boolean isKept(Fact late, Fact held) {
-    return held.stream().equals(late.stream() + "_late") && held.values().subList(0, late.values().size()).equals(late.values());
+    return held.stream().equals(late.stream() + "_late")
+        && held.values().subList(0, late.values().size()).equals(late.values());
   }
 
   private void untilDefinite(Call call, Consumer<Depot.Reply> then) {
     underWay++;
-    attempt(call, reply -> {
-      then.accept(reply);
-      underWay--;
-    });
+    attempt(
+        call,
+        reply -> {
+          then.accept(reply);
+          underWay--;
+        });
   }
 
   private void attempt(Call call, Consumer<Depot.Reply> then) {
     boolean[] over = {false};
     boolean[] answered = {false};
-    Consumer<Runnable> once = next -> {
-      if (!over[0]) {
-        over[0] = true;
-        world.after(dice.upToOneOf(5, 5, 200), next);
-      }
-    };
+    Consumer<Runnable> once =
+        next -> {
+          if (!over[0]) {
+            over[0] = true;
+            world.after(dice.upToOneOf(5, 5, 200), next);
+          }
+        };
     Runnable again = () -> world.after(100, () -> attempt(call, then));
     Machine<Node.AtDepot> machine = dice.among(depot.machines());
     world.after(machine.isUp() ? PATIENCE_MILLIS : 0, () -> once.accept(again));
-    machine.call(node -> call.make(node.depot(), reply -> {
-      Violation.check(!answered[0], "a call is answered once", machine.name());
-      answered[0] = true;
-      once.accept(reply instanceof Depot.Unavailable || reply instanceof Depot.Overloaded ? again : () -> then.accept(reply));
-    }));
+    machine.call(
+        node ->
+            call.make(
+                node.depot(),
+                reply -> {
+                  Violation.check(!answered[0], "a call is answered once", machine.name());
+                  answered[0] = true;
+                  once.accept(
+                      reply instanceof Depot.Unavailable || reply instanceof Depot.Overloaded
+                          ? again
+                          : () -> then.accept(reply));
+                }));
   }
 }

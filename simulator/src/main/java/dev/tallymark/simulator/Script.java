@@ -1,16 +1,16 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.List;
-import dev.tallymark.seal.Time;
-import java.util.TreeMap;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.oracle.Fact;
+import dev.tallymark.seal.Time;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** One depot's day: facts, some repeated and some late, closes, and perhaps its leaving. */
 final class Script {
@@ -29,24 +29,33 @@ final class Script {
     int lag = dice.upToOneOf(0, 3, 8);
     int allowance = dice.upToOneOf(0, 3);
     var due = new TreeMap<Long, List<Fact>>();
-    workload.facts(depot).forEach((time, facts) -> {
-      for (Fact fact : facts) {
-        for (int copies = dice.percent(15) ? 2 : 1; copies > 0; copies--) {
-          long moment = time + (dice.percent(10) ? dice.between(-3, 8) : dice.between(0, allowance));
-          due.computeIfAbsent(Math.max(0, moment), _ -> new ArrayList<>()).add(fact);
-        }
-      }
-    });
+    workload
+        .facts(depot)
+        .forEach(
+            (time, facts) -> {
+              for (Fact fact : facts) {
+                for (int copies = dice.percent(15) ? 2 : 1; copies > 0; copies--) {
+                  long moment =
+                      time + (dice.percent(10) ? dice.between(-3, 8) : dice.between(0, allowance));
+                  due.computeIfAbsent(Math.max(0, moment), _ -> new ArrayList<>()).add(fact);
+                }
+              }
+            });
     for (long moment = 0; moment <= last; moment++) {
       long at = (moment + lag) * shape.millis() / (Workload.LAST + (shape.wallClock() ? 0 : 8));
-      var byStream = due.getOrDefault(moment, List.of()).stream().collect(Collectors.groupingBy(Fact::stream, TreeMap::new, Collectors.toList()));
+      var byStream =
+          due.getOrDefault(moment, List.of()).stream()
+              .collect(Collectors.groupingBy(Fact::stream, TreeMap::new, Collectors.toList()));
       for (List<Fact> batch : byStream.values()) {
         boolean keepLate = dice.percent(70);
         steps.add(new Step(at, then -> scanner.append(batch, keepLate, _ -> then.run())));
       }
       if (moment >= allowance && dice.percent(eagerness)) {
         long through = workload.eventTime(moment - allowance);
-        List<Integer> streams = dice.percent(50) ? Scanner.ALL_STREAMS : Scanner.ALL_STREAMS.stream().filter(_ -> dice.percent(60)).toList();
+        List<Integer> streams =
+            dice.percent(50)
+                ? Scanner.ALL_STREAMS
+                : Scanner.ALL_STREAMS.stream().filter(_ -> dice.percent(60)).toList();
         steps.add(new Step(at, then -> scanner.close(through, streams, then)));
       }
     }
@@ -63,10 +72,14 @@ final class Script {
   private void next() {
     Step step = steps.peek();
     if (step != null) {
-      world.after(step.at - world.now(), () -> step.call.accept(() -> {
-        steps.remove();
-        next();
-      }));
+      world.after(
+          step.at - world.now(),
+          () ->
+              step.call.accept(
+                  () -> {
+                    steps.remove();
+                    next();
+                  }));
     }
   }
 }

@@ -1,16 +1,16 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.seal.Mark;
-import dev.tallymark.seal.Need;
 import java.util.Optional;
-import dev.tallymark.node.fleet.Site;
-import dev.tallymark.seal.Time;
-import dev.tallymark.tally.Tally;
 
 /** Checks that answers wait for their needs, and that their evidence is what the depots hold. */
 final class Seals {
@@ -35,28 +35,48 @@ final class Seals {
       if (reliedOn.putIfAbsent(part, step) == null) {
         for (DepotRecord depot : depotsOf(part)) {
           boolean founding = cluster.genesis().fleet().sites().containsKey(depot.name());
-          Violation.check(!founding || depot.hadClosed(part.stream(), part.through(), step), "an answer comes after the closes that it needs", row, part, depot.name());
+          Violation.check(
+              !founding || depot.hadClosed(part.stream(), part.through(), step),
+              "an answer comes after the closes that it needs",
+              row,
+              part,
+              depot.name());
         }
       }
     }
-    Violation.check(answer.seal().isPresent() != answer.need().parts().isEmpty(), "an answer with a need names its seal", row);
-    answer.seal().ifPresent(seal -> {
-      named.put(seal, answer.need());
-      Tally.Evidence evidence = at.evidence(seal);
-      Violation.check(!(evidence instanceof Tally.NoSuchSeal), "a seal is known where it was named", row);
-      if (evidence instanceof Tally.Marks(var marks)) {
-        check(answer.need(), marks);
-      }
-    });
+    Violation.check(
+        answer.seal().isPresent() != answer.need().parts().isEmpty(),
+        "an answer with a need names its seal",
+        row);
+    answer
+        .seal()
+        .ifPresent(
+            seal -> {
+              named.put(seal, answer.need());
+              Tally.Evidence evidence = at.evidence(seal);
+              Violation.check(
+                  !(evidence instanceof Tally.NoSuchSeal),
+                  "a seal is known where it was named",
+                  row);
+              if (evidence instanceof Tally.Marks(var marks)) {
+                check(answer.need(), marks);
+              }
+            });
   }
 
   /** A newcomer had closed too, or else it joined after every time that was relied on (I7). */
   void checkNewcomers() {
-    reliedOn.forEach((part, step) -> {
-      for (DepotRecord depot : depotsOf(part)) {
-        Violation.check(depot.hadClosed(part.stream(), part.through(), step) || joinedAt(depot) >= part.through(), "no answer overlooks a new depot", part, depot.name());
-      }
-    });
+    reliedOn.forEach(
+        (part, step) -> {
+          for (DepotRecord depot : depotsOf(part)) {
+            Violation.check(
+                depot.hadClosed(part.stream(), part.through(), step)
+                    || joinedAt(depot) >= part.through(),
+                "no answer overlooks a new depot",
+                part,
+                depot.name());
+          }
+        });
   }
 
   /** Whether the node has the evidence of every seal. It fails if any that it has is wrong. */
@@ -81,23 +101,37 @@ final class Seals {
       if (depot == null) {
         throw new Violation("evidence is of depots that exist", witness);
       }
-      Violation.check(mark.through() <= Math.max(depot.closed(stream), joinedAt(depot)), "evidence is of committed closes", witness);
-      Violation.check(mark.count() == depot.count(stream, mark.through()), "the counts in evidence are exact", witness);
+      Violation.check(
+          mark.through() <= Math.max(depot.closed(stream), joinedAt(depot)),
+          "evidence is of committed closes",
+          witness);
+      Violation.check(
+          mark.count() == depot.count(stream, mark.through()),
+          "the counts in evidence are exact",
+          witness);
       through.put(List.of(depot.name(), stream), mark.through());
     }
     for (Need.Part part : need.parts()) {
       for (DepotRecord depot : depotsOf(part)) {
         boolean admitted = site(depot).filter(site -> site.joinedAt().isPresent()).isPresent();
         Violation.check(
-            !admitted || joinedAt(depot) >= part.through() || through.getOrDefault(List.of(depot.name(), part.stream()), Time.NEVER) >= part.through(),
-            "evidence covers the need", part, depot.name(), marks);
+            !admitted
+                || joinedAt(depot) >= part.through()
+                || through.getOrDefault(List.of(depot.name(), part.stream()), Time.NEVER)
+                    >= part.through(),
+            "evidence covers the need",
+            part,
+            depot.name(),
+            marks);
       }
     }
   }
 
   private List<DepotRecord> depotsOf(Need.Part part) {
     return cluster.depots().values().stream()
-        .filter(depot -> !(part.depots() instanceof Depots.Named(var names)) || names.contains(depot.name()))
+        .filter(
+            depot ->
+                !(part.depots() instanceof Depots.Named(var names)) || names.contains(depot.name()))
         .toList();
   }
 

@@ -13,7 +13,16 @@ import java.util.stream.Stream;
  * @param strikes the kinds of fault that are on. Each run has only some, so that one kind does not
  *     always hide another ("swarm testing").
  */
-public record Shape(int depots, int newcomers, int spares, int tallies, int shards, boolean wallClock, int programs, int millis, List<Strike> strikes) {
+public record Shape(
+    int depots,
+    int newcomers,
+    int spares,
+    int tallies,
+    int shards,
+    boolean wallClock,
+    int programs,
+    int millis,
+    List<Strike> strikes) {
 
   static Shape draw(Dice dice, OptionalInt depots) {
     int drawn = dice.among(List.of(1, 2, 3, 3, 3, 4, 6));

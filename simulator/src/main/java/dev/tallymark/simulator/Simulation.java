@@ -1,27 +1,28 @@
 package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Change;
-import java.util.Collection;
-import java.util.function.Consumer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import java.util.stream.IntStream;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import dev.tallymark.node.fleet.Site;
 import java.util.SortedMap;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import dev.tallymark.seal.Time;
 import java.util.TreeMap;
-import dev.tallymark.fakes.Machine;
-import dev.tallymark.fakes.SmallFleet;
-import dev.tallymark.fakes.World;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One seed: a cluster under load and faults, then healed, closed and judged. */
 public final class Simulation {
@@ -66,7 +67,11 @@ public final class Simulation {
       return simulation.report(Optional.empty());
     } catch (AssertionError | RuntimeException | StackOverflowError failure) {
       simulation.tell("failed: " + failure);
-      simulation.cluster.depots().values().forEach(depot -> simulation.tell(depot.name() + " holds " + depot.facts()));
+      simulation
+          .cluster
+          .depots()
+          .values()
+          .forEach(depot -> simulation.tell(depot.name() + " holds " + depot.facts()));
       return simulation.report(Optional.of(failure));
     }
   }
@@ -76,12 +81,15 @@ public final class Simulation {
     Residency.watch(cluster);
     cluster.machines().forEach(machine -> world.after(dice.upToOneOf(0, 300), machine::start));
     cluster.depots().values().forEach(this::open);
-    IntStream.range(0, shape.newcomers()).forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i)));
-    IntStream.range(0, shape.programs()).forEach(i -> addProgram("p" + i, i > 0 && dice.percent(40)));
+    IntStream.range(0, shape.newcomers())
+        .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i)));
+    IntStream.range(0, shape.programs())
+        .forEach(i -> addProgram("p" + i, i > 0 && dice.percent(40)));
     var losses = new Losses(cluster, depot -> requireNonNull(scanners.get(depot.name())));
     var nemesis = new Nemesis(cluster, dice.split(), shape, losses, this::tell);
     world.run(shape.millis());
-    seen.put("answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
+    seen.put(
+        "answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
 
     tell("healing");
     nemesis.heal();
@@ -100,42 +108,54 @@ public final class Simulation {
 
   private void addDepot(String depot) {
     List<String> nodes = SmallFleet.nodes(depot, shape.spares());
-    operator.after(dice.between(0, shape.millis() / 2), new Change.AddSite(depot, nodes, "hash of " + depot), _ -> {
-      tell(depot + " is added");
-      DepotRecord record = cluster.addSite(depot, nodes);
-      record.machines().forEach(Machine::start);
-      open(record);
-    });
+    operator.after(
+        dice.between(0, shape.millis() / 2),
+        new Change.AddSite(depot, nodes, "hash of " + depot),
+        _ -> {
+          tell(depot + " is added");
+          DepotRecord record = cluster.addSite(depot, nodes);
+          record.machines().forEach(Machine::start);
+          open(record);
+        });
   }
 
   private void addProgram(String name, boolean toBeRemoved) {
-    operator.after(dice.upToOneOf(0, shape.millis() / 3, shape.millis()), workload.program(name), fleet -> {
-      Deployment program = requireNonNull(fleet.programs().get(name));
-      tell("added " + program);
-      var judge = new Judge(cluster, workload, program);
-      judges.add(judge);
-      for (int i = dice.between(1, 3); i > 0; i--) {
-        subscribers.add(new Subscriber(world, dice.split(), judge, cluster.tallies()));
-      }
-      if (toBeRemoved) {
-        operator.after(dice.upToOneOf(100, shape.millis() / 2), new Change.RemoveProgram(program.id()), _ -> {
-          tell("removed " + name);
-          if (dice.percent(50)) {
-            addProgram(name, false);
+    operator.after(
+        dice.upToOneOf(0, shape.millis() / 3, shape.millis()),
+        workload.program(name),
+        fleet -> {
+          Deployment program = requireNonNull(fleet.programs().get(name));
+          tell("added " + program);
+          var judge = new Judge(cluster, workload, program);
+          judges.add(judge);
+          for (int i = dice.between(1, 3); i > 0; i--) {
+            subscribers.add(new Subscriber(world, dice.split(), judge, cluster.tallies()));
+          }
+          if (toBeRemoved) {
+            operator.after(
+                dice.upToOneOf(100, shape.millis() / 2),
+                new Change.RemoveProgram(program.id()),
+                _ -> {
+                  tell("removed " + name);
+                  if (dice.percent(50)) {
+                    addProgram(name, false);
+                  }
+                });
           }
         });
-      }
-    });
   }
 
   private void recover() {
     // The scripts and the operator may have as much of their day left as a day is long.
-    await("every call succeeds in the end", 3L * shape.millis(), () ->
-        Stream.of(
-                Stream.of("the operator").filter(_ -> !operator.isIdle()),
-                Stream.of("a script").filter(_ -> !scripts.stream().allMatch(Script::isDone)),
-                busyScanners())
-            .flatMap(names -> names));
+    await(
+        "every call succeeds in the end",
+        3L * shape.millis(),
+        () ->
+            Stream.of(
+                    Stream.of("the operator").filter(_ -> !operator.isIdle()),
+                    Stream.of("a script").filter(_ -> !scripts.stream().allMatch(Script::isDone)),
+                    busyScanners())
+                .flatMap(names -> names));
     // Stragglers arrive, and a failover that had begun runs its course.
     world.run(10_000);
     await("every node serves again", 0, this::unwell);
@@ -150,7 +170,13 @@ public final class Simulation {
     if (!shape.wallClock()) {
       closeAll(through);
     }
-    await("every seal closes", 0, () -> subscribers.stream().filter(one -> one.judge().isRemoved() ? !one.hasEnded() : one.progress() < through));
+    await(
+        "every seal closes",
+        0,
+        () ->
+            subscribers.stream()
+                .filter(
+                    one -> one.judge().isRemoved() ? !one.hasEnded() : one.progress() < through));
   }
 
   private void closeAll(long through) {
@@ -161,29 +187,57 @@ public final class Simulation {
   private void judge() {
     scanners.values().forEach(Scanner::checkNothingMadeUp);
     List<Judge> running = judges.stream().filter(judge -> !judge.isRemoved()).toList();
-    Violation.check(running.size() == cluster.newestFleet().programs().size(), "the catalog has the programs that were added and not removed");
+    Violation.check(
+        running.size() == cluster.newestFleet().programs().size(),
+        "the catalog has the programs that were added and not removed");
     for (Judge judge : running) {
-      cluster.tallies().forEach(machine -> subscribers.add(new Subscriber(world, dice.split(), judge, List.of(machine))));
+      cluster
+          .tallies()
+          .forEach(
+              machine ->
+                  subscribers.add(new Subscriber(world, dice.split(), judge, List.of(machine))));
     }
     subscribers.forEach(Subscriber::settleDown);
     judges.forEach(Judge::checkWhatCame);
-    await("every answer comes at every node", 0, () -> subscribers.stream().filter(one -> !one.judge().isRemoved()).flatMap(one ->
-        one.judge().model().stream().filter(row -> !one.rows().contains(row)).map(row -> row + " is missing for " + one)));
+    await(
+        "every answer comes at every node",
+        0,
+        () ->
+            subscribers.stream()
+                .filter(one -> !one.judge().isRemoved())
+                .flatMap(
+                    one ->
+                        one.judge().model().stream()
+                            .filter(row -> !one.rows().contains(row))
+                            .map(row -> row + " is missing for " + one)));
     // Time for an answer too many.
     world.run(2_000);
     judges.forEach(Judge::checkWhatCame);
-    await("every seal's evidence is at every node", 0, () -> cluster.tallies().stream()
-        .filter(machine -> !running.stream().allMatch(judge -> judge.seals().areAllAt(machine.node().tally())))
-        .map(Machine::name));
+    await(
+        "every seal's evidence is at every node",
+        0,
+        () ->
+            cluster.tallies().stream()
+                .filter(
+                    machine ->
+                        !running.stream()
+                            .allMatch(judge -> judge.seals().areAllAt(machine.node().tally())))
+                .map(Machine::name));
     seen.put("answers", running.stream().mapToLong(judge -> judge.model().size()).sum());
   }
 
   private Stream<String> busyScanners() {
-    return scanners.values().stream().filter(scanner -> !scanner.isIdle()).map(scanner -> scanner.depot().name());
+    return scanners.values().stream()
+        .filter(scanner -> !scanner.isIdle())
+        .map(scanner -> scanner.depot().name());
   }
 
   private Stream<String> unwell() {
-    return cluster.machines().stream().filter(machine -> !Cluster.serves(machine)).map(machine -> machine.name() + " " + (machine.isUp() ? machine.node().health() : "is down"));
+    return cluster.machines().stream()
+        .filter(machine -> !Cluster.serves(machine))
+        .map(
+            machine ->
+                machine.name() + " " + (machine.isUp() ? machine.node().health() : "is down"));
   }
 
   /** Runs until nothing is left over. */
@@ -191,7 +245,8 @@ public final class Simulation {
     long end = world.now() + PATIENCE_MILLIS + extraMillis;
     while (leftOver.get().findAny().isPresent()) {
       if (world.now() >= end) {
-        throw new Violation(promise, Stream.concat(leftOver.get().limit(4), unwell().limit(4)).toArray());
+        throw new Violation(
+            promise, Stream.concat(leftOver.get().limit(4), unwell().limit(4)).toArray());
       }
       world.run(LOOK_MILLIS);
     }
@@ -213,10 +268,16 @@ public final class Simulation {
     seen.put("programs removed", judges.stream().filter(Judge::isRemoved).count());
     seen.put("depots joined", (long) fleet.sites().size() - shape.depots());
     seen.put("pairs changed", fleet.sites().values().stream().mapToLong(Site::epoch).sum());
-    seen.put("twins replaced", cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
+    seen.put(
+        "twins replaced",
+        cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
     seen.put("catalogs salvaged", fleet.version() / 1_000_000);
     var fired = new TreeMap<String, Long>();
-    world.fired().forEach((fault, count) -> fired.put(fault.name().toLowerCase(Locale.ROOT).replace('_', ' '), count));
+    world
+        .fired()
+        .forEach(
+            (fault, count) ->
+                fired.put(fault.name().toLowerCase(Locale.ROOT).replace('_', ' '), count));
     return new Report(seed, shape, failure, fired, seen, world.trace());
   }
 }

@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-
 /** What the {@link Nemesis} can do. */
 public enum Strike {
   CRASH,

@@ -1,16 +1,16 @@
 package dev.tallymark.simulator;
 
-import java.util.function.Consumer;
-import dev.tallymark.node.fleet.Fleet;
-import java.util.HashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Set;
-import dev.tallymark.seal.Time;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client of one program's answers. When its connection ends it resumes at any of its nodes. */
 final class Subscriber {
@@ -61,25 +61,33 @@ final class Subscriber {
 
   @Override
   public String toString() {
-    return "a subscriber of %s at %s, with progress %d".formatted(judge.program().name(), connection == null ? "no node" : connection.machine.name(), progress);
+    return "a subscriber of %s at %s, with progress %d"
+        .formatted(
+            judge.program().name(),
+            connection == null ? "no node" : connection.machine.name(),
+            progress);
   }
 
   private void look() {
     Connection old = connection;
-    if (old != null && (!old.machine.isUp() || old.machine.starts() != old.start || dice.percent(restlessness))) {
+    if (old != null
+        && (!old.machine.isUp()
+            || old.machine.starts() != old.start
+            || dice.percent(restlessness))) {
       connection = null;
       old.act(Tally.Subscription::cancel);
     }
     Machine<Node.AtTally> machine = dice.among(nodes);
     if (connection == null && !machine.isPaused()) {
-      machine.call(node -> {
-        Fleet fleet = node.catalog().current();
-        if (fleet.programs().containsValue(judge.program())) {
-          connection = new Connection(machine, node.tally());
-        } else {
-          ended = fleet.version() >= judge.program().id();
-        }
-      });
+      machine.call(
+          node -> {
+            Fleet fleet = node.catalog().current();
+            if (fleet.programs().containsValue(judge.program())) {
+              connection = new Connection(machine, node.tally());
+            } else {
+              ended = fleet.version() >= judge.program().id();
+            }
+          });
     }
     if (!ended) {
       world.after(LOOK_MILLIS, this::look);
@@ -142,7 +150,8 @@ final class Subscriber {
           }
         }
         case Tally.Progress(long through, _) -> {
-          Violation.check(through >= told, "progress never goes back on one connection", through, told);
+          Violation.check(
+              through >= told, "progress never goes back on one connection", through, told);
           told = through;
           progress = Math.max(progress, through);
         }

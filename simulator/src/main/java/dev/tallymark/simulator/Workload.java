@@ -1,27 +1,27 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayList;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Schema;
-import java.util.SortedMap;
-import dev.tallymark.language.core.Source;
-import java.util.TreeMap;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.engine.Values;
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.fakes.SmallFleet;
-import dev.tallymark.language.Language;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.oracle.random.RandomCases;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The random programs, static data and facts of one run. */
 final class Workload {
@@ -34,7 +34,8 @@ final class Workload {
   /** No script has a later time. */
   static final int LAST = 23;
 
-  private static final String SCHEMA_TEXT = RandomCases.SCHEMA + ".stream probe(depot: symbol owner, at: time clock)\n";
+  private static final String SCHEMA_TEXT =
+      RandomCases.SCHEMA + ".stream probe(depot: symbol owner, at: time clock)\n";
   static final Schema SCHEMA = Language.schema(new Source("schema", SCHEMA_TEXT)).orElseThrow();
 
   /** The naive evaluator is slow, so in a large fleet most depots only close. */
@@ -59,7 +60,8 @@ final class Workload {
         SCHEMA,
         tuples,
         shape.wallClock() ? OptionalLong.of(dice.between(0, 5_000)) : OptionalLong.empty(),
-        SmallFleet.genesis(SCHEMA, shape.depots(), shape.spares(), shape.tallies(), shape.shards()).fleet());
+        SmallFleet.genesis(SCHEMA, shape.depots(), shape.spares(), shape.tallies(), shape.shards())
+            .fleet());
   }
 
   /** One that the compiler accepts. Under a wall clock it has no ticks, which would be too many. */
@@ -69,7 +71,9 @@ final class Workload {
       Case drawn = dice.percent(25) ? RandomCases.of(seed) : RandomCases.withoutLateStreams(seed);
       String text = drawn.program();
       if (!(shape.wallClock() && text.contains("tick("))
-          && Compiler.compile(SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards())).value().isPresent()) {
+          && Compiler.compile(SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards()))
+              .value()
+              .isPresent()) {
         return new Change.AddProgram(name, text, eventTime(drawn.since()), true);
       }
     }
@@ -82,7 +86,8 @@ final class Workload {
   /** Facts of a depot, by the time of the script that they belong to. */
   SortedMap<Long, List<Fact>> facts(String depot) {
     var byTime = new TreeMap<Long, List<Fact>>();
-    boolean busy = depot.compareTo(SmallFleet.depot(3)) < 0 || dice.between(1, shape.depots()) <= BUSY_DEPOTS;
+    boolean busy =
+        depot.compareTo(SmallFleet.depot(3)) < 0 || dice.between(1, shape.depots()) <= BUSY_DEPOTS;
     for (int round = busy ? dice.between(1, 4) : 0; round > 0; round--) {
       for (Fact fact : continuation(List.of(depot), dice.random().nextLong(), -1)) {
         byTime.computeIfAbsent(fact.clock(), _ -> new ArrayList<>()).add(adapted(fact));
@@ -99,7 +104,9 @@ final class Workload {
 
   /** A wall clock passes the script's few milliseconds at once, so there they come in bunches. */
   long eventTime(long scriptTime) {
-    return shape.wallClock() ? scriptTime % 4 + scriptTime / 4 * (4L * shape.millis() / LAST) : scriptTime;
+    return shape.wallClock()
+        ? scriptTime % 4 + scriptTime / 4 * (4L * shape.millis() / LAST)
+        : scriptTime;
   }
 
   private Fact adapted(Fact fact) {

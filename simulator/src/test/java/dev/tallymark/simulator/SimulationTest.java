@@ -1,10 +1,11 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Fault;
 import java.util.HashSet;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
-import dev.tallymark.fakes.Fault;
 
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
 class SimulationTest {
@@ -15,7 +16,8 @@ class SimulationTest {
     Campaign campaign = Campaign.run(0, 400, OptionalInt.empty(), THREADS, _ -> {});
     assertNoFailure(campaign);
     assertThat(campaign.fired()).hasSameSizeAs(Fault.values());
-    assertThat(campaign.seen()).allSatisfy((what, count) -> assertThat(count).as(what).isPositive());
+    assertThat(campaign.seen())
+        .allSatisfy((what, count) -> assertThat(count).as(what).isPositive());
   }
 
   @Test
@@ -28,13 +30,18 @@ class SimulationTest {
     var traces = new HashSet<Long>();
     for (int seed = 0; seed < 20; seed++) {
       long trace = Simulation.run(seed, OptionalInt.empty(), _ -> {}).trace();
-      assertThat(Simulation.run(seed, OptionalInt.empty(), _ -> {}).trace()).as("seed " + seed).isEqualTo(trace);
+      assertThat(Simulation.run(seed, OptionalInt.empty(), _ -> {}).trace())
+          .as("seed " + seed)
+          .isEqualTo(trace);
       traces.add(trace);
     }
     assertThat(traces).hasSize(20);
   }
 
   private static void assertNoFailure(Campaign campaign) {
-    assertThat(campaign.failures().stream().map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow())).isEmpty();
+    assertThat(
+            campaign.failures().stream()
+                .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))
+        .isEmpty();
   }
 }

@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One atom by which a rule reads its own component.
@@ -56,10 +58,21 @@ record Edge(
       this.invariants = invariants;
       columns = Columns.of(invariants.program().relation(rule.head().relation()));
       // Candidates are ordered by the head's time, so it must be known before they are decided.
+      // A comparison with the result of such a point is made only afterwards.
+      List<Variable> results =
+          rule.body().stream()
+              .filter(inside)
+              .flatMap(
+                  l -> l instanceof Literal.Aggregate a ? Stream.of(a.result()) : Stream.empty())
+              .toList();
       Set<Variable> early =
           Variables.bound(
               rule.body().stream()
                   .filter(l -> !(l instanceof Literal.Point && inside.test(l)))
+                  .filter(
+                      l ->
+                          !(l instanceof Literal.Comparison)
+                              || Collections.disjoint(Variables.of(l), results))
                   .toList(),
               Set.of());
       for (int i = 0; i < columns.size(); i++) {

@@ -89,6 +89,14 @@ class StrataTest {
   }
 
   @Test
+  void candidatesAreNotOrderedByTheResultThatTheyWaitFor() {
+    assertThat(
+            orders(
+                "two(t, t) :- s(t). two(m, t) :- s(t), m = max u : { two(x, u), u < t }, x > 0, t < m."))
+        .isEqualTo("two by t");
+  }
+
+  @Test
   void componentsComeAfterWhatFeedsThem() {
     Strata strata =
         Analyzed.analysis(RELATIONS + "two(t, t) :- b(t). b(t) :- a(t). a(t) :- b(t); s(t).")

@@ -20,7 +20,8 @@ public record Planned(Deployment program, Plan plan, Genesis genesis) {
   private static final int RECENT_KEPT = 8;
 
   /** Nodes that share a thread, as in the simulator, would spend most of their time compiling. */
-  private static final ThreadLocal<Deque<Planned>> RECENT = ThreadLocal.withInitial(ArrayDeque::new);
+  private static final ThreadLocal<Deque<Planned>> RECENT =
+      ThreadLocal.withInitial(ArrayDeque::new);
 
   /** The catalog holds only programs that were accepted. */
   public static Planned of(Deployment program, Genesis genesis) {
