@@ -1,0 +1,2 @@
+/** Benchmarks of the engine in one process. */
+package dev.tallymark.bench.eval;
