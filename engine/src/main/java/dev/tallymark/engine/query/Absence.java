@@ -1,11 +1,20 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.store.Index;
+import dev.tallymark.engine.store.Rows;
+import org.jspecify.annotations.Nullable;
+
 /** Holds once if its body has no binding. */
 final class Absence extends Level {
   private final Query body;
 
   Absence(Query body) {
     this.body = body;
+  }
+
+  @Override
+  @Nullable Index expect(long[] registers) {
+    return body.expect(Rows.NONE);
   }
 
   @Override

@@ -42,10 +42,19 @@ final class Probe extends Level {
   }
 
   @Override
-  void open(long[] registers) {
-    for (int i = 0; i < key.length; i++) {
-      tuple[key[i]] = registers[keyRegisters[i]];
+  @Nullable Index expect(long[] registers) {
+    if (key.length == 0 || !store.rows().areMany()) {
+      return null;
     }
+    loadKey(registers);
+    Index searched = index == null ? store.primary() : index;
+    searched.expect(tuple);
+    return searched;
+  }
+
+  @Override
+  void open(long[] registers) {
+    loadKey(registers);
     started = false;
     row = NONE;
     interval[0] = Long.MIN_VALUE;
@@ -73,6 +82,12 @@ final class Probe extends Level {
       machine.spend(1);
     }
     return Outcome.PAUSED;
+  }
+
+  private void loadKey(long[] registers) {
+    for (int i = 0; i < key.length; i++) {
+      tuple[key[i]] = registers[keyRegisters[i]];
+    }
   }
 
   private int following() {

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.seal.Need;
@@ -54,6 +55,27 @@ public final class Query {
     if ((delta == null || delta.take(row, registers)) && Check.all(entry, registers)) {
       descend(registers);
     }
+  }
+
+  /** Brings into the cache what the first loop will read for these rows. Not while it runs. */
+  public void fetch(int[] rows, int from, int to) {
+    Index searched = null;
+    for (int i = from; i < to && (i == from || searched != null); i++) {
+      searched = expect(rows[i]);
+    }
+    if (searched != null) {
+      searched.fetchExpected();
+    }
+  }
+
+  @Nullable Index expect(int row) {
+    if (levels.length == 0) {
+      return null;
+    }
+    if (delta != null) {
+      delta.take(row, scope.registers());
+    }
+    return levels[0].expect(scope.registers());
   }
 
   public Outcome next() {

@@ -134,7 +134,7 @@ final class Circuit implements QueryBuilder.Sources {
             cuts,
             table(head),
             pending,
-            new Waiting(context, pending, columns, step.need(), atOnce),
+            new Waiting(context, pending, columns, step.need()),
             delta(concat(test, step.then()), 0, step.head().arguments()),
             step.order().map(time -> delta(List.of(candidate), 0, List.of(time))).orElse(null));
     decisions.add(decision);

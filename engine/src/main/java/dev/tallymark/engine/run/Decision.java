@@ -62,9 +62,7 @@ final class Decision implements Holder {
   }
 
   void cancel(Query witness) {
-    int row = witness.rowOf(pending);
-    waiting.leave(row);
-    pending.remove(row);
+    waiting.cancel(witness.rowOf(pending));
   }
 
   /** Moves the candidates that the cut covers among the ready ones. False if the fuel ran out. */
@@ -73,12 +71,12 @@ final class Decision implements Holder {
   }
 
   boolean hasReady() {
-    return waiting.ready().size() > 0;
+    return waiting.hasReady();
   }
 
   /** The order of the first ready candidate. A step that has no order goes before all others. */
   long earliest() {
-    return waiting.ready().earliest();
+    return waiting.earliestTurn();
   }
 
   /** Decides the ready candidates of one order. False if the fuel ran out. */
@@ -120,7 +118,7 @@ final class Decision implements Holder {
       order.start(row);
       turn = order.next() == Outcome.FOUND ? order.results()[0] : Time.NEVER;
     }
-    waiting.ready().add(turn, row);
+    waiting.makeReady(turn, row);
   }
 
   @Override

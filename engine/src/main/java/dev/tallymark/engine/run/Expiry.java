@@ -5,6 +5,7 @@ import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Cut;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -12,18 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Forgets the rows of a store once they are complete and spent, and turns their repeats away. */
 final class Expiry {
+  private static final int BATCH = 128;
+
   private final Store store;
   private final Cuts cuts;
   private final Waiting waiting;
   private final int completeWaits;
   private final IntConsumer forget;
+  private final IntArrayList spent = new IntArrayList();
 
   private Expiry(Store store, Cuts cuts, Waiting waiting, int completeWaits) {
     this.store = store;
     this.cuts = cuts;
     this.waiting = waiting;
     this.completeWaits = completeWaits;
-    forget = store::remove;
+    forget = this::forget;
   }
 
   /** Null if the rows are kept for ever. */
@@ -38,7 +42,7 @@ final class Expiry {
     if (complete.isEmpty() || waits.stream().anyMatch(wait -> wait.through().isEmpty())) {
       return null;
     }
-    return new Expiry(store, cuts, new Waiting(context, store, row, waits, false), complete.size());
+    return new Expiry(store, cuts, new Waiting(context, store, row, waits), complete.size());
   }
 
   /**
@@ -59,7 +63,26 @@ final class Expiry {
 
   /** False if the fuel ran out. */
   boolean sweep(Cut chain) {
-    return waiting.wake(chain, forget);
+    boolean done = waiting.wake(chain, forget);
+    removeSpent();
+    return done;
+  }
+
+  private void forget(int row) {
+    spent.add(row);
+    if (spent.size() == BATCH) {
+      removeSpent();
+    }
+  }
+
+  private void removeSpent() {
+    if (store.rows().areMany()) {
+      store.fetch(spent);
+    }
+    for (int i = 0; i < spent.size(); i++) {
+      store.remove(spent.getInt(i));
+    }
+    spent.clear();
   }
 
   Waiting waiting() {

@@ -10,7 +10,7 @@ import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +20,19 @@ import org.jspecify.annotations.Nullable;
  * what was published before it. A table that nothing looks at again lets the tuple go then.
  */
 final class LiveTable implements Agenda.Task, Holder {
+  private static final int BATCH = 128;
+
   private final Table table;
   private final Machine machine;
   private final Agenda agenda;
   private final Store store;
-  private final IntArrayFIFOQueue fresh = new IntArrayFIFOQueue();
+  // Rows of a large set, which wait to be told from repeats a batch at a time.
+  private final IntArrayList staged = new IntArrayList();
+
+  // A queue: those before the first position are done, those before the second are fetched for.
+  private final IntArrayList fresh = new IntArrayList();
+  private int taken;
+  private int fetched;
   private Trigger[] triggers = {};
   private @Nullable IntConsumer sender;
   private @Nullable Expiry expiry;
@@ -65,13 +73,40 @@ final class LiveTable implements Agenda.Task, Holder {
   }
 
   void add(long[] tuple, long stamp, Need need) {
-    int added = store.add(tuple, stamp, need);
-    if (added != NONE && (expiry == null || expiry.admit(added))) {
-      if (fresh.isEmpty()) {
-        agenda.wake(task);
-      }
-      fresh.enqueue(added);
+    if (isIdle()) {
+      agenda.wake(task);
     }
+    if (kept && store.rows().areMany()) {
+      staged.add(store.append(tuple, stamp, need));
+      if (staged.size() == BATCH) {
+        enterStaged();
+      }
+      return;
+    }
+    int added = store.add(tuple, stamp, need);
+    if (added != NONE) {
+      enqueue(added);
+    }
+  }
+
+  private void enterStaged() {
+    store.fetch(staged);
+    for (int i = 0; i < staged.size(); i++) {
+      if (store.enter(staged.getInt(i))) {
+        enqueue(staged.getInt(i));
+      }
+    }
+    staged.clear();
+  }
+
+  private void enqueue(int added) {
+    if (expiry == null || expiry.admit(added)) {
+      fresh.add(added);
+    }
+  }
+
+  private boolean isIdle() {
+    return taken == fresh.size() && staged.isEmpty();
   }
 
   void derive(Query query) {
@@ -80,10 +115,14 @@ final class LiveTable implements Agenda.Task, Holder {
 
   @Override
   public boolean work() {
-    while (row != NONE || !fresh.isEmpty()) {
+    while (row != NONE || !isIdle()) {
       if (row == NONE) {
         if (machine.exhausted()) {
           return false;
+        }
+        if (taken == fresh.size()) {
+          enterStaged();
+          continue;
         }
         takeNext();
       }
@@ -101,7 +140,17 @@ final class LiveTable implements Agenda.Task, Holder {
   }
 
   private void takeNext() {
-    row = fresh.dequeueInt();
+    if (taken == fetched) {
+      if (taken >= fresh.size() - taken) {
+        fresh.removeElements(0, taken);
+        taken = 0;
+      }
+      fetched = Math.min(fresh.size(), taken + BATCH);
+      for (Trigger trigger : triggers) {
+        trigger.fetch(fresh.elements(), taken, fetched);
+      }
+    }
+    row = fresh.getInt(taken++);
     nextTrigger = 0;
     store.publish(row);
     if (sender != null) {

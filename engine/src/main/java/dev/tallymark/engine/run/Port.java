@@ -3,6 +3,7 @@ package dev.tallymark.engine.run;
 import dev.tallymark.engine.store.Codec;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.seal.Need;
+import java.util.stream.IntStream;
 
 /** Where tuples in the form of {@link Values} enter a table. */
 final class Port {
@@ -10,6 +11,7 @@ final class Port {
   private final Codec codec;
   private final boolean[] symbolic;
   private final boolean[] used;
+  private final int symbolsEnd;
   private final int clock;
   private final long[] tuple;
 
@@ -20,10 +22,16 @@ final class Port {
     symbolic = Codec.symbolic(table.store().types());
     clock = table.table().relation().indexOf(Column.Role.CLOCK);
     tuple = new long[used.length];
+    symbolsEnd =
+        IntStream.range(0, used.length).filter(c -> used[c] && symbolic[c]).max().orElse(-1) + 1;
   }
 
   Port(LiveTable table, Codec codec) {
     this(table, codec, Codec.all(table.store().types().size()));
+  }
+
+  void expect(byte[] values) {
+    codec.expect(values, used, symbolsEnd);
   }
 
   void fact(byte[] values, long since) {

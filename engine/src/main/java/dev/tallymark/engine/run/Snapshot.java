@@ -4,6 +4,7 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.store.Codec;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
+import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.io.DataInputStream;
@@ -35,10 +36,13 @@ final class Snapshot {
     var block = new Out();
     for (Holder holder : holders) {
       Store store = holder.store();
+      Waiting waiting = holder.waiting();
       for (int row = store.rows().after(Rows.NONE);
           row != Rows.NONE;
           row = store.rows().after(row)) {
-        new Tuple(codec.encode(store, row), store.stamp(row), store.need(row)).write(block);
+        if (waiting == null || !waiting.isCancelled(row)) {
+          new Tuple(codec.encode(store, row), store.stamp(row), store.need(row)).write(block);
+        }
         if (block.size() >= BLOCK) {
           writeBlock(out, block);
         }

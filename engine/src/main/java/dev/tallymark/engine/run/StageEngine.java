@@ -24,6 +24,7 @@ import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -181,6 +182,9 @@ public final class StageEngine implements Engine {
 
   private void admitBatch() {
     collectSymbols();
+    if (machine.symbols().areMany()) {
+      fetchSymbols();
+    }
     for (int i = 0; i < BATCH && !machine.exhausted(); i++) {
       switch (inbox.peek()) {
         case Fact(Port port, byte[] values) -> {
@@ -200,6 +204,18 @@ public final class StageEngine implements Engine {
       rivalIsDue = rival != null;
       machine.spend(1);
     }
+  }
+
+  private void fetchSymbols() {
+    Iterator<Input> inputs = inbox.iterator();
+    for (long left = Math.min(BATCH, machine.fuel()); left > 0 && inputs.hasNext(); left--) {
+      switch (inputs.next()) {
+        case Fact(Port port, byte[] values) -> port.expect(values);
+        case Received(Port port, Tuple tuple) -> port.expect(tuple.values());
+        case Advance _ -> left = 0;
+      }
+    }
+    machine.symbols().fetchExpected();
   }
 
   // Each phase starts with the agenda empty.

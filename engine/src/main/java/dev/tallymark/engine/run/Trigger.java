@@ -15,6 +15,10 @@ final class Trigger {
     this.action = action;
   }
 
+  void fetch(int[] rows, int from, int to) {
+    query.fetch(rows, from, to);
+  }
+
   /** False if the fuel ran out; the next call then goes on with the same row. */
   boolean fire(int row) {
     if (!running) {

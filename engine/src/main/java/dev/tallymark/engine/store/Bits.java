@@ -3,14 +3,14 @@ package dev.tallymark.engine.store;
 import java.util.Arrays;
 
 /** A growing set of small numbers. Unlike {@link java.util.BitSet}, it clears in constant time. */
-final class Bits {
+public final class Bits {
   private long[] words = new long[1];
 
-  boolean has(int bit) {
+  public boolean has(int bit) {
     return bit >>> 6 < words.length && (words[bit >>> 6] & 1L << bit) != 0;
   }
 
-  void set(int bit) {
+  public void set(int bit) {
     if (bit >>> 6 >= words.length) {
       words = Arrays.copyOf(words, Math.max((bit >>> 6) + 1, 2 * words.length));
     }
@@ -18,7 +18,7 @@ final class Bits {
   }
 
   /** The bit must have been set before. */
-  void clear(int bit) {
+  public void clear(int bit) {
     words[bit >>> 6] &= ~(1L << bit);
   }
 }

@@ -36,6 +36,16 @@ public final class Codec {
     }
   }
 
+  /** Tells the symbols what a {@link #decode} is about to look up. */
+  public void expect(byte[] values, boolean[] wanted, int columns) {
+    reader.open(values);
+    for (int column = 0; column < columns; column++) {
+      if (reader.next() && wanted[column]) {
+        symbols.expect(values, reader.start(), reader.length());
+      }
+    }
+  }
+
   public byte[] encode(Store store, int row) {
     out.clear();
     List<Type> types = store.types();

@@ -38,6 +38,10 @@ final class Dictionary {
   private Bits marks = new Bits();
   private Bits largeMarks = new Bits();
   private long textBytes;
+  private final IntArrayList expected = new IntArrayList();
+
+  // Keeps the compiler from dropping the loads of a fetch.
+  private int fetched;
 
   /** The text has at least eight bytes. */
   int intern(byte[] text, int from, int length) {
@@ -54,6 +58,22 @@ final class Dictionary {
     slots.fill(position, hash, id);
     textBytes += footprint(length);
     return id;
+  }
+
+  /** Notes that the text will be interned soon. It is only a hint. */
+  void expect(byte[] text, int from, int length) {
+    expected.add(hash(text, from, length));
+  }
+
+  void fetchExpected() {
+    int[] ids = expected.elements();
+    slots.fetch(ids, expected.size());
+    int sum = 0;
+    for (int i = 0; i < expected.size(); i++) {
+      sum += length(ids[i]);
+    }
+    fetched += sum;
+    expected.clear();
   }
 
   byte[] array(int id) {

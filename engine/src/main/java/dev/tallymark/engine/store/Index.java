@@ -3,6 +3,7 @@ package dev.tallymark.engine.store;
 import static dev.tallymark.engine.store.Rows.NONE;
 
 import dev.tallymark.seal.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -22,6 +23,7 @@ public final class Index {
   private final int[] order;
   private final int links;
   private final Slots slots = new Slots();
+  private final IntArrayList expected = new IntArrayList();
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
 
@@ -116,6 +118,21 @@ public final class Index {
   /** The row after the one that the last search with this tuple gave, even if that one is gone. */
   public int next(long[] tuple) {
     return seek(tuple, false);
+  }
+
+  /** Notes that the tuple's key will be looked up soon. It is only a hint. */
+  public void expect(long[] tuple) {
+    expected.add(hash(tuple));
+  }
+
+  /** Brings the expected keys into the cache. */
+  public void fetchExpected() {
+    int[] roots = expected.elements();
+    if (rows.size() > 0) {
+      slots.fetch(roots, expected.size());
+      rows.fetch(roots, expected.size());
+    }
+    expected.clear();
   }
 
   void clear() {

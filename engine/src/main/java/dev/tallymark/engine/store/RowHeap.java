@@ -3,30 +3,19 @@ package dev.tallymark.engine.store;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 
 /** Rows by a time, earliest first: a heap with four children to a node. */
 public final class RowHeap {
-  /** Is told where a row now is, so that it can be taken out of the middle. */
-  @FunctionalInterface
-  public interface Places {
-    void moved(int row, int place);
-  }
-
   public static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
   private static final int FAN = 4;
   private static final int SMALL = 1 << 16;
   private static final int SEARCH_LIMIT = 4096;
 
-  private final @Nullable Places places;
   private long[] times = new long[0];
   private int[] rows = new int[0];
   private int size;
   private long latest = Long.MIN_VALUE;
-
-  public RowHeap(@Nullable Places places) {
-    this.places = places;
-  }
 
   public int size() {
     return size;
@@ -53,27 +42,35 @@ public final class RowHeap {
     if (size == 0 || times[0] > time) {
       return Rows.NONE;
     }
-    return take(latest <= time ? size - 1 : 0);
+    return latest <= time ? rows[shrink()] : takeFirst();
   }
 
-  public int take(int place) {
-    int taken = rows[place];
-    size--;
-    if (place < size) {
-      if (place > 0 && times[size] < times[(place - 1) / FAN]) {
-        rise(place, times[size], rows[size]);
-      } else {
-        sink(place, times[size], rows[size]);
-      }
-    }
-    if (times.length > SMALL && size < times.length / 4) {
-      resize(times.length / 2);
-    }
+  public int takeFirst() {
+    int taken = rows[0];
+    int last = shrink();
+    sink(0, times[last], rows[last]);
     return taken;
   }
 
-  /** The earliest time after this one. If very many come before it, a lower bound is given. */
-  public OptionalLong earliestAfter(long time) {
+  /** Takes linear time. */
+  public void removeIf(IntPredicate unwanted) {
+    int kept = 0;
+    for (int place = 0; place < size; place++) {
+      if (!unwanted.test(rows[place])) {
+        put(kept++, times[place], rows[place]);
+      }
+    }
+    size = kept;
+    for (int place = (size - 2) / FAN; size > 1 && place >= 0; place--) {
+      sink(place, times[place], rows[place]);
+    }
+  }
+
+  /**
+   * The earliest time after this one, among the rows that count. If very many come before it, a
+   * lower bound is given.
+   */
+  public OptionalLong earliestAfter(long time, IntPredicate counts) {
     if (size == 0 || latest <= time) {
       return OptionalLong.empty();
     }
@@ -81,10 +78,10 @@ public final class RowHeap {
     var open = IntArrayList.of(0);
     for (int visited = 0; !open.isEmpty(); visited++) {
       if (visited == SEARCH_LIMIT) {
-        return OptionalLong.of(time + 1);
+        return OptionalLong.of(Math.max(time + 1, times[0]));
       }
       int place = open.popInt();
-      if (times[place] > time) {
+      if (times[place] > time && counts.test(rows[place])) {
         best = OptionalLong.of(Math.min(times[place], best.orElse(Long.MAX_VALUE)));
         continue;
       }
@@ -95,6 +92,14 @@ public final class RowHeap {
       }
     }
     return best;
+  }
+
+  // Returns the place that is no longer in use. Its entry is still there.
+  private int shrink() {
+    if (times.length > SMALL && size < times.length / 4) {
+      resize(times.length / 2);
+    }
+    return --size;
   }
 
   private void rise(int from, long time, int row) {
@@ -127,9 +132,6 @@ public final class RowHeap {
   private void put(int place, long time, int row) {
     times[place] = time;
     rows[place] = row;
-    if (places != null) {
-      places.moved(row, place);
-    }
   }
 
   private void resize(int length) {

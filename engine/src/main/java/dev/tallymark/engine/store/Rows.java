@@ -2,6 +2,7 @@ package dev.tallymark.engine.store;
 
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.seal.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** Rows of 64-bit words, in pages so that growth copies nothing. A freed row is used again. */
@@ -11,6 +12,7 @@ public final class Rows {
 
   static final int SHIFT = 12;
   static final int PAGE = 1 << SHIFT;
+  private static final int MANY = 1 << 14;
   private static final int MOST = 1 << 30;
   private static final int WORTH_RELEASING = 1 << 17;
 
@@ -19,8 +21,11 @@ public final class Rows {
   private Bits live = new Bits();
   private int capacity;
   private int end = 1;
-  private int free = NONE;
+  private final IntArrayList free = new IntArrayList();
   private int size;
+
+  // Keeps the compiler from dropping the loads of a fetch.
+  private long fetched;
 
   public Rows(int width) {
     this.width = Math.max(1, width);
@@ -49,17 +54,26 @@ public final class Rows {
     return (row & (PAGE - 1)) * width;
   }
 
+  /** Whether they are too many for the processor's cache, so that reading ahead pays. */
+  public boolean areMany() {
+    return end > MANY;
+  }
+
+  /** Brings rows into the cache. No load waits for another, so their misses overlap. */
+  public void fetch(int[] rows, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += get(rows[i], 0) + get(rows[i], width - 1);
+    }
+    fetched += sum;
+  }
+
   /** A row whose words hold anything. */
   public int allocate() {
-    int row = free;
-    if (row != NONE) {
-      free = (int) get(row, 0);
-    } else {
-      if (end >= capacity) {
-        grow();
-      }
-      row = end++;
+    if (free.isEmpty() && end >= capacity) {
+      grow();
     }
+    int row = free.isEmpty() ? end++ : free.popInt();
     live.set(row);
     size++;
     return row;
@@ -67,8 +81,7 @@ public final class Rows {
 
   public void free(int row) {
     live.clear(row);
-    set(row, 0, free);
-    free = row;
+    free.add(row);
     if (--size == 0 && end > WORTH_RELEASING) {
       clear();
     }
@@ -79,7 +92,8 @@ public final class Rows {
     live = new Bits();
     capacity = 0;
     end = 1;
-    free = NONE;
+    free.clear();
+    free.trim();
     size = 0;
   }
 

@@ -8,9 +8,13 @@ import java.util.function.IntPredicate;
  */
 final class Slots {
   private static final int SMALL = 1 << 16;
+  private static final int RUN = 5;
 
   private long[] slots = new long[4];
   private int size;
+
+  // Keeps the compiler from dropping the loads of a fetch.
+  private long fetched;
 
   static long mix(long hash, long word) {
     long product = (hash ^ word) * 0x9E3779B97F4A7C15L;
@@ -28,6 +32,22 @@ final class Slots {
 
   int next(int position, int hash) {
     return scan(following(position), hash);
+  }
+
+  /**
+   * Fetches the slots of some hashes, and puts in place of each the value that it probably stands
+   * for. No load waits for another, so their cache misses overlap.
+   */
+  void fetch(int[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int home = home(hashes[i]);
+      sum += slots[home] + slots[Math.min(home + RUN, slots.length - 1)];
+    }
+    fetched += sum;
+    for (int i = 0; i < count; i++) {
+      hashes[i] = value(first(hashes[i]));
+    }
   }
 
   /** Zero if the position is empty. */

@@ -4,6 +4,7 @@ import static dev.tallymark.engine.store.Rows.NONE;
 
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Need;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class Store {
   private final int arity;
   private final Rows rows;
   private final Origins origins;
-  private final Bits unpublished = new Bits();
+  private final Bits hidden = new Bits();
   private final long[] scratch;
 
   // The first one tells repeats.
@@ -79,6 +80,12 @@ public final class Store {
 
   /** The new row, or none for a repeat. */
   public int add(long[] tuple, long stamp, Need need) {
+    int row = append(tuple, stamp, need);
+    return indexes.length == 0 || enter(row, tuple) ? row : NONE;
+  }
+
+  /** The first half of {@link #add}: a row that may yet turn out to be a repeat. */
+  public int append(long[] tuple, long stamp, Need need) {
     int row = rows.allocate();
     long[] page = rows.page(row);
     int offset = rows.offset(row);
@@ -86,14 +93,36 @@ public final class Store {
       page[offset + column] = tuple[column];
     }
     if (indexes.length > 0) {
-      if (!indexes[0].insert(row, tuple)) {
-        rows.free(row);
-        return NONE;
-      }
-      unpublished.set(row);
+      hidden.set(row);
     }
     origins.set(row, stamp, need);
     return row;
+  }
+
+  /** The second half, for a set. A repeat is released, and gives false. */
+  public boolean enter(int row) {
+    read(row, scratch);
+    return enter(row, scratch);
+  }
+
+  private boolean enter(int row, long[] tuple) {
+    if (indexes[0].insert(row, tuple)) {
+      return true;
+    }
+    release(row);
+    return false;
+  }
+
+  /** Brings into the cache what it takes to enter, publish or remove these rows. */
+  public void fetch(IntArrayList some) {
+    rows.fetch(some.elements(), some.size());
+    for (Index index : indexes) {
+      for (int i = 0; i < some.size(); i++) {
+        read(some.getInt(i), scratch);
+        index.expect(scratch);
+      }
+      index.fetchExpected();
+    }
   }
 
   public void publish(int row) {
@@ -104,23 +133,38 @@ public final class Store {
       }
     }
     if (indexes.length > 0) {
-      unpublished.clear(row);
+      hidden.clear(row);
     }
   }
 
   public boolean isPublished(int row) {
-    return !unpublished.has(row);
+    return !hidden.has(row);
   }
 
   public void remove(int row) {
+    withdraw(row);
+    release(row);
+  }
+
+  /** The first half of {@link #remove}: nothing finds the row any more, but its number is taken. */
+  public void withdraw(int row) {
     if (indexes.length > 0) {
       read(row, scratch);
       for (int i = isPublished(row) ? indexes.length - 1 : 0; i >= 0; i--) {
         indexes[i].remove(scratch);
       }
+      hidden.set(row);
     }
+  }
+
+  public void release(int row) {
     origins.forget(row);
     rows.free(row);
+  }
+
+  /** The index that {@link #find} uses. */
+  public Index primary() {
+    return indexes[0];
   }
 
   /** The row of a set that equals the tuple, or none. */

@@ -20,6 +20,7 @@ public final class Symbols {
   private static final int LISTED = 1;
   private static final int LONGEST_RAW = 7;
   private static final int LONGEST_PACKED = 10;
+  private static final long CACHED_BYTES = 1 << 20;
   private static final long LEAST_GARBAGE = 64 << 10;
   private static final byte[] ALPHABET =
       "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
@@ -51,6 +52,22 @@ public final class Symbols {
 
   public long intern(byte[] utf8) {
     return intern(utf8, 0, utf8.length);
+  }
+
+  /** Whether the dictionary is too large for the processor's cache, so that reading ahead pays. */
+  public boolean areMany() {
+    return dictionary.bytes() > CACHED_BYTES;
+  }
+
+  /** Notes that the text will be interned soon. It is only a hint. */
+  void expect(byte[] utf8, int from, int length) {
+    if (length > LONGEST_PACKED) {
+      dictionary.expect(utf8, from, length);
+    }
+  }
+
+  public void fetchExpected() {
+    dictionary.fetchExpected();
   }
 
   /** A symbol that is never forgotten. */

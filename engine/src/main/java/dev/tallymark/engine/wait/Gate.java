@@ -12,16 +12,15 @@ final class Gate {
 
   final int stream;
   final Depots depots;
-  final RowHeap heap;
+  final RowHeap heap = new RowHeap();
 
   // Cuts are immutable and mostly the same from row to row.
   private @Nullable Cut seen;
   private long reach;
 
-  Gate(int stream, Depots depots, RowHeap heap) {
+  Gate(int stream, Depots depots) {
     this.stream = stream;
     this.depots = depots;
-    this.heap = heap;
   }
 
   @SuppressWarnings("ReferenceEquality")

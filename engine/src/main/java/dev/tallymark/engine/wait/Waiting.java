@@ -1,11 +1,10 @@
 package dev.tallymark.engine.wait;
 
-import static dev.tallymark.engine.store.Rows.NONE;
-
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
+import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Schema;
@@ -34,24 +33,22 @@ public final class Waiting {
   /** From {@link #watch}: the cut meets every wait. */
   public static final int MET = Integer.MAX_VALUE;
 
+  private static final int SWEEP_AT = 8;
+
   private final Machine machine;
   private final Store store;
   private final Scope scope;
-  private final Gates gates;
+  private final Gates gates = new Gates();
   private final Part[] parts;
-  private RowHeap ready;
+  private final RowHeap ready = new RowHeap();
+
+  // Rows that have left the store's indexes, but not yet their heap.
+  private final Bits cancelled = new Bits();
+  private int cancelledCount;
   private int nextGate;
 
-  /**
-   * @param row names the store's first columns
-   * @param leaveEarly whether {@link #leave} will be used, which costs a word in each row
-   */
-  public Waiting(
-      Context context,
-      Store store,
-      List<? extends Term> row,
-      List<Wait> waits,
-      boolean leaveEarly) {
+  /** {@code row} names the store's first columns. */
+  public Waiting(Context context, Store store, List<? extends Term> row, List<Wait> waits) {
     this.store = store;
     machine = context.machine();
     scope = new Scope(machine);
@@ -62,8 +59,7 @@ public final class Waiting {
         scope.bind(variable.name(), column);
       }
     }
-    gates = new Gates(store.rows(), leaveEarly);
-    ready = gates.newHeap();
+
     parts = waits.stream().map(wait -> new Part(wait, context, scope, gates)).toArray(Part[]::new);
   }
 
@@ -95,8 +91,7 @@ public final class Waiting {
   /** Starts a round of {@link #wake}. */
   public void rewind() {
     nextGate = 0;
-    if (ready.size() == 0 && gates.prune()) {
-      ready = gates.newHeap();
+    if (gates.prune()) {
       forgetSymbols();
     }
   }
@@ -114,7 +109,7 @@ public final class Waiting {
           return false;
         }
         int row = gate.heap.takeThrough(gate.through(cut));
-        if (parts.length == 1 || watch(row, cut, MET) == MET) {
+        if (!releaseIfCancelled(row) && (parts.length == 1 || watch(row, cut, MET) == MET)) {
           met.accept(row);
         }
         machine.spend(1);
@@ -123,18 +118,64 @@ public final class Waiting {
     return true;
   }
 
-  /** For rows whose waits are met, in an order of the caller's. They too can {@link #leave}. */
-  public RowHeap ready() {
-    return ready;
+  /** Lines up a row whose waits are met, by a turn of the caller's choice. */
+  public void makeReady(long turn, int row) {
+    ready.add(turn, row);
   }
 
-  public void leave(int row) {
-    gates.leave(row);
+  public boolean hasReady() {
+    return hasFirst(ready);
+  }
+
+  /** Only after {@link #hasReady}. */
+  public long earliestTurn() {
+    return ready.earliest();
+  }
+
+  /**
+   * Takes a waiting or ready row out of the store's indexes. Finding it in its heap would cost
+   * several cache misses, so the heaps are swept instead, whenever one row in eight is cancelled.
+   */
+  public void cancel(int row) {
+    store.withdraw(row);
+    cancelled.set(row);
+    if (++cancelledCount > (store.rows().size() + gates.all().size()) / SWEEP_AT) {
+      sweep();
+    }
+  }
+
+  public boolean isCancelled(int row) {
+    return cancelled.has(row);
+  }
+
+  private void sweep() {
+    ready.removeIf(this::releaseIfCancelled);
+    for (Gate gate : gates.all()) {
+      gate.heap.removeIf(this::releaseIfCancelled);
+    }
+    Invariant.check(cancelledCount == 0, "every waiting row is in a heap");
+  }
+
+  private boolean hasFirst(RowHeap heap) {
+    while (heap.size() > 0 && releaseIfCancelled(heap.first())) {
+      heap.takeFirst();
+    }
+    return heap.size() > 0;
+  }
+
+  private boolean releaseIfCancelled(int row) {
+    if (!cancelled.has(row)) {
+      return false;
+    }
+    cancelled.clear(row);
+    cancelledCount--;
+    store.release(row);
+    return true;
   }
 
   /** Takes the first of the {@link #ready} rows, and checks once more that the cut covers it. */
   public Covered takeReady(Cut cut) {
-    int row = ready.take(0);
+    int row = ready.takeFirst();
     store.read(row, scope.registers());
     long stamp = Time.NEVER;
     var needed = new ArrayList<Need.Part>(parts.length);
@@ -156,12 +197,11 @@ public final class Waiting {
   /** Reports what the rows watch, and all the other waits of the first row at each gate. */
   public void holdups(Holdups holdups) {
     for (Gate gate : List.copyOf(gates.all())) {
-      int row = gate.heap.size() == 0 ? NONE : gate.heap.first();
-      if (row == NONE) {
+      if (!hasFirst(gate.heap)) {
         continue;
       }
-      holdups.add(gate, gate.heap::earliestAfter);
-      store.read(row, scope.registers());
+      holdups.add(gate, closed -> gate.heap.earliestAfter(closed, row -> !isCancelled(row)));
+      store.read(gate.heap.first(), scope.registers());
       for (Part part : parts) {
         long time = part.time();
         Gate other = time == Time.NEVER ? null : part.gate();
