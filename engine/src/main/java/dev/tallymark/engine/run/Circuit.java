@@ -144,6 +144,7 @@ final class Circuit implements QueryBuilder.Sources {
       react(head, List.of(step.candidate(), step.point()), columns, decision::arrive);
       onChange(head, concat(List.of(candidate), step.point().body()), columns, decision::cancel);
       pending.makeSet();
+      table(step.candidate().relation()).copiedTo(pending);
     } else {
       react(head, List.of(step.candidate()), columns, decision::arrive);
     }

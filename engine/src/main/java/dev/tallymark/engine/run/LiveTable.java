@@ -11,7 +11,9 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class LiveTable implements Agenda.Task, Holder {
   private final IntArrayList fresh = new IntArrayList();
   private int taken;
   private int fetched;
+  private final List<Store> copies = new ArrayList<>();
   private Trigger[] triggers = {};
   private @Nullable IntConsumer sender;
   private @Nullable Expiry expiry;
@@ -59,6 +62,11 @@ final class LiveTable implements Agenda.Task, Holder {
   void onNew(Trigger trigger) {
     triggers = Arrays.copyOf(triggers, triggers.length + 1);
     triggers[triggers.length - 1] = trigger;
+  }
+
+  /** Says that new tuples are likely to be added to another store too. Only a hint. */
+  void copiedTo(Store other) {
+    copies.add(other);
   }
 
   void sendWith(IntConsumer sender) {
@@ -148,6 +156,11 @@ final class LiveTable implements Agenda.Task, Holder {
       fetched = Math.min(fresh.size(), taken + BATCH);
       for (Trigger trigger : triggers) {
         trigger.fetch(fresh.elements(), taken, fetched);
+      }
+      for (Store copy : copies) {
+        if (copy.rows().areMany()) {
+          copy.fetchCopies(store, fresh.elements(), taken, fetched);
+        }
       }
     }
     row = fresh.getInt(taken++);

@@ -17,6 +17,18 @@ public final class Bits {
     words[bit >>> 6] |= 1L << bit;
   }
 
+  int firstAbsent(int from) {
+    int word = from >>> 6;
+    if (word >= words.length) {
+      return from;
+    }
+    long absent = ~words[word] & -1L << from;
+    while (absent == 0 && ++word < words.length) {
+      absent = ~words[word];
+    }
+    return (word << 6) + (absent == 0 ? 0 : Long.numberOfTrailingZeros(absent));
+  }
+
   /** The bit must have been set before. */
   public void clear(int bit) {
     words[bit >>> 6] &= ~(1L << bit);

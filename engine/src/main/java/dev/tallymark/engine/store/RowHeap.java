@@ -1,68 +1,166 @@
 package dev.tallymark.engine.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Rows by a time, earliest first: a heap with four children to a node. */
+/**
+ * Rows by a time, earliest first: a heap of short sorted runs of rows that came together. Rows come
+ * and go nearly in time order, so most leave with their neighbours and without touching the heap.
+ */
 public final class RowHeap {
-  public static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int FAN = 4;
-  private static final int SMALL = 1 << 16;
+  public static final int ENTRY_BYTES = 10;
+  private static final int RUN = 64;
   private static final int SEARCH_LIMIT = 4096;
 
-  private long[] times = new long[0];
-  private int[] rows = new int[0];
+  // An entry is a time, as its distance from the base, above a row.
+  private static final class Run {
+    private final long base;
+    private long[] entries = new long[2];
+    private int from;
+    private int to;
+
+    // The time of the first entry, so that the heap need not look into the array.
+    private long earliest;
+
+    Run(long base) {
+      this.base = base;
+    }
+
+    long time(int place) {
+      return base + (entries[place] >> 32);
+    }
+
+    long earliest() {
+      return earliest;
+    }
+
+    int take() {
+      int row = (int) entries[from++];
+      earliest = from < to ? time(from) : earliest;
+      return row;
+    }
+
+    int size() {
+      return to - from;
+    }
+
+    boolean offer(long time, int row) {
+      long distance = time - base;
+      if (to == RUN || distance != (int) distance || distance < 0 != time < base) {
+        return false;
+      }
+      if (to == entries.length) {
+        entries = Arrays.copyOf(entries, Math.min(RUN, 4 * to));
+      }
+      long entry = distance << 32 | row;
+      int place = to++;
+      for (; place > from && entries[place - 1] > entry; place--) {
+        entries[place] = entries[place - 1];
+      }
+      entries[place] = entry;
+      earliest = time(from);
+      return true;
+    }
+
+    void removeIf(IntPredicate unwanted) {
+      int kept = 0;
+      for (int place = from; place < to; place++) {
+        if (!unwanted.test((int) entries[place])) {
+          entries[kept++] = entries[place];
+        }
+      }
+      from = 0;
+      to = kept;
+      earliest = time(0);
+    }
+
+    // A few stragglers must not hold on to a whole run's memory.
+    void trim() {
+      if (size() < entries.length / 4) {
+        entries = Arrays.copyOfRange(entries, from, to);
+        to -= from;
+        from = 0;
+      }
+    }
+  }
+
+  private static final Comparator<Run> BY_EARLIEST = Comparator.comparingLong(Run::earliest);
+
+  // No run is empty. The newest takes new rows, and is not in the heap.
+  private final ArrayList<Run> heap = new ArrayList<>();
+  private @Nullable Run newest;
   private int size;
-  private long latest = Long.MIN_VALUE;
 
   public int size() {
     return size;
   }
 
   public long earliest() {
-    return times[0];
+    return firstRun().earliest();
   }
 
   public int first() {
-    return rows[0];
+    Run run = firstRun();
+    return (int) run.entries[run.from];
   }
 
   public void add(long time, int row) {
-    if (size == times.length) {
-      resize(size + 4 + (size < SMALL ? size : size / 8));
+    if (newest == null || !newest.offer(time, row)) {
+      if (newest != null) {
+        push(newest);
+      }
+      newest = new Run(time);
+      newest.offer(time, row);
     }
-    latest = size == 0 ? time : Math.max(latest, time);
-    rise(size++, time, row);
-  }
-
-  /** Takes out some row whose time is at most this, or none. Constant time if all of them are. */
-  public int takeThrough(long time) {
-    if (size == 0 || times[0] > time) {
-      return Rows.NONE;
-    }
-    return latest <= time ? rows[shrink()] : takeFirst();
+    size++;
   }
 
   public int takeFirst() {
-    int taken = rows[0];
-    int last = shrink();
-    sink(0, times[last], rows[last]);
-    return taken;
+    Run run = firstRun();
+    int row = run.take();
+    size--;
+    settle(run);
+    return row;
   }
 
-  /** Takes linear time. */
+  /** Moves the first row, and those of its run whose time is at most this, to the list. */
+  public void takeThrough(long time, IntArrayList taken) {
+    Run run = firstRun();
+    do {
+      taken.add(run.take());
+      size--;
+    } while (run.size() > 0 && run.earliest() <= time);
+    settle(run);
+  }
+
+  /** Takes about linear time, and packs the runs that this leaves thin. */
   public void removeIf(IntPredicate unwanted) {
-    int kept = 0;
-    for (int place = 0; place < size; place++) {
-      if (!unwanted.test(rows[place])) {
-        put(kept++, times[place], rows[place]);
-      }
+    if (size == 0) {
+      return;
     }
-    size = kept;
-    for (int place = (size - 2) / FAN; size > 1 && place >= 0; place--) {
-      sink(place, times[place], rows[place]);
+    var runs = new ArrayList<>(heap);
+    runs.sort(BY_EARLIEST);
+    if (newest != null) {
+      runs.add(newest);
+    }
+    heap.clear();
+    newest = null;
+    size = 0;
+    for (Run run : runs) {
+      run.removeIf(unwanted);
+      if (run.size() > RUN / 2) {
+        push(run);
+        size += run.size();
+        continue;
+      }
+      for (int place = 0; place < run.to; place++) {
+        add(run.time(place), (int) run.entries[place]);
+      }
     }
   }
 
@@ -71,71 +169,78 @@ public final class RowHeap {
    * lower bound is given.
    */
   public OptionalLong earliestAfter(long time, IntPredicate counts) {
-    if (size == 0 || latest <= time) {
-      return OptionalLong.empty();
-    }
     OptionalLong best = OptionalLong.empty();
+    if (newest != null) {
+      best = earliestAfter(newest, time, counts, best);
+    }
     var open = IntArrayList.of(0);
-    for (int visited = 0; !open.isEmpty(); visited++) {
+    for (int visited = 0; !open.isEmpty() && time < Long.MAX_VALUE; visited++) {
       if (visited == SEARCH_LIMIT) {
-        return OptionalLong.of(Math.max(time + 1, times[0]));
+        return OptionalLong.of(Math.max(time + 1, earliest()));
       }
       int place = open.popInt();
-      if (times[place] > time && counts.test(rows[place])) {
-        best = OptionalLong.of(Math.min(times[place], best.orElse(Long.MAX_VALUE)));
-        continue;
-      }
-      for (long child = (long) FAN * place + 1;
-          child <= FAN * (place + 1L) && child < size;
-          child++) {
-        open.add((int) child);
+      if (place < heap.size()
+          && (best.isEmpty() || heap.get(place).earliest() < best.getAsLong())) {
+        best = earliestAfter(heap.get(place), time, counts, best);
+        open.add(2 * place + 1);
+        open.add(2 * place + 2);
       }
     }
     return best;
   }
 
-  // Returns the place that is no longer in use. Its entry is still there.
-  private int shrink() {
-    if (times.length > SMALL && size < times.length / 4) {
-      resize(times.length / 2);
-    }
-    return --size;
-  }
-
-  private void rise(int from, long time, int row) {
-    int place = from;
-    while (place > 0 && times[(place - 1) / FAN] > time) {
-      int parent = (place - 1) / FAN;
-      put(place, times[parent], rows[parent]);
-      place = parent;
-    }
-    put(place, time, row);
-  }
-
-  private void sink(int from, long time, int row) {
-    int place = from;
-    while ((long) FAN * place + 1 < size) {
-      int first = FAN * place + 1;
-      int least = first;
-      for (int child = first + 1; child < Math.min(first + FAN, size); child++) {
-        least = times[child] < times[least] ? child : least;
+  private static OptionalLong earliestAfter(
+      Run run, long time, IntPredicate counts, OptionalLong best) {
+    for (int place = run.time(run.to - 1) > time ? run.from : run.to; place < run.to; place++) {
+      if (run.time(place) > time && counts.test((int) run.entries[place])) {
+        return OptionalLong.of(Math.min(run.time(place), best.orElse(Long.MAX_VALUE)));
       }
-      if (times[least] >= time) {
+    }
+    return best;
+  }
+
+  private Run firstRun() {
+    return newest != null && (heap.isEmpty() || newest.earliest() < heap.getFirst().earliest())
+        ? newest
+        : heap.getFirst();
+  }
+
+  // After rows were taken from the first run.
+  private void settle(Run run) {
+    if (run == newest) {
+      newest = run.size() == 0 ? null : run;
+      return;
+    }
+    Run sinking = run.size() == 0 ? heap.removeLast() : run;
+    if (!heap.isEmpty()) {
+      sinking.trim();
+      sink(sinking);
+    }
+  }
+
+  private void push(Run run) {
+    int place = heap.size();
+    heap.add(run);
+    for (;
+        place > 0 && heap.get((place - 1) / 2).earliest() > run.earliest();
+        place = (place - 1) / 2) {
+      heap.set(place, heap.get((place - 1) / 2));
+    }
+    heap.set(place, run);
+  }
+
+  private void sink(Run run) {
+    int place = 0;
+    for (int child = 1; child < heap.size(); child = 2 * place + 1) {
+      if (child + 1 < heap.size() && heap.get(child + 1).earliest() < heap.get(child).earliest()) {
+        child++;
+      }
+      if (heap.get(child).earliest() >= run.earliest()) {
         break;
       }
-      put(place, times[least], rows[least]);
-      place = least;
+      heap.set(place, heap.get(child));
+      place = child;
     }
-    put(place, time, row);
-  }
-
-  private void put(int place, long time, int row) {
-    times[place] = time;
-    rows[place] = row;
-  }
-
-  private void resize(int length) {
-    times = Arrays.copyOf(times, length);
-    rows = Arrays.copyOf(rows, length);
+    heap.set(place, run);
   }
 }

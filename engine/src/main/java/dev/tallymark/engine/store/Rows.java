@@ -2,7 +2,6 @@ package dev.tallymark.engine.store;
 
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.seal.Invariant;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** Rows of 64-bit words, in pages so that growth copies nothing. A freed row is used again. */
@@ -13,6 +12,7 @@ public final class Rows {
   static final int SHIFT = 12;
   static final int PAGE = 1 << SHIFT;
   private static final int MANY = 1 << 14;
+  private static final int LEAST_FREE_SHARE = 16;
   private static final int MOST = 1 << 30;
   private static final int WORTH_RELEASING = 1 << 17;
 
@@ -21,7 +21,7 @@ public final class Rows {
   private Bits live = new Bits();
   private int capacity;
   private int end = 1;
-  private final IntArrayList free = new IntArrayList();
+  private int cursor = 1;
   private int size;
 
   // Keeps the compiler from dropping the loads of a fetch.
@@ -68,12 +68,22 @@ public final class Rows {
     fetched += sum;
   }
 
-  /** A row whose words hold anything. */
+  /**
+   * A row whose words hold anything. The search goes round and round, so that rows that are made
+   * together lie together; it turns back only once a fair share of the rows is free.
+   */
   public int allocate() {
-    if (free.isEmpty() && end >= capacity) {
-      grow();
+    int row = live.firstAbsent(cursor);
+    if (row >= end && end - 1 - size > end / LEAST_FREE_SHARE) {
+      row = live.firstAbsent(1);
     }
-    int row = free.isEmpty() ? end++ : free.popInt();
+    if (row >= end) {
+      if (end >= capacity) {
+        grow();
+      }
+      row = end++;
+    }
+    cursor = row + 1;
     live.set(row);
     size++;
     return row;
@@ -81,7 +91,7 @@ public final class Rows {
 
   public void free(int row) {
     live.clear(row);
-    free.add(row);
+
     if (--size == 0 && end > WORTH_RELEASING) {
       clear();
     }
@@ -92,8 +102,7 @@ public final class Rows {
     live = new Bits();
     capacity = 0;
     end = 1;
-    free.clear();
-    free.trim();
+    cursor = 1;
     size = 0;
   }
 

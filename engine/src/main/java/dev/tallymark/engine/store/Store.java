@@ -116,9 +116,14 @@ public final class Store {
   /** Brings into the cache what it takes to enter, publish or remove these rows. */
   public void fetch(IntArrayList some) {
     rows.fetch(some.elements(), some.size());
+    fetchCopies(this, some.elements(), 0, some.size());
+  }
+
+  /** Brings into the cache what it takes to add copies of some rows of a store of this shape. */
+  public void fetchCopies(Store source, int[] some, int from, int to) {
     for (Index index : indexes) {
-      for (int i = 0; i < some.size(); i++) {
-        read(some.getInt(i), scratch);
+      for (int i = from; i < to; i++) {
+        source.read(some[i], scratch);
         index.expect(scratch);
       }
       index.fetchExpected();

@@ -15,6 +15,7 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -45,6 +46,7 @@ public final class Waiting {
   // Rows that have left the store's indexes, but not yet their heap.
   private final Bits cancelled = new Bits();
   private int cancelledCount;
+  private final IntArrayList woken = new IntArrayList();
   private int nextGate;
 
   /** {@code row} names the store's first columns. */
@@ -108,11 +110,15 @@ public final class Waiting {
         if (machine.exhausted()) {
           return false;
         }
-        int row = gate.heap.takeThrough(gate.through(cut));
-        if (!releaseIfCancelled(row) && (parts.length == 1 || watch(row, cut, MET) == MET)) {
-          met.accept(row);
+        gate.heap.takeThrough(gate.through(cut), woken);
+        for (int i = 0; i < woken.size(); i++) {
+          int row = woken.getInt(i);
+          if (!releaseIfCancelled(row) && (parts.length == 1 || watch(row, cut, MET) == MET)) {
+            met.accept(row);
+          }
         }
-        machine.spend(1);
+        machine.spend(woken.size());
+        woken.clear();
       }
     }
     return true;
