@@ -1,35 +1,38 @@
 package dev.tallymark.bench.eval;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import dev.tallymark.seal.Cut;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Profile;
+import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import dev.tallymark.bench.traffic.Fact;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.function.IntConsumer;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.bench.traffic.Profile;
-import dev.tallymark.seal.Roster;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.bench.traffic.Traffic;
-import dev.tallymark.engine.Values;
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.language.Language;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Feeds {@code missing} in time order with closes, and weighs the heap each day: {@code
  * MissingMemory NORTHGATE-DIR ID-LENGTH [FACTS-PER-HOUR [DAYS]]}.
+ *
+ * <p>Length 0 keeps the barcodes, two letters and 14 digits. Any other gives letters and digits
+ * mixed, which beyond ten need the dictionary.
  *
  * <p>A parcel is under way if its last scan is no delivery and is less than a day before the close.
  * They are counted in a pass of their own, so that the heap holds only the engine and the traffic.
@@ -67,7 +70,8 @@ public final class MissingMemory {
     play(_ -> {}, _ -> {}, day -> without[day] = heap());
 
     Engine engine =
-        Engines.create(new Engine.Setup(schema, plan.stages().getFirst(), Map.of(), 0), (_, _) -> {});
+        Engines.create(
+            new Engine.Setup(schema, plan.stages().getFirst(), Map.of(), 0), (_, _) -> {});
     var roster = new Roster(new Traffic(profile).geography().depots());
     int stream = schema.streamNumber("scan");
     play(
@@ -120,12 +124,19 @@ public final class MissingMemory {
 
   // Different barcodes stay different: a letter for the kind, then the serial number in base 36.
   private String relabel(String barcode) {
-    String id = barcode.charAt(0) + Long.toString(Long.parseLong(barcode.substring(SERIAL_FROM)), 36);
+    if (idLength == 0) {
+      return barcode;
+    }
+    String id =
+        barcode.charAt(0) + Long.toString(Long.parseLong(barcode.substring(SERIAL_FROM)), 36);
     return id + "-".repeat(Math.max(idLength, PACKED_ID) - id.length());
   }
 
   private static long heap() {
-    System.gc();
+    // The serial collector leaves dead wood in place at three full collections out of four.
+    for (int i = 0; i < 4; i++) {
+      System.gc();
+    }
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 

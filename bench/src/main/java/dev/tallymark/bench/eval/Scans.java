@@ -1,9 +1,9 @@
 package dev.tallymark.bench.eval;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.TrafficFiles;
+import java.io.IOException;
+import java.nio.file.Path;
 
 /** Writes the input of {@code bench/eval/run}: {@code Scans DIR COUNT}. */
 public final class Scans {

@@ -12,6 +12,7 @@ final class Port {
   private final boolean[] symbolic;
   private final boolean[] used;
   private final int symbolsEnd;
+  private final int owner;
   private final int clock;
   private final long[] tuple;
 
@@ -20,6 +21,7 @@ final class Port {
     this.codec = codec;
     this.used = used;
     symbolic = Codec.symbolic(table.store().types());
+    owner = table.table().relation().indexOf(Column.Role.OWNER);
     clock = table.table().relation().indexOf(Column.Role.CLOCK);
     tuple = new long[used.length];
     symbolsEnd =
@@ -34,9 +36,9 @@ final class Port {
     codec.expect(values, used, symbolsEnd);
   }
 
-  void fact(byte[] values, long since) {
+  void fact(byte[] values, long since, Closed closed) {
     codec.decode(values, symbolic, used, tuple);
-    if (tuple[clock] >= since) {
+    if (tuple[clock] >= since && !closed.covers(tuple[owner], tuple[clock])) {
       table.add(tuple, tuple[clock], Need.NOTHING);
     }
   }

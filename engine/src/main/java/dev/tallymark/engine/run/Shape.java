@@ -73,8 +73,15 @@ final class Shape {
     return isFixed(head) ? stratum(relation) == stratum(head) : !isFixed(relation);
   }
 
-  /** The relations whose repeats would be sent, counted, decided or recursed on again. */
+  /**
+   * The relations whose repeats would be sent, counted, decided or recursed on again.
+   *
+   * <p>Facts are turned away once they are closed over. So a candidate that follows from facts
+   * alone repeats only while it could be new, and its witnesses are still there to cancel it again.
+   * No such exact test exists for a received tuple.
+   */
   Set<String> mustBeSets() {
+    boolean receives = stage.tables().stream().anyMatch(Table::received);
     var sets = new HashSet<String>();
     stage.sends().forEach(send -> sets.add(send.relation()));
     for (Step step : steps) {
@@ -83,7 +90,11 @@ final class Shape {
         sets.add(head);
       }
       switch (step) {
-        case Step.Decide decide -> sets.add(decide.candidate().relation());
+        case Step.Decide decide -> {
+          if (receives || !decide.cancelsAtOnce()) {
+            sets.add(decide.candidate().relation());
+          }
+        }
         case Step.Rank rank -> sets.add(rank.members().relation());
         case Step.Join _ -> {}
       }

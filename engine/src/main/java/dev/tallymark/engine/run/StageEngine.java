@@ -41,7 +41,9 @@ public final class StageEngine implements Engine {
 
   private sealed interface Input {}
 
-  private record Fact(Port port, byte[] values) implements Input {}
+  private record Inlet(Port port, Closed closed) {}
+
+  private record Fact(Inlet inlet, byte[] values) implements Input {}
 
   private record Received(Port port, Tuple tuple) implements Input {}
 
@@ -60,7 +62,7 @@ public final class StageEngine implements Engine {
   private final Codec codec;
   private final long since;
   private final boolean stateless;
-  private final @Nullable Port[] streams;
+  private final @Nullable Inlet[] streams;
   private final Map<String, Port> received = new HashMap<>();
   private final List<Ticker> tickers = new ArrayList<>();
   private final ArrayDeque<Input> inbox = new ArrayDeque<>();
@@ -82,7 +84,7 @@ public final class StageEngine implements Engine {
     codec = new Codec(machine.symbols());
     since = setup.since();
     stateless = setup.stage().stateless();
-    streams = new Port[setup.schema().streams().size()];
+    streams = new Inlet[setup.schema().streams().size()];
     circuit.tables.forEach(
         (name, table) -> {
           connectInput(setup, table);
@@ -108,8 +110,11 @@ public final class StageEngine implements Engine {
     if (table.table().received()) {
       received.put(relation.name(), new Port(table, codec));
     } else if (relation.kind() instanceof Relation.Stream) {
-      streams[setup.schema().streamNumber(relation.name())] =
-          new Port(table, codec, circuit.shape.usedColumns(relation));
+      int stream = setup.schema().streamNumber(relation.name());
+      streams[stream] =
+          new Inlet(
+              new Port(table, codec, circuit.shape.usedColumns(relation)),
+              new Closed(cuts, machine.symbols(), stream));
     } else if (relation.kind() instanceof Relation.Tick(long period)) {
       tickers.add(new Ticker(table, period, since));
     }
@@ -143,9 +148,9 @@ public final class StageEngine implements Engine {
 
   @Override
   public void fact(int stream, byte[] values) {
-    Port port = streams[stream];
-    if (port != null) {
-      inbox.add(new Fact(port, values));
+    Inlet inlet = streams[stream];
+    if (inlet != null) {
+      inbox.add(new Fact(inlet, values));
       inboxBytes += values.length;
     }
   }
@@ -187,10 +192,10 @@ public final class StageEngine implements Engine {
     }
     for (int i = 0; i < BATCH && !machine.exhausted(); i++) {
       switch (inbox.peek()) {
-        case Fact(Port port, byte[] values) -> {
+        case Fact(Inlet inlet, byte[] values) -> {
           inbox.remove();
           inboxBytes -= values.length;
-          port.fact(values, since);
+          inlet.port.fact(values, since, inlet.closed);
         }
         case Received(Port port, Tuple tuple) -> {
           inbox.remove();
@@ -210,7 +215,7 @@ public final class StageEngine implements Engine {
     Iterator<Input> inputs = inbox.iterator();
     for (long left = Math.min(BATCH, machine.fuel()); left > 0 && inputs.hasNext(); left--) {
       switch (inputs.next()) {
-        case Fact(Port port, byte[] values) -> port.expect(values);
+        case Fact(Inlet inlet, byte[] values) -> inlet.port.expect(values);
         case Received(Port port, Tuple tuple) -> port.expect(tuple.values());
         case Advance _ -> left = 0;
       }

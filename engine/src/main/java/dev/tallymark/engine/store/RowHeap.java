@@ -2,92 +2,19 @@ package dev.tallymark.engine.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows by a time, earliest first: a heap of short sorted runs of rows that came together. Rows come
- * and go nearly in time order, so most leave with their neighbours and without touching the heap.
+ * Rows by a time, earliest first: a heap of short runs of rows that came together. Rows come and go
+ * nearly in time order, so most leave with their neighbours and without touching the heap.
  */
 public final class RowHeap {
   public static final int ENTRY_BYTES = 10;
-  private static final int RUN = 64;
+
   private static final int SEARCH_LIMIT = 4096;
-
-  // An entry is a time, as its distance from the base, above a row.
-  private static final class Run {
-    private final long base;
-    private long[] entries = new long[2];
-    private int from;
-    private int to;
-
-    // The time of the first entry, so that the heap need not look into the array.
-    private long earliest;
-
-    Run(long base) {
-      this.base = base;
-    }
-
-    long time(int place) {
-      return base + (entries[place] >> 32);
-    }
-
-    long earliest() {
-      return earliest;
-    }
-
-    int take() {
-      int row = (int) entries[from++];
-      earliest = from < to ? time(from) : earliest;
-      return row;
-    }
-
-    int size() {
-      return to - from;
-    }
-
-    boolean offer(long time, int row) {
-      long distance = time - base;
-      if (to == RUN || distance != (int) distance || distance < 0 != time < base) {
-        return false;
-      }
-      if (to == entries.length) {
-        entries = Arrays.copyOf(entries, Math.min(RUN, 4 * to));
-      }
-      long entry = distance << 32 | row;
-      int place = to++;
-      for (; place > from && entries[place - 1] > entry; place--) {
-        entries[place] = entries[place - 1];
-      }
-      entries[place] = entry;
-      earliest = time(from);
-      return true;
-    }
-
-    void removeIf(IntPredicate unwanted) {
-      int kept = 0;
-      for (int place = from; place < to; place++) {
-        if (!unwanted.test((int) entries[place])) {
-          entries[kept++] = entries[place];
-        }
-      }
-      from = 0;
-      to = kept;
-      earliest = time(0);
-    }
-
-    // A few stragglers must not hold on to a whole run's memory.
-    void trim() {
-      if (size() < entries.length / 4) {
-        entries = Arrays.copyOfRange(entries, from, to);
-        to -= from;
-        from = 0;
-      }
-    }
-  }
 
   private static final Comparator<Run> BY_EARLIEST = Comparator.comparingLong(Run::earliest);
 
@@ -105,8 +32,7 @@ public final class RowHeap {
   }
 
   public int first() {
-    Run run = firstRun();
-    return (int) run.entries[run.from];
+    return firstRun().first();
   }
 
   public void add(long time, int row) {
@@ -114,7 +40,7 @@ public final class RowHeap {
       if (newest != null) {
         push(newest);
       }
-      newest = new Run(time);
+      newest = new Run(time, newest != null && newest.size() == Run.LONGEST ? Run.LONGEST : 2);
       newest.offer(time, row);
     }
     size++;
@@ -122,19 +48,18 @@ public final class RowHeap {
 
   public int takeFirst() {
     Run run = firstRun();
-    int row = run.take();
+    int row = run.takeFirst();
     size--;
     settle(run);
     return row;
   }
 
-  /** Moves the first row, and those of its run whose time is at most this, to the list. */
+  /** Moves the rows of the first run whose time is at most this to the list. */
   public void takeThrough(long time, IntArrayList taken) {
     Run run = firstRun();
-    do {
-      taken.add(run.take());
-      size--;
-    } while (run.size() > 0 && run.earliest() <= time);
+    size -= run.size();
+    run.takeThrough(time, taken);
+    size += run.size();
     settle(run);
   }
 
@@ -153,13 +78,11 @@ public final class RowHeap {
     size = 0;
     for (Run run : runs) {
       run.removeIf(unwanted);
-      if (run.size() > RUN / 2) {
+      if (run.size() > Run.LONGEST / 2) {
         push(run);
         size += run.size();
-        continue;
-      }
-      for (int place = 0; place < run.to; place++) {
-        add(run.time(place), (int) run.entries[place]);
+      } else {
+        run.moveTo(this);
       }
     }
   }
@@ -171,7 +94,7 @@ public final class RowHeap {
   public OptionalLong earliestAfter(long time, IntPredicate counts) {
     OptionalLong best = OptionalLong.empty();
     if (newest != null) {
-      best = earliestAfter(newest, time, counts, best);
+      best = newest.earliestAfter(time, counts, best);
     }
     var open = IntArrayList.of(0);
     for (int visited = 0; !open.isEmpty() && time < Long.MAX_VALUE; visited++) {
@@ -181,19 +104,9 @@ public final class RowHeap {
       int place = open.popInt();
       if (place < heap.size()
           && (best.isEmpty() || heap.get(place).earliest() < best.getAsLong())) {
-        best = earliestAfter(heap.get(place), time, counts, best);
+        best = heap.get(place).earliestAfter(time, counts, best);
         open.add(2 * place + 1);
         open.add(2 * place + 2);
-      }
-    }
-    return best;
-  }
-
-  private static OptionalLong earliestAfter(
-      Run run, long time, IntPredicate counts, OptionalLong best) {
-    for (int place = run.time(run.to - 1) > time ? run.from : run.to; place < run.to; place++) {
-      if (run.time(place) > time && counts.test((int) run.entries[place])) {
-        return OptionalLong.of(Math.min(run.time(place), best.orElse(Long.MAX_VALUE)));
       }
     }
     return best;

@@ -11,13 +11,15 @@ import java.util.function.LongConsumer;
 
 /**
  * Symbols as 64-bit words that are equal exactly when the texts are. The top four bits say how: up
- * to seven bytes are the word itself; eight to ten letters and digits take six bits each; only the
- * rest need the dictionary.
+ * to seven bytes are the word itself; eight to ten letters and digits take six bits each; a barcode
+ * is one of the {@link Serials}; only the rest need the dictionary.
  */
 public final class Symbols {
   private static final int KIND = 60;
   private static final int RAW = 0;
   private static final int LISTED = 1;
+  private static final int SERIAL = 2;
+  private static final long NONE = -1;
   private static final int LONGEST_RAW = 7;
   private static final int LONGEST_PACKED = 10;
   private static final long CACHED_BYTES = 1 << 20;
@@ -27,27 +29,21 @@ public final class Symbols {
   private static final byte[] CODES = codes();
 
   private final Dictionary dictionary = new Dictionary();
+  private final Serials serials = new Serials();
   private final LongArrayList pinned = new LongArrayList();
-  private final byte[] unpacked = new byte[LONGEST_PACKED];
+  private final byte[] unpacked = new byte[LONGEST_PACKED + Serials.MOST_DIGITS];
   private long survivingBytes;
 
-  public long intern(byte[] utf8, int from, int length) {
-    if (length <= LONGEST_RAW) {
-      return (long) length << 56 | raw(utf8, from, length);
-    }
-    if (length <= LONGEST_PACKED) {
-      long word = 0;
-      int codes = 0;
-      for (int i = 0; i < length; i++) {
-        int code = CODES[utf8[from + i] & 0xFF];
-        codes |= code;
-        word = word << 6 | code;
-      }
-      if (codes >= 0) {
-        return (long) length << KIND | word;
-      }
-    }
-    return (long) LISTED << KIND | Integer.toUnsignedLong(dictionary.intern(utf8, from, length));
+  // Where the text is that was last looked for.
+  private byte[] array = unpacked;
+  private int start;
+  private int length;
+
+  public long intern(byte[] utf8, int from, int size) {
+    long word = size <= LONGEST_PACKED ? inline(utf8, from, size) : serial(utf8, from, size);
+    return word != NONE
+        ? word
+        : (long) LISTED << KIND | Integer.toUnsignedLong(dictionary.intern(utf8, from, size));
   }
 
   public long intern(byte[] utf8) {
@@ -60,9 +56,9 @@ public final class Symbols {
   }
 
   /** Notes that the text will be interned soon. It is only a hint. */
-  void expect(byte[] utf8, int from, int length) {
-    if (length > LONGEST_PACKED) {
-      dictionary.expect(utf8, from, length);
+  void expect(byte[] utf8, int from, int size) {
+    if (size > LONGEST_PACKED) {
+      dictionary.expect(utf8, from, size);
     }
   }
 
@@ -78,25 +74,24 @@ public final class Symbols {
   }
 
   public int length(long symbol) {
-    return switch ((int) (symbol >>> KIND)) {
-      case RAW -> (int) (symbol >>> 56);
-      case LISTED -> dictionary.length((int) symbol);
-      default -> (int) (symbol >>> KIND);
-    };
+    find(symbol);
+    return length;
   }
 
   public byte[] utf8(long symbol) {
-    int start = start(symbol);
-    return Arrays.copyOfRange(array(symbol), start, start + length(symbol));
+    find(symbol);
+    return Arrays.copyOfRange(array, start, start + length);
   }
 
   public String text(long symbol) {
-    return new String(array(symbol), start(symbol), length(symbol), UTF_8);
+    find(symbol);
+    return new String(array, start, length, UTF_8);
   }
 
   /** Writes the symbol in the form of {@link Values}. */
   public void write(long symbol, Out out) {
-    Values.writeSymbol(out, array(symbol), start(symbol), length(symbol));
+    find(symbol);
+    Values.writeSymbol(out, array, start, length);
   }
 
   /** The order of the texts, byte by byte. */
@@ -128,31 +123,71 @@ public final class Symbols {
     }
   }
 
-  // Good until the next call.
-  private byte[] array(long symbol) {
+  private void find(long symbol) {
     int kind = (int) (symbol >>> KIND);
-    if (kind == LISTED) {
-      return dictionary.array((int) symbol);
-    }
+    array = kind == LISTED ? dictionary.array((int) symbol) : unpacked;
+    start = kind == LISTED ? dictionary.start((int) symbol) : 0;
+    length =
+        switch (kind) {
+          case LISTED -> dictionary.length((int) symbol);
+          case SERIAL -> Serials.writeDigits(symbol, unpacked, unpack(serials.stem(symbol)));
+          default -> unpack(symbol);
+        };
+  }
+
+  private int unpack(long symbol) {
+    int kind = (int) (symbol >>> KIND);
     if (kind == RAW) {
       Dictionary.WORDS.set(unpacked, 0, symbol);
+      return (int) (symbol >>> 56);
     }
     for (int i = 0; i < kind; i++) {
       unpacked[i] = ALPHABET[(int) (symbol >>> 6 * (kind - 1 - i)) & 63];
     }
-    return unpacked;
+    return kind;
   }
 
-  private int start(long symbol) {
-    return symbol >>> KIND == LISTED ? dictionary.start((int) symbol) : 0;
+  private long serial(byte[] utf8, int from, int size) {
+    long digits = 0;
+    long power = 1;
+    int at = from + size - 1;
+    for (int first = Math.max(from, from + size - Serials.MOST_DIGITS); at >= first; at--) {
+      int digit = utf8[at] - '0';
+      if (digit < 0 || digit > 9) {
+        break;
+      }
+      digits += digit * power;
+      power *= 10;
+    }
+    int stemSize = at + 1 - from;
+    if (size - stemSize < Serials.FEWEST_DIGITS || stemSize > LONGEST_PACKED) {
+      return NONE;
+    }
+    long stem = inline(utf8, from, stemSize);
+    long serial = stem == NONE ? Serials.NONE : serials.pack(stem, power + digits);
+    return serial == Serials.NONE ? NONE : (long) SERIAL << KIND | serial;
   }
 
-  private static long raw(byte[] utf8, int from, int length) {
-    if (from + Long.BYTES <= utf8.length) {
-      return (long) Dictionary.WORDS.get(utf8, from) & (1L << 8 * length) - 1;
+  private static long inline(byte[] utf8, int from, int size) {
+    if (size <= LONGEST_RAW) {
+      return (long) size << 56 | raw(utf8, from, size);
     }
     long word = 0;
-    for (int i = 0; i < length; i++) {
+    int codes = 0;
+    for (int i = 0; i < size; i++) {
+      int code = CODES[utf8[from + i] & 0xFF];
+      codes |= code;
+      word = word << 6 | code;
+    }
+    return codes < 0 ? NONE : (long) size << KIND | word;
+  }
+
+  private static long raw(byte[] utf8, int from, int size) {
+    if (from + Long.BYTES <= utf8.length) {
+      return (long) Dictionary.WORDS.get(utf8, from) & (1L << 8 * size) - 1;
+    }
+    long word = 0;
+    for (int i = 0; i < size; i++) {
       word |= (utf8[from + i] & 0xFFL) << 8 * i;
     }
     return word;

@@ -1,0 +1,121 @@
+package dev.tallymark.engine.store;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+
+/** A few rows with their times, sorted only if they have to leave one by one. */
+final class Run {
+  static final int LONGEST = 64;
+
+  // An entry is a time, as its distance from the base, above a row.
+  private final long base;
+  private long[] entries;
+  private int from;
+  private int to;
+  private boolean sorted;
+  private long earliest = Long.MAX_VALUE;
+  private long latest = Long.MIN_VALUE;
+
+  Run(long base, int capacity) {
+    this.base = base;
+    entries = new long[capacity];
+  }
+
+  int size() {
+    return to - from;
+  }
+
+  long earliest() {
+    return earliest;
+  }
+
+  /** False if it is full, or the time is too far from the others. */
+  boolean offer(long time, int row) {
+    long distance = time - base;
+    if (to == LONGEST || distance != (int) distance || distance < 0 != time < base) {
+      return false;
+    }
+    if (to == entries.length) {
+      entries = Arrays.copyOf(entries, Math.min(LONGEST, 4 * to));
+    }
+    entries[to++] = distance << 32 | row;
+    sorted = false;
+    earliest = Math.min(earliest, time);
+    latest = Math.max(latest, time);
+    return true;
+  }
+
+  int first() {
+    sort();
+    return (int) entries[from];
+  }
+
+  int takeFirst() {
+    int row = first();
+    earliest = ++from < to ? time(from) : Long.MAX_VALUE;
+    return row;
+  }
+
+  void takeThrough(long time, IntArrayList taken) {
+    if (latest <= time) {
+      while (from < to) {
+        taken.add((int) entries[from++]);
+      }
+    }
+    while (from < to && earliest <= time) {
+      taken.add(takeFirst());
+    }
+  }
+
+  void removeIf(IntPredicate unwanted) {
+    int kept = 0;
+    earliest = Long.MAX_VALUE;
+    for (int place = from; place < to; place++) {
+      if (!unwanted.test((int) entries[place])) {
+        earliest = Math.min(earliest, time(place));
+        entries[kept++] = entries[place];
+      }
+    }
+    from = 0;
+    to = kept;
+  }
+
+  void moveTo(RowHeap heap) {
+    for (; from < to; from++) {
+      heap.add(time(from), (int) entries[from]);
+    }
+  }
+
+  /** A few stragglers must not hold on to a whole run's memory. */
+  void trim() {
+    if (size() < entries.length / 4) {
+      entries = Arrays.copyOfRange(entries, from, to);
+      to -= from;
+      from = 0;
+    }
+  }
+
+  /** The lesser of {@code best} and the earliest time after the given one. */
+  OptionalLong earliestAfter(long time, IntPredicate counts, OptionalLong best) {
+    OptionalLong found = best;
+    for (int place = latest > time ? from : to; place < to; place++) {
+      if (time(place) > time && counts.test((int) entries[place])) {
+        found = OptionalLong.of(Math.min(time(place), found.orElse(Long.MAX_VALUE)));
+      }
+    }
+    return found;
+  }
+
+  private long time(int place) {
+    return base + (entries[place] >> 32);
+  }
+
+  private void sort() {
+    if (!sorted) {
+      Arrays.sort(entries, from, to);
+      sorted = true;
+    }
+  }
+}
