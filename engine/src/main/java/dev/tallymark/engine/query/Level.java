@@ -11,6 +11,9 @@ abstract class Level {
   /** Whether nothing later can tell its bindings apart, so that one is enough. */
   boolean once;
 
+  /** Whether the query may stop at an early binding of this level. */
+  boolean stopsEarly;
+
   boolean finished;
 
   /** The large index that this is about to search, which has been told so. Only a hint. */

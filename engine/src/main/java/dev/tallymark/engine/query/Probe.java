@@ -76,7 +76,10 @@ final class Probe extends Level {
       if (row == NONE) {
         return Outcome.DONE;
       }
-      if (store.isPublished(row) && match.take(row, registers)) {
+      // A row that is not published yet will find this binding itself. But where one is enough,
+      // taking it is cheaper than walking past all such rows.
+      boolean visible = (stopsEarly && index != null) || store.isPublished(row);
+      if (visible && match.take(row, registers)) {
         return Outcome.FOUND;
       }
       machine.spend(1);

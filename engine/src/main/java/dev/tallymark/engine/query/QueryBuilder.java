@@ -85,6 +85,9 @@ public final class QueryBuilder {
     }
     int[] registers = results.stream().mapToInt(term -> scope.compile(term, checks)).toArray();
     attachChecks();
+    for (int i = 0; i < levels.size(); i++) {
+      levels.get(i).stopsEarly = levels.get(i).once || i > deepestWanted;
+    }
     return new Query(
         scope,
         delta,
