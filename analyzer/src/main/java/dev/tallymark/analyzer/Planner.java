@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.rewrite.AskBackwards;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -53,7 +54,8 @@ public final class Planner {
   private static Plan plan(Draft draft, Analysis analysis, Layout layout, Namespace names) {
     Program program = analysis.program();
     Draft monotone = StreamThresholds.apply(draft, analysis, names);
-    Draft demanded = PushDemand.apply(LinearizeClosures.apply(monotone, names), names);
+    Draft linear = LinearizeClosures.apply(monotone, names);
+    Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);
     var steps = new ArrayList<>(SplitAtPoints.apply(demanded, analysis.needs(), names));
     var answers = new ArrayList<String>();
     for (String output : program.outputs()) {

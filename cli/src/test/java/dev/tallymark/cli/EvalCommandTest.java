@@ -54,6 +54,52 @@ class EvalCommandTest {
   }
 
   @Test
+  void aWitnessLeavesTheAggregatesWithinItsOwnAlone() throws IOException {
+    String program =
+        """
+        .decl p(a: symbol)
+        .decl h(a: symbol, b: number)
+        .decl fewest(a: symbol, n: number)
+        .output fewest
+        p("one"). p("two"). h("one", 1). h("two", 1). h("two", 2).
+        fewest(a, n) :- n = min c : { p(a), c = count : { h(a, _) } }.
+        """;
+    assertThat(eval(write("p.dl", program).toString())).isZero();
+    assertThat(answers("fewest")).containsExactly("one\t1");
+  }
+
+  @Test
+  void aBraceThatStartsNoRepetitionIsABadPattern() throws IOException {
+    String program =
+        """
+        .decl out(a: symbol)
+        .output out
+        out("good") :- match("fo{2}[{]", "foo{").
+        out("bad") :- !match("fo{x}", "foo").
+        """;
+    assertThat(eval(write("p.dl", program).toString())).isZero();
+    assertThat(answers("out")).containsExactly("good");
+  }
+
+  @Test
+  void aRecursionThatIsAskedAboutConstantsDerivesOnlyWhatAnswersThem() throws IOException {
+    // In full, `cousins` has more than five thousand million tuples.
+    String program =
+        """
+        .decl parent, cousins(a: number, b: number)
+        .decl out(a: symbol)
+        .output out
+        parent(x, x / 2) :- x = range(2, 131072).
+        cousins(1, 1).
+        cousins(x, y) :- parent(x, a), cousins(a, b), parent(y, b).
+        out("same") :- cousins(65536, 131071).
+        out("different") :- !cousins(65535, 65536).
+        """;
+    assertThat(eval(write("p.dl", program).toString())).isZero();
+    assertThat(answers("out")).containsExactlyInAnyOrder("same", "different");
+  }
+
+  @Test
   void ticksNeedAnEnd() throws IOException {
     write("region.facts", "d0\tnorth\n");
     assertThat(northgate("no_deliveries")).isOne();

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.language.core.Regexes;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.tallymark.engine.Values;
@@ -90,7 +91,7 @@ final class Comparisons {
 
   private static Optional<Pattern> compile(String pattern) {
     try {
-      return Optional.of(Pattern.compile(pattern));
+      return Optional.of(Regexes.compile(pattern));
     } catch (PatternSyntaxException malformed) {
       return Optional.empty();
     }

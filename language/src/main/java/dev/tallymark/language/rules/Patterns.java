@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.Regexes;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.tallymark.language.core.Diagnostic;
@@ -26,7 +27,7 @@ final class Patterns {
     }
     budget.make(states, pattern.span());
     try {
-      Pattern.compile(pattern.value());
+      Regexes.compile(pattern.value());
       return Optional.empty();
     } catch (PatternSyntaxException e) {
       // Soufflé, too, runs such a program.

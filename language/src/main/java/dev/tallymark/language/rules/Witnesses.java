@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import java.util.function.Function;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
 import dev.tallymark.language.text.Limits;
@@ -63,12 +64,16 @@ record Witnesses(Variables variables, Binding binding, Names names) {
                 outer.test(name) && !witnesses.contains(name)
                     ? name
                     : own.computeIfAbsent(name, names::like)));
+    // Only the copy's surface joins the body. Aggregates within it still count their own variables.
+    Set<String> surface = variables.surface(fold.body(), fold.target().stream().toList()).keySet();
+    Function<String, String> fresh =
+        name -> surface.contains(name) ? names.copyOf(name) : names.like(name);
     var copied = new HashMap<String, String>();
     Item.Fold copy =
         variables.renameWithin(
             fold,
             fold.result(),
-            name -> outer.test(name) ? name : copied.computeIfAbsent(name, names::copyOf));
+            name -> outer.test(name) ? name : copied.computeIfAbsent(name, fresh));
     items.addAll(copy.body());
     items.add(
         new Item.Test(
