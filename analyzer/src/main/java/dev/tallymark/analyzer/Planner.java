@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.rewrite.AskBackwards;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -9,6 +8,7 @@ import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.privacy.LeakCheck;
 import dev.tallymark.analyzer.privacy.Privacy;
 import dev.tallymark.analyzer.rewrite.AlignWindows;
+import dev.tallymark.analyzer.rewrite.AskBackwards;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.DropUnused;

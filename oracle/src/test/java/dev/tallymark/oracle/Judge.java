@@ -50,6 +50,9 @@ final class Judge {
 
   private int settledFacts;
 
+  /** Reported last, since a wrong answer says more. */
+  private @Nullable Violation divergence;
+
   private Judge(Case subject, Plan plan, long seed) {
     this.subject = subject;
     this.plan = plan;
@@ -74,6 +77,9 @@ final class Judge {
         });
     judge.checkModel();
     judge.checkSamples();
+    if (judge.divergence != null) {
+      throw judge.divergence;
+    }
     return judge.seen.stream().map(Seen::answer).toList();
   }
 
@@ -141,10 +147,11 @@ final class Judge {
     Plan single = compile(subject, new Layout.OneProcess()).orElseThrow();
     Set<Row> batch = OneProcess.batch(subject, single, List.copyOf(facts), cut);
     if (!batch.equals(out)) {
-      throw new Violation(
-          Promise.CONFLUENT,
-          "after %d events, %s only here and %s only in one batch"
-              .formatted(events.size(), minus(out, batch), minus(batch, out)));
+      divergence =
+          new Violation(
+              Promise.CONFLUENT,
+              "after %d events, %s only here and %s only in one batch"
+                  .formatted(events.size(), minus(out, batch), minus(batch, out)));
     }
   }
 

@@ -1,22 +1,22 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import dev.tallymark.language.core.Column;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Relation;
-import java.util.Set;
-import java.util.stream.Stream;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Magic sets, for a recursion over static relations that the rest of the program only asks about

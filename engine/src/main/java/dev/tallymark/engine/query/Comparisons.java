@@ -1,10 +1,10 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.language.core.Regexes;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Regexes;
 import dev.tallymark.language.core.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;

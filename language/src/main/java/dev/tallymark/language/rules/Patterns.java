@@ -1,9 +1,9 @@
 package dev.tallymark.language.rules;
 
-import dev.tallymark.language.core.Regexes;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Regexes;
 import dev.tallymark.language.syntax.Expr;
 import dev.tallymark.language.text.Limits;
 import java.util.Optional;

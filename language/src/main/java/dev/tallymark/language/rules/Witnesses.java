@@ -1,6 +1,5 @@
 package dev.tallymark.language.rules;
 
-import java.util.function.Function;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
 import dev.tallymark.language.text.Limits;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**

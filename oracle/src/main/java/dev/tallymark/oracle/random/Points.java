@@ -89,7 +89,7 @@ final class Points {
     if (chance.percent(20)) {
       literals.add(subgoals.filter(inner));
     }
-    if (depth < DEEPEST && chance.percent(15)) {
+    if (depth < DEEPEST && chance.percent(20)) {
       any(true, depth + 1, inner, literals);
     }
     close(literals, inner, scope, body);
@@ -152,6 +152,10 @@ final class Points {
     } else if (!times.isEmpty() && chance.percent(45)) {
       fold = chance.of("min ", "max ") + chance.among(times);
       sort = Sort.TIME;
+    }
+    if (!scope.of(sort).isEmpty() && chance.percent(10)) {
+      body.add(chance.recent(scope.of(sort)) + " = " + fold + " : " + braces);
+      return;
     }
     String result = subgoals.fresh(sort);
     body.add(result + " = " + fold + " : " + braces);

@@ -25,6 +25,8 @@ final class Programs {
         state();
       } else if (chance.percent(8)) {
         reference();
+      } else if (chance.percent(12)) {
+        closure();
       } else {
         layer(false);
       }
@@ -107,6 +109,27 @@ final class Programs {
     known.add(state);
   }
 
+  // The recursions that the planner looks for, within a window, a parcel, or neither.
+  private void closure() {
+    String key = chance.of("", "p, ", "w, ");
+    var sorts = new ArrayList<>(List.of(Sort.DEPOT, Sort.DEPOT));
+    if (!key.isEmpty()) {
+      sorts.addFirst(key.equals("p, ") ? Sort.PARCEL : Sort.TIME);
+    }
+    Shape shape = named(Kind.DERIVED, sorts, key.equals("w, ") ? 0 : -1);
+    String edge = "move(p, A, B, t), w = bucket(t, %dms)".formatted(chance.between(3, 8));
+    String step =
+        chance.of(
+            "R(Ka, b), R(Kb, c)",
+            "R(Ka, b), R(Kb, c), a != c",
+            "R(Ka, b), " + edge.replace("A, B", "b, c"),
+            edge.replace("A, B", "a, b") + ", R(Kb, c)");
+    String rules = "R(Ka, b) :- %s.\nR(Ka, c) :- %s.".formatted(edge.replace("A, B", "a, b"), step);
+    lines.add(shape.declaration());
+    lines.add(rules.replace("R", shape.name()).replace("K", key));
+    known.add(shape);
+  }
+
   // A relation that never changes, but that the program itself derives.
   private void reference() {
     Shape shape = named(Kind.STATIC, World.REGIONS.sorts(), -1);
@@ -120,6 +143,11 @@ final class Programs {
                 "(d, r) :- region(d, r), d != \"d001\".",
                 "(d, r) :- region(d, _), region(_, r), !region(d, r).",
                 "(d, r) :- region(d, r), count : { region(_, r) } < 3."));
+    if (chance.percent(50)) {
+      String step =
+          chance.of("R(e, r), region(e, s), region(d, s)", "region(d, s), R(e, s), R(e, r)");
+      lines.add(("R(d, r) :- " + step + ".").replace("R", name));
+    }
     known.add(shape);
   }
 

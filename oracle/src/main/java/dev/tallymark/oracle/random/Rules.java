@@ -30,7 +30,10 @@ final class Rules {
       return rule(head.name(), arguments(head, tick), "");
     }
     String time = first(head.isPrivate() ? World.SCAN : source(anchored), anchored);
-    rest(anchored, chance.among(List.of(0, 1, 1, 1, 2)));
+    // Few subgoals leave a rule to one depot, as a private column demands.
+    if (!head.isPrivate() || chance.percent(25)) {
+      rest(anchored, chance.among(List.of(0, 1, 1, 1, 2)));
+    }
     return rule(head.name(), arguments(head, anchored ? shifted(time) : time), "");
   }
 
@@ -110,6 +113,11 @@ final class Rules {
     if (chance.percent(35)) {
       body.add(subgoals.filter(scope));
     }
+    if (chance.percent(3)) {
+      String number = subgoals.fresh(Sort.NUMBER);
+      body.add("%s = range(0, %d)".formatted(number, chance.between(1, 3)));
+      scope.of(Sort.NUMBER).add(number);
+    }
     if (chance.percent(8)) {
       body.add(either());
     }
@@ -125,6 +133,9 @@ final class Rules {
             ? chance.of(subgoals.filter(scope), "quota(%s, _)".formatted(parcel))
             : "%smove{parcel: %s, at: %s}"
                 .formatted(chance.of("", "!"), parcel, scope.anchored.getFirst());
+    if (chance.percent(20)) {
+      return "!(%s, %s)".formatted(subgoals.filter(scope), other);
+    }
     return "(%s ; %s)".formatted(subgoals.filter(scope), other);
   }
 

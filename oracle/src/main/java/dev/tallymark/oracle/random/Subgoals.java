@@ -68,14 +68,14 @@ final class Subgoals {
 
   /** Adds an atom whose anchor is at most {@code time + ahead}, and returns that anchor. */
   String bounded(Shape shape, String time, int ahead, Scope scope, List<String> body) {
-    if (ahead >= 0 && chance.percent(8)) {
+    if (ahead >= 0 && chance.percent(shape.kind() == Shape.Kind.STREAM ? 8 : 25)) {
       atom(shape, time, scope, body);
       return time;
     }
     String own = fresh(Sort.TIME);
     atom(shape, own, scope, body);
     body.add(upperBound(own, time, ahead));
-    if (chance.percent(65) && !body.getLast().contains(" = ")) {
+    if (chance.percent(80) && !body.getLast().contains(" = ")) {
       body.add(plus(time, ahead - chance.between(1, 6)) + chance.of(" < ", " <= ") + own);
     }
     scope.of(Sort.TIME).add(own);
