@@ -4,7 +4,7 @@
 !{ scan{depot: d, at: t}, hub(d) }`, only hubs' scans can change `!idle(_, t)`. But the engine holds each
 `idle(d, t)` until `d` closes, hub or not. An upper point that waited only for hubs would be decided while
 rows of `idle` were still pending, and would give a wrong answer. I found this by reasoning, before writing
-the code; `OwnerNeedsTest` keeps the case.
+the code. Letting the inner conditions leak out does give a wrong answer in `SubtleNeedsTest`.
 
 **Options** (reasoned, not measured).
 

@@ -21,3 +21,7 @@ and in which no time falls.
 
 **Not accepted.** Cycles that fall only lexicographically, or in one column on one way round and in another on
 the other. Each is refused with the cycle, and with the edge on which time may rise.
+
+**A test that could not fail.** With every offset forced to 0, the first version of `SubtleNeedsTest` still
+passed: its tied program happened to come out right anyway. With the mirrored program and one whose
+points look ahead and back, that change gives wrong answers in both.
