@@ -62,9 +62,9 @@ final class Closer {
 
   /** {@code lastClose} tells how long the depot has been out. */
   void start(long lastClose) {
-    long overdue = lead.now() - allowance - SECOND;
+    // A depot that has never closed has not been out, and one that closed before 1970 long has.
     long outage =
-        lastClose == Time.NEVER ? 0 : overdue - Math.clamp(lastClose, 0, Math.max(0, overdue));
+        lastClose == Time.NEVER ? 0 : lead.now() - allowance - SECOND - Math.max(lastClose, 0);
     hold(graceAfter(Math.max(outage, SHORT_OUTAGE_MILLIS)));
     sleep(holdUntil - clock.steadyMillis());
   }

@@ -83,6 +83,7 @@ class SpareTest {
     rig.catalog.setDown(true);
     Runnable mend = rig.world.network().isolate(List.of(rig.spare().name()));
     rig.a.restore(old);
+    rig.world.run(100); // or a beat that is on its way would tell the old partner of the new pair
     rig.a.start();
     rig.b.start();
     assertThat(rig.close(rig.a, 10)).isInstanceOf(Depot.Unavailable.class);
@@ -102,6 +103,30 @@ class SpareTest {
     rig.a.wipe();
     rig.a.start();
     assertThat(rig.serving().audit(rig.a, Scans.SCAN).orElseThrow()).hasSize(1);
+  }
+
+  @Test
+  void aFencedPairAcksNothingUntilTheCatalogHasDecided() {
+    var rig = Rig.manual(1);
+    rig.b.pause();
+    rig.world.runUntil(() -> rig.a.node().health().toString().contains("change the pair"), 5000);
+    rig.catalog.setDown(true);
+    rig.b.resume();
+    assertThat(rig.append(rig.a, scan("P1", 5))).isInstanceOf(Depot.Unavailable.class);
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isZero();
+
+    rig.catalog.setDown(false);
+    assertThat(rig.serving().append(rig.a, scan("P1", 5))).isEqualTo(acked(1));
+  }
+
+  @Test
+  void anOwnerThatHasBeenReplacedUnawaresGivesNoAudit() {
+    var rig = Rig.manual(1);
+    rig.catalog.setCutOff(rig.a.name(), true);
+    rig.world.network().isolate(List.of(rig.a.name()));
+    assertThat(rig.append(rig.b, scan("P1", 5))).isEqualTo(acked(1));
+    assertThat(rig.a.node().log().leads()).isTrue();
+    assertThat(rig.audit(rig.a, Scans.SCAN)).isEmpty();
   }
 
   /** The model found this one. */
