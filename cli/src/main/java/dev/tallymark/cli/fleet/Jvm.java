@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /** The options of each role's JVM. */
 final class Jvm {
   /** A limit, not a size: enough for the largest bodies, and a quiet depot uses a few MiB of it. */
-  static final String DEPOT_HEAP = "768m";
+  static final String DEPOT_HEAP = "2g";
 
   static final String PROXY_HEAP = "1g";
 

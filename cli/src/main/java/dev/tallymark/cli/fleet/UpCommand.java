@@ -48,7 +48,7 @@ public final class UpCommand extends FleetCommand {
   @Option(
       names = "--depot-heap",
       paramLabel = "SIZE",
-      description = "The most heap for a depot node (default: 768m).")
+      description = "The most heap for a depot node (default: 2g).")
   private @Nullable String depotHeap;
 
   @Option(
