@@ -17,7 +17,10 @@ import dev.tallymark.server.http.Examiner;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class CompilingExaminer implements Examiner {
   private static final Logger LOG = LoggerFactory.getLogger(CompilingExaminer.class);
   private static final int THREADS = 2;
+  private static final int MAX_WAITING = 1_024;
 
   // Well below a node's own, so that what fits here fits there.
   private static final long STACK_BYTES = 2 << 20;
@@ -39,8 +43,12 @@ final class CompilingExaminer implements Examiner {
   private final Schema schema;
   private final Layout layout;
   private final Executor threads =
-      Executors.newFixedThreadPool(
+      new ThreadPoolExecutor(
           THREADS,
+          THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_WAITING),
           Thread.ofPlatform().name("compile-", 0).daemon().stackSize(STACK_BYTES).factory());
 
   CompilingExaminer(Schema schema, int shards) {
@@ -50,7 +58,11 @@ final class CompilingExaminer implements Examiner {
 
   @Override
   public void examine(Source source, Consumer<Verdict> done) {
-    threads.execute(() -> done.accept(verdict(compile(source))));
+    try {
+      threads.execute(() -> done.accept(verdict(compile(source))));
+    } catch (RejectedExecutionException _) {
+      done.accept(new Busy());
+    }
   }
 
   private Result<Explanation> compile(Source source) {

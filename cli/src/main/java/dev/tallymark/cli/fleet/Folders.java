@@ -4,22 +4,32 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Work on whole directories. */
 final class Folders {
   private Folders() {}
 
-  /** Waits until no other process holds the lock. Closing the result gives it up. */
+  /** Waits until nobody else holds the lock. Closing the result gives it up. */
   static FileChannel lock(Path file) throws IOException {
     Files.createDirectories(requireNonNull(file.getParent()));
     var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    channel.lock();
-    return channel;
+    while (true) {
+      try {
+        channel.lock();
+        return channel;
+      } catch (OverlappingFileLockException _) {
+        // Another thread of this process has it, and for those Java does not wait.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      }
+    }
   }
 
   /** Sorted. Nothing, if there is no such directory. */

@@ -99,29 +99,30 @@ class RestartIT {
   }
 
   @Test
-void aNodeThatWasPausedUntilItsConnectionsDiedComesBack() throws Exception {
-  var paused = List.of(cluster.node("t0"), cluster.node("d000-b"));
-  now += 3 * DAY;
-  String fact = scan("paused", "d000", now);
-  for (Node node : paused) {
-    node.signal("STOP");
+  void aNodeThatWasPausedUntilItsConnectionsDiedComesBack() throws Exception {
+    var paused = List.of(cluster.node("t0"), cluster.node("d000-b"));
+    now += 3 * DAY;
+    String fact = scan("paused", "d000", now);
+    for (Node node : paused) {
+      node.signal("STOP");
+    }
+    cluster.node("d000-a").call("POST", "/v1/facts/scan", fact).is(503);
+    cluster.node("t1").insist("PUT", "/v1/programs/meanwhile", program("missing"));
+    Thread.sleep(8_000);
+    for (Node node : paused) {
+      node.signal("CONT");
+    }
+    post("d000", fact);
+    lost.add("paused");
+    cluster.closeAll(now + DAY);
+    cluster.node("t0").insist("GET", "/v1/programs/meanwhile", "").is(200);
+    try (Subscriber subscriber = cluster.node("t0").subscribe("meanwhile")) {
+      assertThat(subscriber.through(now + DAY).column("parcel"))
+          .containsExactlyInAnyOrderElementsOf(lost);
+    }
   }
-  cluster.node("d000-a").call("POST", "/v1/facts/scan", fact).is(503);
-  cluster.node("t1").insist("PUT", "/v1/programs/meanwhile", program("missing"));
-  Thread.sleep(8_000);
-  for (Node node : paused) {
-    node.signal("CONT");
-  }
-  post("d000", fact);
-  lost.add("paused");
-  cluster.closeAll(now + DAY);
-  cluster.node("t0").insist("GET", "/v1/programs/meanwhile", "").is(200);
-  try (Subscriber subscriber = cluster.node("t0").subscribe("meanwhile")) {
-    assertThat(subscriber.through(now + DAY).column("parcel")).containsExactlyInAnyOrderElementsOf(lost);
-  }
-}
 
-private void post(String depot, String facts) throws Exception {
+  private void post(String depot, String facts) throws Exception {
     cluster.node(depot + "-a").insist("POST", "/v1/facts/scan", facts).is(200);
     if (depot.equals("d000")) {
       acked.addAll(facts.lines().toList());

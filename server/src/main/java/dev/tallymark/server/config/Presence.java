@@ -53,8 +53,11 @@ public final class Presence {
     if (!Files.exists(lockFile())) {
       return false;
     }
-    try (FileChannel file = open()) {
-      return file.tryLock(0, Long.MAX_VALUE, true) == null;
+    // Two threads of one JVM may not even try the same lock at once.
+    synchronized (Presence.class) {
+      try (FileChannel file = open()) {
+        return file.tryLock(0, Long.MAX_VALUE, true) == null;
+      }
     }
   }
 

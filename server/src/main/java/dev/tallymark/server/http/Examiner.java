@@ -15,6 +15,8 @@ public interface Examiner {
   /** {@code text} is for people, and {@code diagnostics} the same for programs. */
   record Refused(String text, JsonNode diagnostics) implements Verdict {}
 
+  record Busy() implements Verdict {}
+
   /** Calls back once, on any thread. */
   void examine(Source source, Consumer<Verdict> done);
 }

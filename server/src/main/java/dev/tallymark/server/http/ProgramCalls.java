@@ -22,6 +22,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Adding, listing and removing programs, all by way of the catalog. */
 final class ProgramCalls {
   private static final int MAX_SOURCE_BYTES = 256 << 10;
+  // Enough to outlast an election.
+  private static final int REFRESH_TRIES = 3;
+
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
   private final boolean wallClock;
@@ -47,6 +50,10 @@ final class ProgramCalls {
    * this node's version serves, so answers flow without the catalog; but it proves no absence.
    */
   static void find(Session<Tally> session, Consumer<Deployment> then) {
+    find(session, REFRESH_TRIES, then);
+  }
+
+  private static void find(Session<Tally> session, int tries, Consumer<Deployment> then) {
     String name = session.exchange().path("name");
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
@@ -57,6 +64,8 @@ final class ProgramCalls {
           } else if (fresh) {
             throw new Problem(
                 404, "There is no program `" + name + "`. GET /v1/programs lists them.");
+          } else if (tries > 1) {
+            find(session, tries - 1, then);
           } else {
             throw Problem.unavailable(
                 "it knows no such program, and cannot reach the catalog to be sure");
@@ -158,6 +167,7 @@ final class ProgramCalls {
                 () -> {
                   switch (verdict) {
                     case Examiner.Accepted(var analysis) -> then.accept(analysis);
+                    case Examiner.Busy _ -> throw Problem.overloaded();
                     case Examiner.Refused(var text, var diagnostics) ->
                         throw new Problem(422, text).with("diagnostics", diagnostics);
                   }

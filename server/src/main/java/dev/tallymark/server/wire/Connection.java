@@ -30,6 +30,9 @@ public final class Connection {
   static final int MAX_UNSENT_BYTES = 32 << 20;
   static final int SILENT_TICKS = 6;
 
+  // Long enough for what a protocol says once a second to serve as the reply.
+  private static final int OWED_TICKS = 1;
+
   private static final int MAX_FRAME_BYTES = Network.MAX_BODY_BYTES + 1024;
   private static final int MAX_GREETING_BYTES = 512;
 
@@ -55,6 +58,7 @@ public final class Connection {
   private @Nullable Buffer gathered;
   private long unsentBytes;
   private boolean owesReply;
+  private int owedTicks;
   private boolean awaitsReply = true;
   private int silentTicks;
 
@@ -102,7 +106,7 @@ public final class Connection {
   void tick() {
     if (awaitsReply && ++silentTicks > SILENT_TICKS) {
       close();
-    } else if (owesReply && state == State.OPEN && unsentBytes == 0) {
+    } else if (owesReply && ++owedTicks > OWED_TICKS && state == State.OPEN && unsentBytes == 0) {
       gather(new byte[0]);
     }
   }
@@ -118,6 +122,7 @@ public final class Connection {
     unsentBytes += bytes;
     board.unsent().take(bytes);
     owesReply = false;
+    owedTicks = 0;
   }
 
   private void flush() {
