@@ -54,7 +54,7 @@ public final class MissingMemory {
   }
 
   public static void main(String[] arguments) throws IOException {
-    long rate = arguments.length > 2 ? Long.parseLong(arguments[2]) : 400_000;
+    long rate = arguments.length > 2 ? Long.parseLong(arguments[2]) : 200_000;
     int days = arguments.length > 3 ? Integer.parseInt(arguments[3]) : 8;
     Profile profile = Profile.of(1, 600, rate).flat().withDisorder(1000).withLateShare(0);
     new MissingMemory(profile, Integer.parseInt(arguments[1]), days).run(Path.of(arguments[0]));

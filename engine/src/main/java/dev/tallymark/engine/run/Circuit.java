@@ -123,7 +123,8 @@ final class Circuit implements QueryBuilder.Sources {
   private void wire(Step.Decide step) {
     String head = step.head().relation();
     List<Term> columns = step.candidate().arguments();
-    pending = new Store(store(step.candidate().relation()).types());
+    // Candidates wait for hours, so they are most of a fleet's state.
+    pending = new Store(store(step.candidate().relation()).types(), true);
     var candidate = new Atom(PENDING, columns, step.candidate().span());
     // A candidate that no witness has cancelled has passed its point already.
     boolean atOnce = step.cancelsAtOnce();

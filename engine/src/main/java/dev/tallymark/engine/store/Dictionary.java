@@ -23,7 +23,7 @@ final class Dictionary {
   private static final int OBJECT_BYTES = 24;
   private static final byte[] FREED = new byte[0];
 
-  private final Slots slots = new Slots();
+  private final Slots slots = new Slots(true);
 
   // A positive number is the address, in units, of a length byte and the text after it. A freed
   // entry holds the address of the next free one of its size.

@@ -22,7 +22,7 @@ public final class Index {
   private final int[] key;
   private final int[] order;
   private final int links;
-  private final Slots slots = new Slots();
+  private final Slots slots;
   private final IntArrayList expected = new IntArrayList();
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
@@ -30,7 +30,8 @@ public final class Index {
   // How the tuple of the last splay compares with the root that it left.
   private int side;
 
-  Index(Rows rows, int[] key, int[] order) {
+  Index(Rows rows, int[] key, int[] order, boolean frugal) {
+    slots = new Slots(frugal);
     this.rows = rows;
     this.key = key;
     this.order = order;

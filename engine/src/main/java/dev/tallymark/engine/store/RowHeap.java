@@ -78,7 +78,7 @@ public final class RowHeap {
     size = 0;
     for (Run run : runs) {
       run.removeIf(unwanted);
-      if (run.size() > Run.LONGEST / 2) {
+      if (run.size() > Run.LONGEST * 3 / 4) {
         push(run);
         size += run.size();
       } else {

@@ -12,7 +12,7 @@ public final class Rows {
   static final int SHIFT = 12;
   static final int PAGE = 1 << SHIFT;
   private static final int MANY = 1 << 14;
-  private static final int LEAST_FREE_SHARE = 16;
+  private static final int LEAST_FREE_SHARE = 32;
   private static final int MOST = 1 << 30;
   private static final int WORTH_RELEASING = 1 << 17;
 

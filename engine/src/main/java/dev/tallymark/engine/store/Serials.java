@@ -2,6 +2,7 @@ package dev.tallymark.engine.store;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
 
 /**
  * Barcodes mostly are a common stem and then many digits. Such a one fits 60 bits: the number of
@@ -12,6 +13,10 @@ final class Serials {
   static final long NONE = -1;
   static final int MOST_DIGITS = 14;
   static final int FEWEST_DIGITS = 6;
+  private static final int HALF = MOST_DIGITS / 2;
+  private static final long TEN_TO_HALF = 10_000_000;
+  private static final long[] POWERS =
+      LongStream.iterate(1, p -> 10 * p).limit(MOST_DIGITS + 1).toArray();
   private static final int DIGIT_BITS = 48;
   private static final int MOST_STEMS = 1 << 12;
 
@@ -43,12 +48,19 @@ final class Serials {
   /** Writes the digits, and returns where they end. */
   static int writeDigits(long serial, byte[] text, int from) {
     long digits = serial & (1L << DIGIT_BITS) - 1;
-    int end = from;
-    for (long power = 10; power <= digits; power *= 10) {
-      end++;
+    int count = MOST_DIGITS;
+    while (digits < POWERS[count]) {
+      count--;
     }
-    for (int at = end - 1; at >= from; at--, digits /= 10) {
-      text[at] = (byte) ('0' + digits % 10);
+    int end = from + count;
+    // Two halves, whose divisions do not wait for each other.
+    int high = (int) (digits / TEN_TO_HALF);
+    int low = (int) (digits % TEN_TO_HALF);
+    for (int at = end - 1; at >= Math.max(from, end - HALF); at--, low /= 10, high /= 10) {
+      text[at] = (byte) ('0' + low % 10);
+      if (at - HALF >= from) {
+        text[at - HALF] = (byte) ('0' + high % 10);
+      }
     }
     return end;
   }

@@ -8,13 +8,20 @@ import java.util.function.IntPredicate;
  */
 final class Slots {
   private static final int SMALL = 1 << 16;
-  private static final int RUN = 5;
+  private static final int HUGE = 1 << 26;
+  private static final int RUN = 3;
 
+  private final boolean frugal;
   private long[] slots = new long[4];
   private int size;
 
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
+
+  /** A table stays half empty, for speed, until it is huge. A frugal one fills up much sooner. */
+  Slots(boolean frugal) {
+    this.frugal = frugal;
+  }
 
   static long mix(long hash, long word) {
     long product = (hash ^ word) * 0x9E3779B97F4A7C15L;
@@ -63,9 +70,9 @@ final class Slots {
   void fill(int position, int hash, int value) {
     slots[position] = (long) hash << 32 | Integer.toUnsignedLong(value);
     size++;
-    // Small tables stay sparse, for speed; large ones fill up, for memory.
-    if (slots.length < SMALL ? size > slots.length / 2 : size > slots.length / 5 * 4) {
-      resize(slots.length < SMALL ? 2 * slots.length : slots.length + slots.length / 2);
+    boolean tight = isTight();
+    if (size > (tight ? slots.length / 5 * 4 : slots.length / 2)) {
+      resize(tight ? slots.length + slots.length / 2 : 2 * slots.length);
     }
   }
 
@@ -93,7 +100,11 @@ final class Slots {
 
   /** What the entries take at the usual load. */
   long bytes() {
-    return 12L * size;
+    return (frugal ? 12L : 22L) * size;
+  }
+
+  private boolean isTight() {
+    return slots.length >= (frugal ? SMALL : HUGE);
   }
 
   private void closeGap(int position) {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  */
 public final class Store {
   private final List<Type> types;
+  private final boolean frugal;
   private final int arity;
   private final Rows rows;
   private final Origins origins;
@@ -29,6 +30,12 @@ public final class Store {
   private boolean probed;
 
   public Store(List<Type> types) {
+    this(types, false);
+  }
+
+  /** A frugal store gives up some speed for fuller hash tables. */
+  public Store(List<Type> types, boolean frugal) {
+    this.frugal = frugal;
     this.types = types;
     arity = types.size();
     rows = new Rows(arity);
@@ -54,7 +61,7 @@ public final class Store {
     IntStream others =
         IntStream.range(0, arity).filter(c -> c != rangeColumn && Arrays.binarySearch(key, c) < 0);
     int[] order = IntStream.concat(IntStream.of(rangeColumn), others).filter(c -> c >= 0).toArray();
-    var index = new Index(rows, key, order);
+    var index = new Index(rows, key, order, frugal);
     indexes = Arrays.copyOf(indexes, indexes.length + 1);
     indexes[indexes.length - 1] = index;
     // The longest key has the smallest trees.

@@ -34,7 +34,7 @@ public final class Waiting {
   /** From {@link #watch}: the cut meets every wait. */
   public static final int MET = Integer.MAX_VALUE;
 
-  private static final int SWEEP_AT = 6;
+  private static final int SWEEP_AT = 8;
 
   private final Machine machine;
   private final Store store;
@@ -140,7 +140,7 @@ public final class Waiting {
 
   /**
    * Takes a waiting or ready row out of the store's indexes. Finding it in its heap would cost
-   * several cache misses, so the heaps are swept instead, whenever one row in six is cancelled.
+   * several cache misses, so the heaps are swept instead, whenever one row in eight is cancelled.
    */
   public void cancel(int row) {
     store.withdraw(row);
