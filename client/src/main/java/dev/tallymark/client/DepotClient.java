@@ -1,0 +1,105 @@
+package dev.tallymark.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Writes one depot's facts, through whichever of its nodes answers. Threads may share it.
+ *
+ * <p>After an {@code IOException} other than {@link Refused} the outcome is unknown, and it is safe
+ * to make the same call again.
+ */
+public final class DepotClient {
+  // Even at three bytes for each character, this is far below the 16 MiB that a depot takes.
+  private static final int BATCH_CHARS = 1 << 20;
+
+  /** What becomes of a fact whose time is closed. */
+  public enum Late {
+    DROP,
+    /** It goes to the stream's {@code _late} companion. */
+    KEEP
+  }
+
+  private final Nodes nodes;
+
+  public DepotClient(List<URI> members, String token, Patience patience) {
+    nodes = new Nodes(members, token, patience);
+  }
+
+  /**
+   * Sends any number of facts, each a JSON object on one line, in batches. When it returns, all
+   * that were not late are durable on both members. Each batch is all or nothing; the call is not.
+   *
+   * @return the positions of the late facts, rising
+   */
+  public List<Integer> append(String stream, List<String> facts, Late policy)
+      throws IOException, InterruptedException {
+    if (facts.stream().anyMatch(fact -> fact.isBlank() || fact.contains("\n"))) {
+      throw new IllegalArgumentException("each fact must be one line");
+    }
+    String path = "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
+    var late = new TreeSet<Integer>();
+    for (int next = 0; next < facts.size(); ) {
+      var batch = new ArrayList<Integer>();
+      for (int chars = 0; next < facts.size() && chars < BATCH_CHARS; next++) {
+        batch.add(next);
+        chars += facts.get(next).length() + 1;
+      }
+      send(path, facts, batch, late);
+    }
+    return List.copyOf(late);
+  }
+
+  // One late fact gets its whole batch refused, so the others go again without it.
+  private void send(String path, List<String> facts, List<Integer> batch, Set<Integer> late)
+      throws IOException, InterruptedException {
+    while (!batch.isEmpty()) {
+      try {
+        String body = batch.stream().map(facts::get).collect(Collectors.joining("\n", "", "\n"));
+        nodes
+            .call("POST", path, body)
+            .path("late")
+            .forEach(line -> late.add(batch.get(line.intValue())));
+        return;
+      } catch (Refused e) {
+        if (e.status() != 409 || e.problem().path("late").isEmpty()) {
+          throw e;
+        }
+        e.problem().get("late").forEach(line -> late.add(batch.get(line.intValue())));
+        batch.removeIf(late::contains);
+      }
+    }
+  }
+
+  /**
+   * Promises that no new fact of these streams, or of any if none is named, has so early a clock.
+   */
+  public void closeThrough(long time, String... streams) throws IOException, InterruptedException {
+    var body = JsonMapper.shared().createObjectNode().put("through", time);
+    if (streams.length > 0) {
+      Stream.of(streams).forEach(body.putArray("streams")::add);
+    }
+    nodes.call("POST", "/v1/close", body.toString());
+  }
+
+  /** Hands over the depot's facts of one stream. If it throws, some may have been left out. */
+  public void audit(String stream, Consumer<JsonNode> each)
+      throws IOException, InterruptedException {
+    try (Lines lines =
+        nodes.insist(node -> nodes.open(node, "/v1/facts/" + stream, Optional.empty()))) {
+      for (String line = lines.next(); line != null; line = lines.next()) {
+        each.accept(JsonMapper.shared().readTree(line));
+      }
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tallymark.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** What an analyst does, at whichever tally node answers. Threads may share it. */
+public final class TallyClient {
+  /** A depot that holds answers back, and how far it has closed the stream. */
+  public record Holdup(String depot, String stream, long through) {}
+
+  /** A depot's close, and how many facts it ever committed with a clock up to that. */
+  public record Mark(String depot, String stream, long through, long count) {}
+
+  private final Nodes nodes;
+
+  public TallyClient(List<URI> tallies, String token, Patience patience) {
+    nodes = new Nodes(tallies, token, patience);
+  }
+
+  /** Starts a program, from now on, and returns its analysis. A refusal has its diagnostics. */
+  public JsonNode add(String program, String source) throws IOException, InterruptedException {
+    return nodes.call("PUT", path(program), source);
+  }
+
+  /** Starts a program over the facts whose clock is at or after a time. */
+  public JsonNode add(String program, String source, long since)
+      throws IOException, InterruptedException {
+    return nodes.call("PUT", path(program) + "?since=" + since, source);
+  }
+
+  /**
+   * A program that is not there is no error: an attempt whose reply was lost may have removed it.
+   */
+  public void remove(String program) throws IOException, InterruptedException {
+    try {
+      nodes.call("DELETE", path(program), "");
+    } catch (Refused e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+    }
+  }
+
+  public List<String> programs() throws IOException, InterruptedException {
+    return list("/v1/programs", "programs")
+        .map(json -> json.required("name").stringValue())
+        .toList();
+  }
+
+  /** Who holds the program's pending answers back, furthest behind first. */
+  public List<Holdup> waiting(String program) throws IOException, InterruptedException {
+    return list(path(program) + "/waiting", "depots")
+        .map(
+            json ->
+                new Holdup(
+                    json.required("depot").stringValue(),
+                    json.required("stream").stringValue(),
+                    json.required("through").longValue()))
+        .toList();
+  }
+
+  public List<Mark> evidence(String seal) throws IOException, InterruptedException {
+    return list("/v1/seals/" + seal, "marks")
+        .map(
+            json ->
+                new Mark(
+                    json.required("depot").stringValue(),
+                    json.required("stream").stringValue(),
+                    json.required("through").longValue(),
+                    json.required("count").longValue()))
+        .toList();
+  }
+
+  /**
+   * Hands over all answers so far, and then each new one. Attached to two nodes at once, it loses
+   * no time when one of them stalls.
+   */
+  public Subscription subscribe(String program, int attachments, Consumer<Event> listener) {
+    if (attachments < 1) {
+      throw new IllegalArgumentException("a subscription is attached to at least one node");
+    }
+    return new Subscription(
+        nodes, path(program) + "/answers", Math.min(attachments, nodes.urls().size()), listener);
+  }
+
+  /** One connection, from the first answer or from another's {@link Connection#cursor}. */
+  public Connection connect(String program, Optional<String> cursor)
+      throws IOException, InterruptedException {
+    return new Connection(
+        nodes.insist(node -> nodes.open(node, path(program) + "/answers", cursor)), cursor);
+  }
+
+  private Stream<JsonNode> list(String path, String field)
+      throws IOException, InterruptedException {
+    return nodes.call("GET", path, "").required(field).valueStream();
+  }
+
+  private static String path(String program) {
+    return "/v1/programs/" + program;
+  }
+}
