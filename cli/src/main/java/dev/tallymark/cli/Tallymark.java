@@ -1,6 +1,7 @@
 package dev.tallymark.cli;
 
 import dev.tallymark.cli.bench.BenchCommand;
+import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
     version = "tallymark 0.1.0",
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       EvalCommand.class,
       ExplainCommand.class,
       UpCommand.class,

@@ -9,15 +9,18 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What a benchmark uses of {@code cluster.json}. */
-public record Cluster(String token, List<Node> nodes, int shards) {
+/** What clients use of {@code cluster.json}. */
+public record Cluster(
+    String token, String analystToken, Optional<String> proxy, List<Node> nodes, int shards) {
 
-  /** Only a node on this machine has a {@code pidFile} and a {@code start}. */
+  /** Only a node on this machine has {@code data}, a {@code pidFile} and a {@code start}. */
   public record Node(
       String name,
       Optional<String> depot,
       boolean spare,
       String url,
+      String token,
+      Optional<Path> data,
       Optional<Path> pidFile,
       List<String> start) {}
 
@@ -33,14 +36,30 @@ public record Cluster(String token, List<Node> nodes, int shards) {
                         node.path("depot").stringValueOpt(),
                         node.path("spare").asBoolean(false),
                         node.get("url").asString(),
+                        node.path("token").asString(""),
+                        node.path("data").stringValueOpt().map(Path::of),
                         node.path("pid_file").stringValueOpt().map(Path::of),
                         node.path("start").valueStream().map(JsonNode::asString).toList()))
             .toList();
-    return new Cluster(json.path("token").asString(""), nodes, json.path("shards").size());
+    return new Cluster(
+        json.path("token").asString(""),
+        json.path("analyst_token").asString(""),
+        json.path("proxy").stringValueOpt(),
+        nodes,
+        json.path("shards").size());
   }
 
-  List<Node> tallies() {
+  public List<Node> tallies() {
     return nodes.stream().filter(node -> node.depot.isEmpty()).toList();
+  }
+
+  public List<String> depots() {
+    return List.copyOf(sites().keySet());
+  }
+
+  /** A depot's members and its spares. */
+  public List<Node> site(String depot) {
+    return nodes.stream().filter(node -> node.depot.equals(Optional.of(depot))).toList();
   }
 
   /** Each depot's two members. */

@@ -8,20 +8,20 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What clients sent and got, as tab-separated files for the {@link Judge}. */
-final class Ledger implements AutoCloseable {
+/** What clients sent and got, as tab-separated files for DuckDB to judge. */
+public final class Ledger implements AutoCloseable {
   private final Path directory;
   private final Map<String, Writer> files = new TreeMap<>();
 
-  Ledger(Path directory) {
+  public Ledger(Path directory) {
     this.directory = directory;
   }
 
-  Path fileOf(String table) {
+  public Path fileOf(String table) {
     return directory.resolve(table + ".tsv");
   }
 
-  synchronized void add(String table, CharSequence lines) {
+  public synchronized void add(String table, CharSequence lines) {
     try {
       Writer file = files.get(table);
       if (file == null) {

@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 
 /** What is done to a node's process, which is known by the id that it wrote itself. */
-enum Signal {
+public enum Signal {
   STOP("-STOP"),
   CONTINUE("-CONT"),
   KILL("-KILL");
@@ -16,7 +16,7 @@ enum Signal {
     this.option = option;
   }
 
-  void send(Cluster.Node node) {
+  public void send(Cluster.Node node) {
     try {
       String pid = Files.readString(node.pidFile().orElseThrow()).strip();
       new ProcessBuilder("sh", "-c", "kill " + option + " " + Long.parseLong(pid))

@@ -30,7 +30,7 @@ public record Workload(String name, String source, String query) {
           "cut_off");
 
   /** One of the examples under {@code home}, or one of the benchmark's own programs. */
-  static Workload named(String name, Path home) throws IOException {
+  public static Workload named(String name, Path home) throws IOException {
     String query =
         resource(name + ".sql")
             .orElseThrow(

@@ -1,0 +1,35 @@
+package dev.tallymark.bench.play;
+
+import dev.tallymark.bench.run.Cluster;
+import dev.tallymark.client.DepotClient;
+import dev.tallymark.client.Patience;
+import dev.tallymark.client.TallyClient;
+import java.net.URI;
+import java.util.List;
+
+/** Clients for a fleet's nodes, each with the least token that serves. */
+public record Clients(Cluster cluster, Patience patience) {
+  public DepotClient depot(String name) {
+    return depotAt(cluster.site(name));
+  }
+
+  public DepotClient depotAt(List<Cluster.Node> nodes) {
+    return new DepotClient(urls(nodes), nodes.getFirst().token(), patience);
+  }
+
+  public TallyClient analyst() {
+    return analystAt(cluster.tallies());
+  }
+
+  public TallyClient analystAt(List<Cluster.Node> nodes) {
+    return new TallyClient(urls(nodes), cluster.analystToken(), patience);
+  }
+
+  public FaultProxy proxy() {
+    return new FaultProxy(URI.create(cluster.proxy().orElseThrow()));
+  }
+
+  private static List<URI> urls(List<Cluster.Node> nodes) {
+    return nodes.stream().map(node -> URI.create(node.url())).toList();
+  }
+}
