@@ -24,8 +24,11 @@ public final class Cluster implements AutoCloseable {
   /** {@code options} go to {@code up}. With no {@code --static} among them, one is made up. */
   public static Cluster up(Path temp, Object... options) throws Exception {
     Path dir = temp.resolve("a fleet");
-    var arguments = new ArrayList<>(List.<Object>of("up", "--dir", dir, "--schema", SCHEMA));
+    var arguments = new ArrayList<>(List.<Object>of("up", "--dir", dir));
     arguments.addAll(List.of(options));
+    if (!arguments.contains("--schema")) {
+      arguments.addAll(List.of("--schema", SCHEMA));
+    }
     if (!arguments.contains("--static")) {
       arguments.addAll(List.of("--static", statics(temp)));
     }

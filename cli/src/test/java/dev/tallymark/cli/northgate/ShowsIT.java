@@ -1,0 +1,93 @@
+package dev.tallymark.cli.northgate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.cli.cluster.Shell;
+import java.io.BufferedReader;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The commands that start a fleet of their own. */
+class ShowsIT {
+  private static final Pattern FLEET = Pattern.compile("See (.*)/fleet/cluster.json");
+
+  @Test
+  void theDemoEndsByItselfWithEveryAnswerRight() throws Exception {
+    Shell.Outcome demo = Shell.tallymark("demo", "--seed", 1, "--day", 2);
+
+    Shell.succeed(demo);
+    assertThat(demo.output())
+        .contains(
+            "streamed",
+            "is missing",
+            "at every depot",
+            "alerts wait for d004",
+            "  0 new alerts all day")
+        .doesNotContain("DIFFERENT", "fleet      0");
+    assertThat(directoryOf(demo.output())).doesNotExist();
+  }
+
+  @Test
+  void anInterruptedDemoLeavesNothingBehind() throws Exception {
+    var builder =
+        new ProcessBuilder(Shell.HOME.resolve("bin/tallymark").toString(), "demo")
+            .redirectErrorStream(true);
+    builder.environment().put("TALLYMARK_NO_BUILD", "1");
+    Process demo = builder.start();
+    try (BufferedReader output = demo.inputReader()) {
+      Path directory =
+          directoryOf(
+              output
+                  .lines()
+                  .takeWhile(line -> !line.startsWith("Day 1"))
+                  .collect(Collectors.joining("\n")));
+      assertThat(processesIn(directory)).isPositive();
+
+      // The JVM takes TERM as it takes Ctrl-C, which a job in the background is made to ignore.
+      demo.toHandle().destroy();
+      demo.waitFor();
+
+      assertThat(directory).doesNotExist();
+      assertThat(processesIn(directory)).isZero();
+    } finally {
+      demo.destroy();
+    }
+  }
+
+  @Test
+  void aShortBenchmarkFindsEveryAnswerRight() throws Exception {
+    Shell.Outcome bench =
+        Shell.tallymark(
+            "bench",
+            "--depots",
+            4,
+            "--rate",
+            1_000,
+            "--speed",
+            14_400,
+            "--warmup",
+            6,
+            "--seconds",
+            6,
+            "--seed",
+            1);
+
+    Shell.succeed(bench);
+    assertThat(bench.output()).contains("missing", "p99");
+  }
+
+  private static Path directoryOf(String output) {
+    Matcher matcher = FLEET.matcher(output);
+    assertThat(matcher.find()).as(output).isTrue();
+    return Path.of(matcher.group(1));
+  }
+
+  private static long processesIn(Path directory) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(directory.toString()))
+        .count();
+  }
+}
