@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Refuses the points that no close can settle, and says how to bound them. */
@@ -91,31 +92,59 @@ final class UnboundedNeeds {
     Relation relation = program.relation(read.relation());
     int column = timeColumn(relation, read, point);
     if (column < 0) {
-      return "carry the clock of `%s` up into a time column of `%s`, and bound that column here, as in `u <= t + 24h`"
+      return ("where `%s` is read, put its clock, or a time that is at least its clock, into a time"
+              + " column of `%s`; then bound that column here, as in `u <= t + 24h`")
           .formatted(source.relation(), read.relation());
     }
     Set<Term.Variable> taken = Variables.deep(rule.body());
-    boolean named = written(read.arguments().get(column));
-    String clock = named ? Printer.print(read.arguments().get(column)) : unused("u", taken);
-    String naming =
-        named
-            ? ""
-            : "name the column `%s` of `%s` `%s`, and "
-                .formatted(relation.columns().get(column).name(), read.relation(), clock);
+    Term argument = read.arguments().get(column);
+    String clock = written(argument) ? Printer.print(argument) : unused("u", taken);
     Optional<Term.Variable> outside =
         Stream.concat(Variables.of(rule.head()).stream(), Variables.of(rule.body()).stream())
             .filter(v -> v.type() == Type.TIME && written(v))
             .filter(v -> !(point instanceof Literal.Aggregate a && a.result().equals(v)))
             .findFirst();
     if (outside.isPresent()) {
-      return naming
-          + "say how far ahead to look: add `%s <= %s + 24h` inside the braces"
-              .formatted(clock, outside.get().name());
+      String bound = "%s <= %s + 24h".formatted(clock, outside.get().name());
+      return "say how far ahead to look: `%s`"
+          .formatted(rewritten(point, read, naming(read, column, clock) + ", " + bound));
     }
     String window = unused("w", taken);
-    return naming
-        + "ask for each hour: add `tick(1h, %s)` to the rule, and `bucket(%s, 1h) = %s` inside the braces"
-            .formatted(window, clock, window);
+    String bound = "bucket(%s, 1h) = %s".formatted(clock, window);
+    return "ask it for each hour: `tick(1h, %s)` in the rule, and `%s`"
+        .formatted(window, rewritten(point, read, naming(read, column, clock) + ", " + bound));
+  }
+
+  /** The point as it was written, with other subgoals in the place of one atom. */
+  private static String rewritten(Literal.Point point, Literal.Atom atom, String subgoals) {
+    Span whole = point.span();
+    Span part = atom.span();
+    if (part.start() <= whole.start() || part.end() > whole.end()) {
+      return subgoals;
+    }
+    String before = whole.text().substring(0, part.start() - whole.start());
+    String after = whole.text().substring(part.end() - whole.start());
+    String inside = after.isEmpty() ? "{ " + subgoals + " }" : subgoals;
+    return (before + inside + after).replaceAll("\\s+", " ");
+  }
+
+  /** The atom as it was written, with a name for one column. */
+  private String naming(Literal.Atom atom, int column, String name) {
+    String text = atom.span().text();
+    if (written(atom.arguments().get(column))) {
+      return text;
+    }
+    String label = program.relation(atom.relation()).columns().get(column).name();
+    if (text.matches("(?s)\\w+\\s*\\{.*:.*}")
+        && !text.matches("(?s).*\\b" + Pattern.quote(label) + "\\s*:.*")) {
+      return "%s, %s: %s}".formatted(text.substring(0, text.length() - 1).strip(), label, name);
+    }
+    var arguments = new ArrayList<String>();
+    for (Term term : atom.arguments()) {
+      arguments.add(term instanceof Term.Variable && !written(term) ? "_" : Printer.print(term));
+    }
+    arguments.set(column, name);
+    return atom.relation() + "(" + String.join(", ", arguments) + ")";
   }
 
   private boolean reaches(Literal.Atom atom, Literal.Atom source) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnalyzerTest {
   private static final String RELATIONS =
@@ -102,8 +103,26 @@ class AnalyzerTest {
               |                                          ^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^ a `scan` fact of any later time could still change it
               |                                             ---------------------- nothing bounds this clock from above
               = note: depots close a stream through a time, so an answer can wait only for facts whose clock has an upper bound
-              = help: say how far ahead to look: add `u <= t + 24h` inside the braces
+              = help: say how far ahead to look: `!{ scan{parcel: p, at: u}, u <= t + 24h, t < u }`
             """);
-    assertThat(Analyzed.errors(program.replace("t < u", "t < u, u <= t + 24h"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "!packed{item: p}",
+        "!packed(p, _, _, _)",
+        "!s(_, t)",
+        "!{ scan{parcel: p, at: u}, t < u }",
+        "!{ scan{parcel: p, at: u}, u <= t, packed{item: p} }",
+        "count : { packed{item: p} }",
+        "max u : { packed{item: p, at: u} }"
+      })
+  void theSuggestedRewritePasses(String point) {
+    String rule =
+        RELATIONS + "o(t) :- scan{parcel: p, at: t}, %s" + (point.startsWith("!") ? "." : " = 1.");
+    String help = Analyzed.errors(rule.formatted(point)).getFirst().help().orElseThrow();
+    String rewrite = help.substring(help.indexOf('`') + 1, help.lastIndexOf('`'));
+    assertThat(Analyzed.errors(rule.formatted(rewrite))).isEmpty();
   }
 }

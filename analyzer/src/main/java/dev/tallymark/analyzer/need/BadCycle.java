@@ -95,8 +95,8 @@ final class BadCycle {
               named ? Printer.print(read.get()) : "earlier",
               Printer.print(head.get()));
     }
-    return "derive `%s` without `%s`, or give each relation of the cycle a time and read only earlier tuples, as in `page(d, t) :- ..., !{ page(d, s), s < t }`"
-        .formatted(edge.read(), edge.head());
+    return "break the cycle, or give each of its relations a time and read only earlier tuples, as"
+        + " in `page(d, t) :- ..., !{ page(d, s), s < t }`";
   }
 
   private static Optional<Term> time(Literal.Atom atom) {
