@@ -207,6 +207,7 @@ public final class Bench {
             totals.refused().sum(),
             totals.retries().sum(),
             totals.open().sum(),
+            totals.close().spread(),
             totals.ack().spread(),
             totals.ackFromFloor().spread());
     return new Report(

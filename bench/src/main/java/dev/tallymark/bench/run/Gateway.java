@@ -22,6 +22,7 @@ final class Gateway {
    * What all gateways have seen. The latencies and {@code measured} are of the measured seconds.
    */
   record Totals(
+      Latency close,
       Latency ack,
       Latency ackFromFloor,
       LongAdder acked,
@@ -31,6 +32,7 @@ final class Gateway {
       LongAdder open) {
     Totals() {
       this(
+          new Latency(),
           new Latency(),
           new Latency(),
           new LongAdder(),
@@ -88,19 +90,29 @@ final class Gateway {
         });
   }
 
-  void close(long through) {
+  void close(long close) {
     totals.open.increment();
     http.run(
         () -> {
-          closes.add(through);
+          closes.add(close);
           sendCloses();
         });
   }
 
   private void sendCloses() {
     while (!closes.isEmpty()
-        && (earliestUnacked.isEmpty() || closes.getFirst() < earliestUnacked.element())) {
-      post("/v1/close", "{\"through\":" + closes.removeFirst() + "}", _ -> totals.open.decrement());
+        && (earliestUnacked.isEmpty()
+            || timetable.through(closes.getFirst()) < earliestUnacked.element())) {
+      long close = closes.removeFirst();
+      post(
+          "/v1/close",
+          "{\"through\":" + timetable.through(close) + "}",
+          _ -> {
+            if (timetable.measures(timetable.second(close))) {
+              totals.close.add(Timetable.now() - timetable.second(close));
+            }
+            totals.open.decrement();
+          });
     }
   }
 

@@ -57,6 +57,7 @@ public record Report(
       long refused,
       long retries,
       long unanswered,
+      Spread close,
       Spread ack,
       Spread ackFromFloor) {}
 
@@ -125,6 +126,7 @@ public record Report(
     byNeed.forEach(
         (need, wait) ->
             addWait(lines, need.equals("none") ? "fact to answer" : "need: " + need, wait));
+    lines.add("%-40s%s".formatted("close acked", ingest.close.text()));
     lines.add("%-40s%s".formatted("ack", ingest.ack.text()));
     if (settings.pauses() != Pauses.Mode.NONE) {
       lines.add("%-40s%s".formatted("  from its floor", ingest.ackFromFloor.text()));

@@ -46,8 +46,8 @@ final class Scanners {
     for (long moment = timetable.second(0); close <= timetable.lastClose(); moment += STEP) {
       Timetable.sleepUntil(moment);
       if (moment == timetable.second(close)) {
-        long through = timetable.through(close++);
-        gateways.values().forEach(gateway -> gateway.close(through));
+        long due = close++;
+        gateways.values().forEach(gateway -> gateway.close(due));
       }
       while (!byDue.isEmpty() && byDue.element().due <= moment) {
         Filling due = byDue.remove();
