@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +43,9 @@ final class Judge {
   private final Set<Overtaken> overtaken = new LinkedHashSet<>();
   private final Map<Long, Set<Row>> modelsThrough = new HashMap<>();
 
-  Judge(Cluster cluster, Workload workload, Deployment program) {
+  private OptionalLong idleSince = OptionalLong.empty();
+
+Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
     this.workload = workload;
     this.program = program;
@@ -62,6 +65,11 @@ final class Judge {
     return !cluster.newestFleet().programs().containsValue(program);
   }
 
+  /** All facts were in by that step of the world, and there has been ample time since (I5). */
+  void expectNoMoreFrom(long step) {
+    idleSince = OptionalLong.of(step);
+  }
+
   Row answered(Tally.Answer answer, Tally at) {
     List<Object> values = new ArrayList<>(Values.decode(answer.values()));
     for (int i = 0; i < values.size(); i++) {
@@ -70,7 +78,9 @@ final class Judge {
       }
     }
     var row = new Row(answer.relation().name(), values);
-    answers.putIfAbsent(row, cluster.world().now());
+    if (answers.putIfAbsent(row, cluster.world().now()) == null && idleSince.isPresent()) {
+      Violation.check(!seals.wasMet(answer.need(), idleSince.getAsLong()), "an answer waits for its need and nothing else", row, answer.need(), program);
+    }
     seals.answered(row, answer, at);
     return row;
   }

@@ -9,6 +9,9 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -140,7 +143,8 @@ final class Nemesis {
               dice.percent(50)
                   ? network.cutOneWay(List.of(machine.name()), some())
                   : network.cutOneWay(some(), List.of(machine.name())));
-      case CATALOG_DOWN -> {
+      case MOVE_TWIN -> dice.among(cluster.tallies()).call(node -> moveTwin(node.catalog()));
+case CATALOG_DOWN -> {
         boolean newsToo = dice.percent(50);
         later(
             network.lose(
@@ -149,6 +153,12 @@ final class Nemesis {
                         || (newsToo && message.topic() == Topic.CATALOG)));
       }
     }
+  }
+
+  private void moveTwin(Catalog catalog) {
+    Fleet fleet = catalog.current();
+    int shard = dice.between(0, fleet.shards().size() - 1);
+    catalog.propose(new Change.ReplaceTwin(shard, dice.among(fleet.shards().get(shard)), dice.among(fleet.tallies())), _ -> {});
   }
 
   private void outage(Machine<? extends Node> machine, Runnable fault, int millis) {
@@ -208,7 +218,7 @@ final class Nemesis {
     return dice.upToOneOf(10, 300, 2_000, 8_000);
   }
 
-  /** Tally nodes get half of all strikes, however many depots there are. */
+  /** Tally nodes get their share of strikes, however many depots there are. */
   private Machine<? extends Node> any() {
     return dice.percent(40) ? dice.among(cluster.tallies()) : dice.among(cluster.machines());
   }

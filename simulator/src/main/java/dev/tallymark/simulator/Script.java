@@ -25,7 +25,7 @@ final class Script {
     // The first depot stays, since a newcomer needs a sponsor that is still open.
     boolean leaves = !depot.equals(SmallFleet.depot(0)) && dice.percent(15);
     int last = leaves ? dice.between(0, Workload.LAST) : Workload.LAST;
-    int eagerness = shape.depots() > 50 ? 15 : dice.among(List.of(15, 50, 100));
+    int eagerness = shape.depots() > 50 ? 15 : dice.among(List.of(0, 15, 50, 50, 100, 100));
     int lag = dice.upToOneOf(0, 3, 8);
     int allowance = dice.upToOneOf(0, 3);
     var due = new TreeMap<Long, List<Fact>>();

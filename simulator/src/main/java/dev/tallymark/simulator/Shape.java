@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  *
  * @param newcomers depots that join while it runs
  * @param wallClock whether depots also close by their clocks
+ * @param bulky whether some values are so long that flows run out of credit
  * @param millis how long facts flow and faults strike
  * @param strikes the kinds of fault that are on. Each run has only some, so that one kind does not
  *     always hide another ("swarm testing").
@@ -19,7 +20,7 @@ public record Shape(
     int spares,
     int tallies,
     int shards,
-    boolean wallClock,
+    boolean wallClock, boolean bulky,
     int programs,
     int millis,
     List<Strike> strikes) {
@@ -33,9 +34,9 @@ public record Shape(
         dice.among(List.of(0, 1, 1, 2)),
         dice.between(1, 6),
         dice.between(1, 3),
-        dice.percent(20),
+        dice.percent(20), dice.percent(10),
         dice.between(1, 4),
-        dice.among(List.of(3_000, 10_000, 20_000, 20_000, 60_000)),
+        dice.among(List.of(3_000, 10_000, 20_000, 40_000, 90_000)),
         Stream.of(Strike.values()).filter(_ -> dice.percent(share)).toList());
   }
 }

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import dev.tallymark.tally.Tally;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -156,12 +158,39 @@ public final class Simulation {
                     Stream.of("a script").filter(_ -> !scripts.stream().allMatch(Script::isDone)),
                     busyScanners())
                 .flatMap(names -> names));
-    // Stragglers arrive, and a failover that had begun runs its course.
+    long idle = world.steps();
+subscribers.forEach(Subscriber::settleDown);
+// Stragglers arrive, and a failover that had begun runs its course.
     world.run(10_000);
     await("every node serves again", 0, this::unwell);
     scanners.values().forEach(scanner -> scanner.depot().machines().forEach(scanner::probeAt));
     await("every call is answered", 0, this::busyScanners);
-    subscribers.forEach(Subscriber::settleDown);
+    askEveryTallyNode();
+    world.run(5_000);
+    judges.stream().filter(judge -> !judge.isRemoved()).forEach(judge -> judge.expectNoMoreFrom(idle));
+  }
+
+  private void askEveryTallyNode() {
+    var open = new TreeSet<String>();
+    for (Machine<Node.AtTally> machine : cluster.tallies()) {
+      String read = machine.name() + " reads the catalog";
+      open.add(read);
+      machine.call(node -> node.catalog().refresh(fresh -> Violation.check(fresh && open.remove(read), "a healed catalog answers", read)));
+      for (Deployment program : cluster.newestFleet().programs().values()) {
+        String asked = machine.name() + " asks who holds back " + program.name();
+        open.add(asked);
+        machine.call(node -> node.tally().waiting(program, waiting -> {
+          Violation.check(waiting.isPresent() && open.remove(asked), "a healed cluster says who is waited for", asked);
+          waiting.orElseThrow().forEach(this::checkWaiting);
+        }));
+      }
+    }
+    await("every call is answered", 0, open::stream);
+  }
+
+  private void checkWaiting(Tally.Waiting waiting) {
+    DepotRecord depot = cluster.depots().get(waiting.depot());
+    Violation.check(depot != null && waiting.through() <= depot.closed(Workload.SCHEMA.streamNumber(waiting.stream())) && waiting.through() < waiting.needed(), "a depot that is waited for is behind", waiting);
   }
 
   private void closeAndAwaitProgress() {

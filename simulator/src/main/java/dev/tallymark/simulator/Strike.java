@@ -25,5 +25,7 @@ public enum Strike {
   PARTITION,
   ONE_WAY_CUT,
   /** Everything else goes on while the catalog's messages are lost. */
-  CATALOG_DOWN
+  CATALOG_DOWN,
+/** The catalog gives a twin to another node, though nothing may be wrong with it. */
+MOVE_TWIN
 }

@@ -41,7 +41,8 @@ final class Workload {
   /** The naive evaluator is slow, so in a large fleet most depots only close. */
   private static final int BUSY_DEPOTS = 8;
 
-  private static final List<String> FED = List.of("scan", "move", "pack");
+  private static final String BULKY = "c".repeat(40_000);
+private static final List<String> FED = List.of("scan", "move", "pack");
 
   private final Shape shape;
   private final Dice dice;
@@ -117,8 +118,7 @@ final class Workload {
       if (stream.columns().get(i).type() == Type.TIME) {
         values.set(i, (Long) values.get(i) + shift);
       } else if (values.get(i).equals(RandomCases.PRIVATE + "y")) {
-        values.set(i, SECRET + "y");
-      }
+        values.set(i, SECRET + "y"); } else if (shape.bulky() && values.get(i).equals("c")) { values.set(i, BULKY); }
     }
     return new Fact(fact.stream(), fact.depot(), fact.clock() + shift, List.copyOf(values));
   }
