@@ -15,23 +15,38 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
 final class EvidenceStore {
+  /** Starts the keys of depots that twins have named. No depot has the empty name. */
+  private static final byte[] NAMED = Space.EVIDENCE.key().text("").toBytes();
+
   private final Disk disk;
   private final Schema schema;
+
+  /** A twin may hear of a depot from another's log, before this node's catalog has admitted it. */
+  private final SortedSet<String> named = new TreeSet<>();
 
   EvidenceStore(Disk disk, Schema schema) {
     this.disk = disk;
     this.schema = schema;
+    disk.scan(NAMED, Space.after(NAMED), Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .forEach(item -> named.add(new In(item.value()).text()));
   }
 
   void add(Item.Evidence evidence, Batch batch) {
     Mark mark = evidence.mark();
+    if (named.add(evidence.depot())) {
+      byte[] name = new Out().text(evidence.depot()).toBytes();
+      batch.put(new Out().raw(NAMED).raw(name).toBytes(), name);
+    }
     batch.put(
         keyOf(evidence.depot(), evidence.stream(), mark.through()),
         new Out().natural(mark.count()).toBytes());
@@ -64,13 +79,19 @@ final class EvidenceStore {
   }
 
   /** "Every depot" is those that had joined by then (I7). */
-  private static List<String> depotsOf(Need.Part part, Fleet fleet) {
-    return part.depots() instanceof Depots.Named(var names)
-        ? names
-        : fleet.sites().values().stream()
-            .filter(site -> site.joinedAt().orElse(Time.FOR_EVER) < part.through())
-            .map(Site::depot)
-            .toList();
+  private Collection<String> depotsOf(Need.Part part, Fleet fleet) {
+    if (part.depots() instanceof Depots.Named(var names)) {
+      return names;
+    }
+    var depots = new TreeSet<>(named);
+    for (Site site : fleet.sites().values()) {
+      if (site.joinedAt().orElse(Time.FOR_EVER) < part.through()) {
+        depots.add(site.depot());
+      } else if (site.joinedAt().isPresent()) {
+        depots.remove(site.depot());
+      }
+    }
+    return depots;
   }
 
   private static Optional<Mark> birthCovering(@Nullable Site site, Need.Part part) {

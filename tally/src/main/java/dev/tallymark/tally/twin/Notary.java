@@ -10,8 +10,10 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -35,7 +37,7 @@ final class Notary {
   // How far the evidence in the outbox goes: for one depot, and for all depots of a roster.
   private final Map<Close, Long> shown = new HashMap<>();
   private final Map<Integer, Long> shownForAll = new HashMap<>();
-  private int rosterSize;
+  private final Set<String> named = new HashSet<>();
 
   Notary(Frontier frontier, Outbox answers) {
     this.frontier = frontier;
@@ -107,16 +109,25 @@ final class Notary {
       names.forEach(depot -> show(depot, part.stream(), part.through()));
       return;
     }
-    if (rosterSize != frontier.roster().size()) {
-      rosterSize = frontier.roster().size();
-      shownForAll.clear();
-    }
+    followRoster();
     if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
       long least = Time.FOR_EVER;
       for (String depot : frontier.roster().names()) {
         least = Math.min(least, show(depot, part.stream(), part.through()));
       }
       shownForAll.put(part.stream(), least);
+    }
+  }
+
+  /** Names a new depot ahead of any close that came after the news of it (I7). */
+  private void followRoster() {
+    if (named.size() != frontier.roster().size()) {
+      shownForAll.clear();
+      for (String depot : frontier.roster().names()) {
+        if (named.add(depot)) {
+          answers.add(new Item.Evidence(depot, 0, Mark.NONE));
+        }
+      }
     }
   }
 
@@ -128,6 +139,7 @@ final class Notary {
     if (mark.through() <= known) {
       return known;
     }
+    followRoster();
     answers.add(new Item.Evidence(depot, stream, mark));
     shown.put(close, mark.through());
     return mark.through();
