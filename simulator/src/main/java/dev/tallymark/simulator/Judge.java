@@ -45,7 +45,10 @@ final class Judge {
 
   private OptionalLong idleSince = OptionalLong.empty();
 
-Judge(Cluster cluster, Workload workload, Deployment program) {
+  /** A later close makes new ticks, even for a depot that had closed for ever. */
+  private long idleHorizon;
+
+  Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
     this.workload = workload;
     this.program = program;
@@ -68,6 +71,7 @@ Judge(Cluster cluster, Workload workload, Deployment program) {
   /** All facts were in by that step of the world, and there has been ample time since (I5). */
   void expectNoMoreFrom(long step) {
     idleSince = OptionalLong.of(step);
+    idleHorizon = horizon();
   }
 
   Row answered(Tally.Answer answer, Tally at) {
@@ -78,8 +82,18 @@ Judge(Cluster cluster, Workload workload, Deployment program) {
       }
     }
     var row = new Row(answer.relation().name(), values);
-    if (answers.putIfAbsent(row, cluster.world().now()) == null && idleSince.isPresent()) {
-      Violation.check(!seals.wasMet(answer.need(), idleSince.getAsLong()), "an answer waits for its need and nothing else", row, answer.need(), program);
+    boolean tickWasThere =
+        !program.source().contains("tick(")
+            || answer.need().parts().stream().allMatch(part -> part.through() <= idleHorizon);
+    if (answers.putIfAbsent(row, cluster.world().now()) == null
+        && idleSince.isPresent()
+        && tickWasThere) {
+      Violation.check(
+          !seals.wasMet(answer.need(), idleSince.getAsLong()),
+          "an answer waits for its need and nothing else",
+          row,
+          answer.need(),
+          program);
     }
     seals.answered(row, answer, at);
     return row;
@@ -128,6 +142,10 @@ Judge(Cluster cluster, Workload workload, Deployment program) {
                     modelOf(through, workload.continuation(depots, seed, through)).contains(row));
   }
 
+  private long horizon() {
+    return cluster.depots().values().stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
+  }
+
   private Set<Row> modelThrough(long through) {
     return modelsThrough.computeIfAbsent(through, _ -> modelOf(through, List.of()));
   }
@@ -141,10 +159,10 @@ Judge(Cluster cluster, Workload workload, Deployment program) {
                     .filter(fact -> fact.clock() <= through),
                 more.stream())
             .toList();
-    long horizon = depots.stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
+
     var rows = new LinkedHashSet<Row>();
     oracle
-        .model(facts, Math.min(horizon, through))
+        .model(facts, Math.min(horizon(), through))
         .forEach(
             (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
     return rows;

@@ -144,7 +144,7 @@ final class Nemesis {
                   ? network.cutOneWay(List.of(machine.name()), some())
                   : network.cutOneWay(some(), List.of(machine.name())));
       case MOVE_TWIN -> dice.among(cluster.tallies()).call(node -> moveTwin(node.catalog()));
-case CATALOG_DOWN -> {
+      case CATALOG_DOWN -> {
         boolean newsToo = dice.percent(50);
         later(
             network.lose(
@@ -158,7 +158,10 @@ case CATALOG_DOWN -> {
   private void moveTwin(Catalog catalog) {
     Fleet fleet = catalog.current();
     int shard = dice.between(0, fleet.shards().size() - 1);
-    catalog.propose(new Change.ReplaceTwin(shard, dice.among(fleet.shards().get(shard)), dice.among(fleet.tallies())), _ -> {});
+    catalog.propose(
+        new Change.ReplaceTwin(
+            shard, dice.among(fleet.shards().get(shard)), dice.among(fleet.tallies())),
+        _ -> {});
   }
 
   private void outage(Machine<? extends Node> machine, Runnable fault, int millis) {

@@ -66,7 +66,11 @@ final class Seals {
 
   /** Whether every close that the need asks for had been committed by a step of the world. */
   boolean wasMet(Need need, long step) {
-    return need.parts().stream().allMatch(part -> depotsOf(part).stream().allMatch(depot -> depot.hadClosed(part.stream(), part.through(), step)));
+    return need.parts().stream()
+        .allMatch(
+            part ->
+                depotsOf(part).stream()
+                    .allMatch(depot -> depot.hadClosed(part.stream(), part.through(), step)));
   }
 
   /** A newcomer had closed too, or else it joined after every time that was relied on (I7). */

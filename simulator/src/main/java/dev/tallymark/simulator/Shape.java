@@ -20,7 +20,8 @@ public record Shape(
     int spares,
     int tallies,
     int shards,
-    boolean wallClock, boolean bulky,
+    boolean wallClock,
+    boolean bulky,
     int programs,
     int millis,
     List<Strike> strikes) {
@@ -34,7 +35,8 @@ public record Shape(
         dice.among(List.of(0, 1, 1, 2)),
         dice.between(1, 6),
         dice.between(1, 3),
-        dice.percent(20), dice.percent(10),
+        dice.percent(20),
+        dice.percent(10),
         dice.between(1, 4),
         dice.among(List.of(3_000, 10_000, 20_000, 40_000, 90_000)),
         Stream.of(Strike.values()).filter(_ -> dice.percent(share)).toList());

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import dev.tallymark.tally.Tally;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -159,15 +159,17 @@ public final class Simulation {
                     busyScanners())
                 .flatMap(names -> names));
     long idle = world.steps();
-subscribers.forEach(Subscriber::settleDown);
-// Stragglers arrive, and a failover that had begun runs its course.
+    subscribers.forEach(Subscriber::settleDown);
+    // Stragglers arrive, and a failover that had begun runs its course.
     world.run(10_000);
     await("every node serves again", 0, this::unwell);
     scanners.values().forEach(scanner -> scanner.depot().machines().forEach(scanner::probeAt));
     await("every call is answered", 0, this::busyScanners);
     askEveryTallyNode();
     world.run(5_000);
-    judges.stream().filter(judge -> !judge.isRemoved()).forEach(judge -> judge.expectNoMoreFrom(idle));
+    judges.stream()
+        .filter(judge -> !judge.isRemoved())
+        .forEach(judge -> judge.expectNoMoreFrom(idle));
   }
 
   private void askEveryTallyNode() {
@@ -175,14 +177,28 @@ subscribers.forEach(Subscriber::settleDown);
     for (Machine<Node.AtTally> machine : cluster.tallies()) {
       String read = machine.name() + " reads the catalog";
       open.add(read);
-      machine.call(node -> node.catalog().refresh(fresh -> Violation.check(fresh && open.remove(read), "a healed catalog answers", read)));
+      machine.call(
+          node ->
+              node.catalog()
+                  .refresh(
+                      fresh ->
+                          Violation.check(
+                              fresh && open.remove(read), "a healed catalog answers", read)));
       for (Deployment program : cluster.newestFleet().programs().values()) {
         String asked = machine.name() + " asks who holds back " + program.name();
         open.add(asked);
-        machine.call(node -> node.tally().waiting(program, waiting -> {
-          Violation.check(waiting.isPresent() && open.remove(asked), "a healed cluster says who is waited for", asked);
-          waiting.orElseThrow().forEach(this::checkWaiting);
-        }));
+        machine.call(
+            node ->
+                node.tally()
+                    .waiting(
+                        program,
+                        waiting -> {
+                          Violation.check(
+                              waiting.isPresent() && open.remove(asked),
+                              "a healed cluster says who is waited for",
+                              asked);
+                          waiting.orElseThrow().forEach(this::checkWaiting);
+                        }));
       }
     }
     await("every call is answered", 0, open::stream);
@@ -190,7 +206,12 @@ subscribers.forEach(Subscriber::settleDown);
 
   private void checkWaiting(Tally.Waiting waiting) {
     DepotRecord depot = cluster.depots().get(waiting.depot());
-    Violation.check(depot != null && waiting.through() <= depot.closed(Workload.SCHEMA.streamNumber(waiting.stream())) && waiting.through() < waiting.needed(), "a depot that is waited for is behind", waiting);
+    Violation.check(
+        depot != null
+            && waiting.through() <= depot.closed(Workload.SCHEMA.streamNumber(waiting.stream()))
+            && waiting.through() < waiting.needed(),
+        "a depot that is waited for is behind",
+        waiting);
   }
 
   private void closeAndAwaitProgress() {

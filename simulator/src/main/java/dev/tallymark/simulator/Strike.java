@@ -26,6 +26,6 @@ public enum Strike {
   ONE_WAY_CUT,
   /** Everything else goes on while the catalog's messages are lost. */
   CATALOG_DOWN,
-/** The catalog gives a twin to another node, though nothing may be wrong with it. */
-MOVE_TWIN
+  /** The catalog gives a twin to another node, though nothing may be wrong with it. */
+  MOVE_TWIN
 }

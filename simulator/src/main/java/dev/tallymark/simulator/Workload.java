@@ -42,7 +42,7 @@ final class Workload {
   private static final int BUSY_DEPOTS = 8;
 
   private static final String BULKY = "c".repeat(40_000);
-private static final List<String> FED = List.of("scan", "move", "pack");
+  private static final List<String> FED = List.of("scan", "move", "pack");
 
   private final Shape shape;
   private final Dice dice;
@@ -118,7 +118,10 @@ private static final List<String> FED = List.of("scan", "move", "pack");
       if (stream.columns().get(i).type() == Type.TIME) {
         values.set(i, (Long) values.get(i) + shift);
       } else if (values.get(i).equals(RandomCases.PRIVATE + "y")) {
-        values.set(i, SECRET + "y"); } else if (shape.bulky() && values.get(i).equals("c")) { values.set(i, BULKY); }
+        values.set(i, SECRET + "y");
+      } else if (shape.bulky() && values.get(i).equals("c")) {
+        values.set(i, BULKY);
+      }
     }
     return new Fact(fact.stream(), fact.depot(), fact.clock() + shift, List.copyOf(values));
   }
