@@ -29,9 +29,16 @@ final class Scoping {
         grounded.add(fold.result());
       }
     }
-    ground(body, grounded);
     var witnesses = new IdentityHashMap<Subgoal, Set<String>>();
-    body.forEach(subgoal -> witnesses.put(subgoal, witnesses(subgoal, body, wanted, grounded)));
+    for (Subgoal subgoal : body) {
+      // What is bound only by way of its own result, as by a state read at it, is not given to it.
+      var before = new HashSet<>(grounded);
+      if (subgoal instanceof Subgoal.Fold fold) {
+        before.remove(fold.result());
+        ground(body, before);
+      }
+      witnesses.put(subgoal, witnesses(subgoal, body, wanted, before));
+    }
     witnesses.values().forEach(grounded::addAll);
     ground(body, grounded);
 
