@@ -1,24 +1,34 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one program's answers against the promises. What can be judged when an answer comes is
@@ -29,10 +39,8 @@ final class Judge {
 
   private record Overtaken(Row row, long progress) {}
 
-  private static final int CONTINUATIONS = 200;
-
   private final Cluster cluster;
-  private final Workload workload;
+
   private final Deployment program;
   private final Oracle oracle;
   private final Seals seals;
@@ -41,7 +49,7 @@ final class Judge {
   private final Map<Row, Long> answers = new LinkedHashMap<>();
 
   private final Set<Overtaken> overtaken = new LinkedHashSet<>();
-  private final Map<Long, Set<Row>> modelsThrough = new HashMap<>();
+  private @Nullable Set<Row> model;
 
   private OptionalLong idleSince = OptionalLong.empty();
 
@@ -50,7 +58,7 @@ final class Judge {
 
   Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
-    this.workload = workload;
+
     this.program = program;
     oracle = workload.oracle(program);
     seals = new Seals(cluster);
@@ -75,21 +83,10 @@ final class Judge {
   }
 
   Row answered(Tally.Answer answer, Tally at) {
-    List<Object> values = new ArrayList<>(Values.decode(answer.values()));
-    for (int i = 0; i < values.size(); i++) {
-      if (answer.relation().columns().get(i).type() == Type.FLOAT) {
-        values.set(i, Double.longBitsToDouble((Long) values.get(i)));
-      }
-    }
-    var row = new Row(answer.relation().name(), values);
-    boolean tickWasThere =
-        !program.source().contains("tick(")
-            || answer.need().parts().stream().allMatch(part -> part.through() <= idleHorizon);
-    if (answers.putIfAbsent(row, cluster.world().now()) == null
-        && idleSince.isPresent()
-        && tickWasThere) {
+    Row row = rowOf(answer.relation(), answer.values());
+    if (answers.putIfAbsent(row, cluster.world().now()) == null && idleSince.isPresent()) {
       Violation.check(
-          !seals.wasMet(answer.need(), idleSince.getAsLong()),
+          !wasDueWhenIdle(row, answer.need()),
           "an answer waits for its need and nothing else",
           row,
           answer.need(),
@@ -109,7 +106,10 @@ final class Judge {
 
   /** Only when every depot has closed for ever. */
   Set<Row> model() {
-    return modelThrough(Time.FOR_EVER);
+    if (model == null) {
+      model = modelOf(Time.FOR_EVER, horizon());
+    }
+    return model;
   }
 
   /** Only when every depot has closed for ever. */
@@ -124,47 +124,85 @@ final class Judge {
                 program));
     seals.checkNewcomers();
     for (Overtaken one : overtaken) {
-      Violation.check(
-          !followsFromFactsThrough(one.row, one.progress), "progress is honest", one, program);
+      Violation.check(!isFinalThrough(one.row, one.progress), "progress is honest", one, program);
     }
   }
 
-  /** Whether the answer holds with the facts up to a time, whatever later facts are tried. */
-  private boolean followsFromFactsThrough(Row row, long through) {
-    if (!modelThrough(through).contains(row)) {
+  /**
+   * Whether it follows from the facts up to a time, and needs no later close. A row may have
+   * several derivations, and only an engine knows what each needs, so one engine must agree with
+   * the oracle.
+   */
+  private boolean isFinalThrough(Row row, long through) {
+    if (!modelOf(through, Math.min(horizon(), through)).contains(row)) {
       return false;
     }
-    List<String> depots = cluster.depots().keySet().stream().limit(4).toList();
-    return through == Time.FOR_EVER
-        || IntStream.range(0, CONTINUATIONS)
-            .allMatch(
-                seed ->
-                    modelOf(through, workload.continuation(depots, seed, through)).contains(row));
+    Genesis genesis = cluster.genesis();
+    Plan plan =
+        Compiler.compile(
+                genesis.schema(),
+                new Source(program.name(), program.source()),
+                new Layout.OneProcess())
+            .orElseThrow();
+    Stage stage = plan.stages().getFirst();
+    var rows = new HashSet<Row>();
+    Engine engine =
+        Engines.create(
+            new Engine.Setup(genesis.schema(), stage, genesis.statics(), program.since()),
+            (send, tuple) ->
+                rows.add(
+                    rowOf(
+                        plan.outputs().get(((Send.Answer) stage.sends().get(send)).output()),
+                        tuple.values())));
+    factsThrough(through)
+        .forEach(
+            fact ->
+                engine.fact(
+                    genesis.schema().streamNumber(fact.stream()), Values.encode(fact.values())));
+    engine.advance(
+        new Cut(
+            new Roster(cluster.depots().keySet()),
+            genesis.schema().streams().size(),
+            Math.min(horizon(), through),
+            (_, _) -> through));
+    return engine.run(Long.MAX_VALUE) && rows.contains(row);
+  }
+
+  private boolean wasDueWhenIdle(Row row, Need need) {
+    boolean ticksWereThere =
+        !program.source().contains("tick(")
+            || (need.parts().stream().allMatch(part -> part.through() <= idleHorizon)
+                && modelOf(Time.FOR_EVER, idleHorizon).contains(row));
+    return ticksWereThere && seals.wasMet(need, idleSince.orElseThrow());
   }
 
   private long horizon() {
     return cluster.depots().values().stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
   }
 
-  private Set<Row> modelThrough(long through) {
-    return modelsThrough.computeIfAbsent(through, _ -> modelOf(through, List.of()));
+  private List<Fact> factsThrough(long through) {
+    return cluster.depots().values().stream()
+        .flatMap(depot -> depot.facts().stream())
+        .filter(fact -> fact.clock() <= through)
+        .toList();
   }
 
-  private Set<Row> modelOf(long through, List<Fact> more) {
-    Collection<DepotRecord> depots = cluster.depots().values();
-    List<Fact> facts =
-        Stream.concat(
-                depots.stream()
-                    .flatMap(depot -> depot.facts().stream())
-                    .filter(fact -> fact.clock() <= through),
-                more.stream())
-            .toList();
-
+  private Set<Row> modelOf(long through, long horizon) {
     var rows = new LinkedHashSet<Row>();
     oracle
-        .model(facts, Math.min(horizon(), through))
+        .model(factsThrough(through), horizon)
         .forEach(
             (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
     return rows;
+  }
+
+  private static Row rowOf(Relation relation, byte[] encoded) {
+    List<Object> values = new ArrayList<>(Values.decode(encoded));
+    for (int i = 0; i < values.size(); i++) {
+      if (relation.columns().get(i).type() == Type.FLOAT) {
+        values.set(i, Double.longBitsToDouble((Long) values.get(i)));
+      }
+    }
+    return new Row(relation.name(), values);
   }
 }

@@ -90,17 +90,17 @@ final class Workload {
     boolean busy =
         depot.compareTo(SmallFleet.depot(3)) < 0 || dice.between(1, shape.depots()) <= BUSY_DEPOTS;
     for (int round = busy ? dice.between(1, 4) : 0; round > 0; round--) {
-      for (Fact fact : continuation(List.of(depot), dice.random().nextLong(), -1)) {
+      for (Fact fact : drawFacts(depot)) {
         byTime.computeIfAbsent(fact.clock(), _ -> new ArrayList<>()).add(adapted(fact));
       }
     }
     return byTime;
   }
 
-  /** Facts that some depots could still take if they were closed through a time. */
-  List<Fact> continuation(List<String> depots, long seed, long closed) {
-    var all = new Case(SCHEMA_TEXT, statics, depots, String.join("( ", FED) + "(", 0, List.of());
-    return RandomCases.continuation(all, seed, (_, _) -> closed);
+  private List<Fact> drawFacts(String depot) {
+    var all =
+        new Case(SCHEMA_TEXT, statics, List.of(depot), String.join("( ", FED) + "(", 0, List.of());
+    return RandomCases.continuation(all, dice.random().nextLong(), (_, _) -> -1);
   }
 
   /** A wall clock passes the script's few milliseconds at once, so there they come in bunches. */
