@@ -1,6 +1,7 @@
 package dev.tallymark.cli;
 
 import dev.tallymark.cli.bench.BenchCommand;
+import dev.tallymark.cli.bench.ChaosCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
@@ -29,7 +30,8 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       SimulateCommand.class,
       ProxyCommand.class,
-      BenchCommand.class
+      BenchCommand.class,
+      ChaosCommand.class
     })
 public final class Tallymark {
   private Tallymark() {}

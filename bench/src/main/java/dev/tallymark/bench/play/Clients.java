@@ -2,6 +2,7 @@ package dev.tallymark.bench.play;
 
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.client.DepotClient;
+import dev.tallymark.client.Health;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import java.net.URI;
@@ -27,6 +28,10 @@ public record Clients(Cluster cluster, Patience patience) {
 
   public FaultProxy proxy() {
     return new FaultProxy(URI.create(cluster.proxy().orElseThrow()));
+  }
+
+  public boolean serves(Cluster.Node node) {
+    return Health.serves(URI.create(node.url()), patience);
   }
 
   private static List<URI> urls(List<Cluster.Node> nodes) {

@@ -34,6 +34,12 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  public synchronized void flush() throws IOException {
+    for (Writer file : files.values()) {
+      file.flush();
+    }
+  }
+
   @Override
   public synchronized void close() throws IOException {
     for (Writer file : files.values()) {

@@ -60,6 +60,8 @@ public final class ScratchFleet implements AutoCloseable {
     removed = true;
     if (started) {
       new CommandLine(new DownCommand()).execute(dirOption());
+      // A node that this process has just started again may not be known to `down` yet.
+      ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
     }
     if (!kept) {
       try (Stream<Path> files = Files.walk(root)) {
