@@ -5,6 +5,7 @@ import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
+import dev.tallymark.oracle.naive.Budget;
 import dev.tallymark.oracle.naive.Evaluator;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,13 +42,28 @@ public final class Oracle {
 
   /** Each output's rows, if there are no other facts and {@code horizon} is the greatest close. */
   public Map<String, Set<List<Object>>> model(Collection<Fact> facts, long horizon) {
+    return model(facts, horizon, new Budget(Long.MAX_VALUE));
+  }
+
+  /** Whether the model can be had by trying this many bindings. A cross product's cannot. */
+  public boolean affords(Collection<Fact> facts, long horizon, long bindings) {
+    try {
+      model(facts, horizon, new Budget(bindings));
+      return true;
+    } catch (Budget.Spent _) {
+      return false;
+    }
+  }
+
+  private Map<String, Set<List<Object>>> model(
+      Collection<Fact> facts, long horizon, Budget budget) {
     var inputs = new HashMap<>(statics);
     for (Fact fact : facts) {
       if (fact.clock() >= since) {
         inputs.computeIfAbsent(fact.stream(), _ -> new ArrayList<>()).add(fact.values());
       }
     }
-    Function<String, Set<List<Object>>> model = evaluator.model(inputs, since, horizon);
+    Function<String, Set<List<Object>>> model = evaluator.model(inputs, since, horizon, budget);
     var answers = new LinkedHashMap<String, Set<List<Object>>>();
     outputs.forEach(output -> answers.put(output, model.apply(output)));
     return answers;

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 final class Campaign {
   private static final int SHRUNK_OF_EACH_KIND = Integer.getInteger("tallymark.shrink", 2);
   private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
+  private static final long BINDINGS = 300_000;
   private static final int SCHEDULES_WHILE_SHRINKING = 3;
 
   /** The planner's check of its own work, which no program should ever reach. */
@@ -65,7 +66,7 @@ final class Campaign {
     // A generator whose programs are refused, or derive nothing, would pass all of the above.
     long total = seeds(usually).count();
     if (total >= usually) {
-      assertThat(campaign.accepted.get() / (double) total).as("accepted").isGreaterThan(0.8);
+      assertThat(campaign.accepted.get() / (double) total).as("accepted").isGreaterThan(0.7);
       assertThat(campaign.sealed.get() / (double) total).as("with a need").isGreaterThan(0.3);
     }
   }
@@ -76,6 +77,10 @@ final class Campaign {
       Result<Plan> plan = compile(subject, seed);
       if (plan.value().isEmpty()) {
         note(refusals, reason(plan), seed);
+        return;
+      }
+      if (!subject.oracle().affords(subject.facts(), Event.horizon(subject.history()), BINDINGS)) {
+        note(refusals, "too large for the oracle", seed);
         return;
       }
       accepted.incrementAndGet();

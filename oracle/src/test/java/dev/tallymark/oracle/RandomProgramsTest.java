@@ -12,6 +12,14 @@ class RandomProgramsTest {
   }
 
   @Test
+  void overHistoriesLongEnoughToForgetMuch() {
+    Campaign.run(
+        60,
+        RandomCases::lengthy,
+        seed -> seed % 2 == 0 ? new Layout.OneProcess() : new Layout.Fleet(2));
+  }
+
+  @Test
   void onAFleetOfOneToThreeShards() {
     Campaign.run(600, RandomCases::of, seed -> new Layout.Fleet(1 + Math.floorMod(seed, 3)));
   }

@@ -44,7 +44,7 @@ public final class Evaluator {
 
   /** Gives the rows of any relation. Ticks hold from {@code since} to {@code horizon}. */
   public Function<String, Set<List<Object>>> model(
-      Map<String, List<List<Object>>> inputs, long since, long horizon) {
+      Map<String, List<List<Object>>> inputs, long since, long horizon, Budget budget) {
     var ticks = new Solver.Ticks(since, horizon);
     var model = new HashMap<String, Rows>();
     Function<String, Rows> settled = name -> model.computeIfAbsent(name, _ -> new Rows());
@@ -53,7 +53,7 @@ public final class Evaluator {
       Map<String, Rows> assumed = empty(component);
       boolean recursive = isRecursive(component);
       for (int round = 0; ; round++) {
-        Map<String, Rows> derived = derive(component, assumed, settled, ticks);
+        Map<String, Rows> derived = derive(component, assumed, settled, ticks, budget);
         if (!recursive || same(derived, assumed)) {
           model.putAll(derived);
           break;
@@ -71,13 +71,15 @@ public final class Evaluator {
       List<Clause> component,
       Map<String, Rows> assumed,
       Function<String, Rows> settled,
-      Solver.Ticks ticks) {
+      Solver.Ticks ticks,
+      Budget budget) {
     Map<String, Rows> derived = empty(component);
     var solver =
         new Solver(
             name -> derived.getOrDefault(name, settled.apply(name)),
             name -> assumed.getOrDefault(name, settled.apply(name)),
             ticks,
+            budget,
             orders);
     boolean recursive = isRecursive(component);
     boolean grew;

@@ -22,6 +22,7 @@ final class Solver {
   private final Function<String, Rows> derived;
   private final Function<String, Rows> assumed;
   private final Ticks ticks;
+  private final Budget budget;
   private final Map<List<Subgoal>, List<Turn>> orders;
 
   /** Points, and a state's deletes, see what is {@code assumed}; atoms see what is derived. */
@@ -29,10 +30,12 @@ final class Solver {
       Function<String, Rows> derived,
       Function<String, Rows> assumed,
       Ticks ticks,
+      Budget budget,
       Map<List<Subgoal>, List<Turn>> orders) {
     this.derived = derived;
     this.assumed = assumed;
     this.ticks = ticks;
+    this.budget = budget;
     this.orders = orders;
   }
 
@@ -42,7 +45,11 @@ final class Solver {
     for (Turn turn :
         orders.computeIfAbsent(body, _ -> Scoping.order(body, given.keySet(), wanted))) {
       var longer = new ArrayList<Map<String, Object>>();
-      solutions.forEach(bindings -> extend(turn, bindings, longer));
+      for (Map<String, Object> bindings : solutions) {
+        int before = longer.size();
+        extend(turn, bindings, longer);
+        budget.spend(1 + longer.size() - before);
+      }
       solutions = longer;
     }
     return solutions;
@@ -132,7 +139,8 @@ final class Solver {
       Turn turn, List<Subgoal> branch, Map<String, Object> bindings) {
     var outer = new HashMap<>(bindings);
     outer.keySet().retainAll(turn.outer());
-    return new Solver(assumed, assumed, ticks, orders).solve(branch, outer, turn.witnesses());
+    return new Solver(assumed, assumed, ticks, budget, orders)
+        .solve(branch, outer, turn.witnesses());
   }
 
   private static void compare(

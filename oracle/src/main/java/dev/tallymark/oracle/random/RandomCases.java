@@ -29,9 +29,15 @@ public final class RandomCases {
     return generate(seed, World.STREAMS);
   }
 
+  /** The program of {@link #of}, with a history that is eight times as long. */
+  public static Case lengthy(long seed) {
+    var chance = new Chance(seed);
+    return around(new Programs(chance, World.ALL_STREAMS).text(), chance, 8 * World.LAST);
+  }
+
   /** Random data for a given program over {@link #SCHEMA}. */
   public static Case around(String program, long seed) {
-    return around(program, new Chance(seed));
+    return around(program, new Chance(seed), World.LAST);
   }
 
   /**
@@ -61,12 +67,12 @@ public final class RandomCases {
 
   private static Case generate(long seed, List<Shape> streams) {
     var chance = new Chance(seed);
-    return around(new Programs(chance, streams).text(), chance);
+    return around(new Programs(chance, streams).text(), chance, World.LAST);
   }
 
-  private static Case around(String program, Chance chance) {
+  private static Case around(String program, Chance chance, int last) {
     long since = chance.percent(25) ? chance.between(1, 6) : 0;
-    List<Event> history = Histories.of(chance, read(program));
+    List<Event> history = Histories.of(chance, read(program), last);
     return new Case(SCHEMA, World.statics(chance), World.DEPOTS, program, since, history);
   }
 

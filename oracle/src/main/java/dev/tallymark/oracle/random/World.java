@@ -12,13 +12,14 @@ import dev.tallymark.oracle.random.Shape.Kind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The schema that all random cases share, and random data for it. */
 final class World {
-  /** Clocks run from 0 to here, in milliseconds. */
+  /** Clocks usually run from 0 to here, in milliseconds. */
   static final int LAST = 15;
 
   static final List<String> DEPOTS = List.of("d000", "d001", "d002");
@@ -80,6 +81,14 @@ final class World {
     int due = stream.columns().indexOf("due");
     if (due >= 0) {
       row.set(due, clock + chance.between(-3, 4));
+    }
+    for (int i = 0; clock > 2 * LAST && i < row.size(); i++) {
+      if (stream.sorts().get(i) == PARCEL && chance.percent(80)) {
+        // Parcels come and go, so that symbols are forgotten and their numbers used again.
+        long serial = clock / 5 + chance.between(0, 2);
+        row.set(
+            i, String.format(Locale.ROOT, serial % 2 == 0 ? "NG%014d" : "parcel no. %d", serial));
+      }
     }
     row.set(stream.home(), depot);
     row.set(stream.anchor(), clock);

@@ -1,0 +1,53 @@
+package dev.tallymark.oracle;
+
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.oracle.random.RandomCases;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shrunk programs that once failed, kept as text because a change to the generator moves seeds. */
+class FoundProgramsTest {
+  /** Both were refused by the planner's own check that no private value leaves. */
+  private static final String COUNT_OF_A_PRIVATE_RELATION_AT_A_NAMED_DEPOT =
+      """
+      .decl signed(depot: symbol, signer: symbol, again: symbol, at: time)
+      signed(d, s, d, t) :- scan{depot: d, at: t, signer: s}.
+      .decl out(n: number)
+      .output out
+      out(n) :- signed(d, _, _, t), n = count : { signed("d002", _, d, t) }.
+      """;
+
+  private static final String SUM_AT_A_DEPOT_THAT_IS_NAMED_TWICE =
+      """
+      .decl out(at: time, n: number)
+      .output out
+      out(t, n) :- pack{at: t, depot: d}, n = sum w : { scan{depot: d, at: t, weight: w}, d = "d000" }.
+      """;
+
+  /** The engine was told to order candidates by a variable that they did not have. */
+  private static final String WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE =
+      """
+      .decl out(parcel: symbol, at: time)
+      .output out
+      .decl first(earliest: time, depot: symbol, at: time)
+      out(p, t) :- scan{depot: d, at: t}, !{ first(_, d, u), u < t }, pack{at: v, container: p}, v < t + 5ms.
+      first(e, d, t) :- p != "z", e = min u : { out(p, u), u + 1ms <= t }, move{depot: d, at: t},
+                        min v : { scan{at: v}, v < t + 6ms, t + 1ms < v } <= e.
+      """;
+
+  @ParameterizedTest(name = "program {index}")
+  @ValueSource(
+      strings = {
+        COUNT_OF_A_PRIVATE_RELATION_AT_A_NAMED_DEPOT,
+        SUM_AT_A_DEPOT_THAT_IS_NAMED_TWICE,
+        WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE
+      })
+  void keepsEveryPromiseInEveryLayout(String program) {
+    for (long seed = 0; seed < 12; seed++) {
+      int shards = (int) seed % 4;
+      Layout layout = shards == 0 ? new Layout.OneProcess() : new Layout.Fleet(shards);
+      Case subject = RandomCases.around(program, seed);
+      Judge.check(subject, Judge.compile(subject, layout).orElseThrow(), layout, seed);
+    }
+  }
+}
