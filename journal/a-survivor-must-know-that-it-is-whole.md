@@ -43,6 +43,13 @@ that whole second to a partner that it had heard 200 ms before, and went off to 
 owner. Closes came back after 3,559 ms instead of under 3,000, at some phases of the second
 (`SpareTest`). `Silence` now grows by the tick, but never by more than has really passed.
 
+**We forgot that work takes time**, because in virtual time it takes none. On real processes a batch of
+16 MB kept the owner silent for about two seconds. It was replaced, forwarded the call to its
+successor, and that one was replaced in turn: 18 changes of pair for four batches, one of which was
+never taken in four tries. Now a node that is handed a heavy call tells the site, and all allow for
+it. The same four batches were then each taken at once, in 2.0 to 3.5 s, with no change of pair.
+Working through a call in slices would be better, since failover would stay quick; it is not built.
+
 ## Measured
 - Real processes on one busy machine, `kill -9` of a member four times in turn: the next ack came
   after 0.95 to 1.21 s. One second of that is the wait for silence.

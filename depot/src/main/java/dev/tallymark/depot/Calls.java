@@ -23,8 +23,8 @@ final class Calls {
   private static final long MAX_WEIGHT = 32 << 20;
   private static final int MAX_CALLS = 16_384;
 
-  /** A big request is given longer before it is sent again. */
-  private static final long WEIGHT_PER_MILLI = 10_000;
+  /** A big request is given longer, both before it is sent again and before it is given up. */
+  private static final long WEIGHT_PER_MILLI = 4000;
 
   private static final class Call {
     final Request request;
@@ -33,11 +33,11 @@ final class Calls {
     final long deadline;
     long nextAttempt;
 
-    Call(Request request, Consumer<Response> done, long deadline) {
+    Call(Request request, Consumer<Response> done, long now) {
       this.request = request;
       this.done = done;
-      this.deadline = deadline;
       weight = request.weight();
+      deadline = now + DEADLINE_MILLIS + weight / WEIGHT_PER_MILLI;
     }
   }
 
@@ -56,7 +56,7 @@ final class Calls {
 
   /** Returns false, and does nothing, if too much is waiting already. */
   boolean submit(Request request, Consumer<Response> done) {
-    var call = new Call(request, done, clock.steadyMillis() + DEADLINE_MILLIS);
+    var call = new Call(request, done, clock.steadyMillis());
     if (calls.size() >= MAX_CALLS || weight > MAX_WEIGHT) {
       return false;
     }

@@ -218,6 +218,9 @@ public final class DepotNode implements Depot {
   private final class Routing implements Calls.Route {
     @Override
     public boolean attempt(long id, Request request) {
+      if (site != null) {
+        site.member.announce(request.weight());
+      }
       if (owner != null) {
         owner.carryOut(request, response -> calls.answer(id, response));
         return true;

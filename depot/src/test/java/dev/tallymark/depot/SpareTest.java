@@ -129,6 +129,19 @@ class SpareTest {
     assertThat(rig.audit(rig.a, Scans.SCAN)).isEmpty();
   }
 
+  @Test
+  void anOwnerIsNotReplacedWhileItWorksThroughAHeavyCallButIsIfItDies() {
+    var rig = Rig.manual(1);
+    byte[] heavy = scan("x".repeat(8 << 20), 5);
+    rig.a.pause(); // virtual time stands still while a node works, so this stands for the work
+    rig.world.after(3000, rig.a::resume);
+    assertThat(rig.append(rig.spare(), heavy)).isEqualTo(acked(1));
+    assertThat(rig.listed(Rig.DEPOT).epoch()).isZero();
+
+    rig.a.crash();
+    assertThat(rig.world.runUntil(() -> rig.listed(Rig.DEPOT).epoch() == 1, 6000)).isTrue();
+  }
+
   /** The model found this one. */
   @Test
   void aChangeThatAnEmptyDiskHasForgottenCannotTakeEffectLater() {

@@ -38,6 +38,11 @@ final class Failover {
 
   private static final int MAX_DOUBLINGS = 5;
 
+  /** A node is silent while it works through one call. It is allowed to be this slow at it. */
+  private static final long WEIGHT_PER_MILLI = 2000;
+
+  private static final long HEAVY_CALL_MILLIS = 10_000;
+
   /** A spare is told of new entries once a second, so it is warm though this far behind. */
   private static final long WARM_ENTRIES = 2000;
 
@@ -51,6 +56,8 @@ final class Failover {
 
   private int changesWithoutStep;
   private boolean asking;
+  private long slackMillis;
+  private long slackUntil = Long.MIN_VALUE;
 
   /** What it fenced the pair for. Forgotten in a restart, since the fence may be on an old disk. */
   private Change.@Nullable ChangePair change;
@@ -73,6 +80,12 @@ final class Failover {
     whole &= next.epoch() == old.epoch() + 1 && next.has(self.name());
     changesWithoutStep = Math.min(changesWithoutStep + 1, MAX_DOUBLINGS);
     change = null;
+  }
+
+  /** Else each owner in turn is replaced while it takes the call, and the call is never taken. */
+  void expectHeavyCall(long weight) {
+    slackMillis = Math.max(slack(), Math.min(weight / WEIGHT_PER_MILLI, HEAVY_CALL_MILLIS));
+    slackUntil = self.host.clock().steadyMillis() + HEAVY_CALL_MILLIS;
   }
 
   void tick() {
@@ -111,7 +124,7 @@ final class Failover {
       return Optional.empty();
     }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
-    boolean due = outOfStep.lasted(partnerSilent() ? PARTNER_SILENCE_MILLIS : patience);
+    boolean due = outOfStep.lasted(slack() + (partnerSilent() ? PARTNER_SILENCE_MILLIS : patience));
     return peers.all().stream()
         .filter(peer -> due && !self.pair().has(peer.name) && worthRecruiting(peer))
         .max(Comparator.comparingLong(peer -> peer.length))
@@ -123,6 +136,10 @@ final class Failover {
         ? !spare.silence.lasted(SPARE_SILENCE_MILLIS)
         : !spare.silence.lasted(SPARE_BEAT_MILLIS)
             && spare.length + WARM_ENTRIES >= peers.get(self.partner()).length;
+  }
+
+  private long slack() {
+    return self.host.clock().steadyMillis() < slackUntil ? slackMillis : 0;
   }
 
   private boolean partnerSilent() {

@@ -16,6 +16,9 @@ public final class Lead extends Session {
   private static final long MIN_RESEND_MILLIS = 100;
   private static final long MAX_RESEND_MILLIS = 800;
 
+  /** The replica needs time for what it has been sent, before silence means that it was lost. */
+  private static final long WEIGHT_PER_MILLI = 10_000;
+
   private record Flight(long end, long weight, long since) {}
 
   private record Waiter(long until, Runnable task) {}
@@ -182,7 +185,7 @@ public final class Lead extends Session {
     watching = replicaDurable < awaited || probeAnswered < awaitedProbe;
     if (watching) {
       after(
-          patience,
+          patience + Math.min(weightInFlight / WEIGHT_PER_MILLI, MAX_RESEND_MILLIS),
           () -> {
             boolean overdue = replicaDurable < awaited || probeAnswered < awaitedProbe;
             if (overdue) {

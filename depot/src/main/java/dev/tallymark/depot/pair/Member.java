@@ -27,6 +27,7 @@ public final class Member {
   private static final long FAST_TICK_MILLIS = 200;
   private static final long SLOW_TICK_MILLIS = 1000;
   private static final long IN_STEP_MILLIS = 3500;
+  private static final long HEAVY_WEIGHT = 1 << 20;
 
   private final Self self;
   private final Peers peers;
@@ -66,6 +67,14 @@ public final class Member {
 
   public Optional<Lead> lead() {
     return session instanceof Lead lead ? Optional.of(lead) : Optional.empty();
+  }
+
+  /** Tells the site, if a call is heavy enough to keep a member from answering for a while. */
+  public void announce(long weight) {
+    if (weight >= HEAVY_WEIGHT && peers.includeSpares()) {
+      failover.expectHeavyCall(weight);
+      peers.all().forEach(peer -> self.send(peer.name, new Message.Heavy(weight)));
+    }
   }
 
   public void call(long id, byte[] request) {
@@ -125,6 +134,7 @@ public final class Member {
           steps.reset();
         }
       }
+      case Message.Heavy(long weight) -> failover.expectHeavyCall(weight);
       case Message.Call(long id, byte[] request) -> listener.called(from.name, id, request);
       case Message.Answer(long id, byte[] result) -> listener.answered(id, result);
       case Message.Fetch fetch when fetch.session() == Message.NO_SESSION ->

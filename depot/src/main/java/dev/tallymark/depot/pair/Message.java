@@ -38,6 +38,9 @@ sealed interface Message {
   /** The receiver of a message is not in its session, or no longer. */
   record Gone(long session) implements Message {}
 
+  /** A call of this weight is about to occupy the members, so silence means less for a while. */
+  record Heavy(long weight) implements Message {}
+
   /** A client's call, forwarded to the owner. */
   record Call(long id, byte[] request) implements Message {}
 

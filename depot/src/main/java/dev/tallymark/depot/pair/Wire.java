@@ -23,6 +23,7 @@ final class Wire {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
       }
+      case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Gone m -> out.octet(3).fixed(m.session());
       case Message.Call m -> out.octet(4).fixed(m.id()).raw(m.request());
       case Message.Answer m -> out.octet(5).fixed(m.id()).raw(m.result());
@@ -83,6 +84,7 @@ final class Wire {
               in.natural(),
               in.signed());
       case 10 -> new Message.Ack(in.fixed(), in.natural(), in.natural(), in.natural(), in.signed());
+      case 11 -> new Message.Heavy(in.natural());
       default -> throw new In.Malformed("not a message of the pair");
     };
   }
