@@ -36,12 +36,17 @@ and its load average rose from 20 to 200, so the rates are rough.
 | facts in order, so no lookups | 3 million | 77,800 | 20.3, 11.0 | 26.8 |
 | keys sorted before the write | 4 million | 76,700 | 22.6, 14.2 | 52.6 |
 | that, and `keyMayExist` before each `get` | 4 million | 65,700 | 24.7, 14.0 | 55.9 |
+| as built, with the C2 compiler | 4 million | 130,200 | 13.8, 8.5 | 28.7 |
 
-The last two sizes are probably a compaction caught midway, since neither change alters what is stored.
+The two sizes above 50 are probably a compaction caught midway, since neither change alters what is stored.
 A close over all the facts took 13 to 48 ms.
 
 We guessed that the lookups were the cost, and then that unsorted writes were. Neither change showed
 a gain, and both were dropped. By thread, in the second run: the owner's event loop took 14.0 µs a fact
 and the replica's 4.3, which is all that the log and the index cost there. Most of the difference
 should be HTTP and JSON, which share the owner's thread. Compaction took 9.5 µs at each member, with the
-4 MiB memtable that suits a quiet depot. **So the rate of 100,000 is not reached with these settings.**
+4 MiB memtable that suits a quiet depot.
+
+The real cost was the JVM's settings. Depots run with the C1 compiler only, to be small. With
+`-XX:TieredStopAtLevel=4` the two event loops took 6.3 and 1.6 µs a fact. **So 100,000 a second is
+reached with C2, and not with the settings for a quiet depot.**
