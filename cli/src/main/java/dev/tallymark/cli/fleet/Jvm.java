@@ -38,11 +38,11 @@ final class Jvm {
           "-XX:MaxNewSize=32m",
           "-XX:TieredStopAtLevel=1",
           // What runs once a second would otherwise be interpreted for minutes.
-"-XX:CompileThresholdScaling=0.1",
-// Profiles are for the compiler that these do not use.
-"-XX:+UnlockDiagnosticVMOptions",
-"-XX:-AOTReplayTraining",
-"-XX:ActiveProcessorCount=1",
+          "-XX:CompileThresholdScaling=0.1",
+          // Profiles are for the compiler that these do not use.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-AOTReplayTraining",
+          "-XX:ActiveProcessorCount=1",
           "-XX:ReservedCodeCacheSize=32m",
           "-XX:TrimNativeHeapInterval=15000",
           "-Dio.netty.allocator.maxOrder=4");
