@@ -8,7 +8,6 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Collections;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds an aggregate's result. A costly one is remembered for others with equal outer values. */
 final class Aggregation extends Level {
   private static final int WORTH_REMEMBERING = 4;
-  private static final int MOST_REMEMBERED = 1 << 20;
+  private static final int MOST_REMEMBERED = 1 << 18;
 
   private final Machine machine;
   private final Query body;
@@ -40,12 +39,8 @@ final class Aggregation extends Level {
     Type termType = aggregate.target().map(Term::type).orElse(Type.NUMBER);
     accumulator = new Accumulator(machine, aggregate.fold(), termType);
     memo = machine.memo();
-    if (body.mayRepeat() && !accumulator.ignoresRepeats()) {
-      seen = new Store(Collections.nCopies(body.results().length, Type.NUMBER));
-      seen.makeSet();
-    } else {
-      seen = null;
-    }
+    boolean repeatsCount = body.mayRepeat() && !accumulator.ignoresRepeats();
+    seen = repeatsCount ? machine.scratchSet(body.results().length) : null;
   }
 
   int result() {

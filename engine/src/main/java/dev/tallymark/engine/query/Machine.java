@@ -1,13 +1,19 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** What all the queries of one engine share: symbols, fuel and counters. */
 public final class Machine {
+  private static final long MEMO_BYTES = 128;
+
+  private final List<Store> scratchSets = new ArrayList<>();
   private final Symbols symbols = new Symbols();
   private final List<Map<?, ?>> memos = new ArrayList<>();
   private long fuel;
@@ -53,6 +59,26 @@ public final class Machine {
     var memo = new HashMap<K, V>();
     memos.add(memo);
     return memo;
+  }
+
+  /** A set for an aggregate to tell its bindings apart. */
+  Store scratchSet(int arity) {
+    var set = new Store(Collections.nCopies(arity, Type.NUMBER));
+    set.makeSet();
+    scratchSets.add(set);
+    return set;
+  }
+
+  /** About how much the symbols, the memos and the aggregates under way take. */
+  public long bytes() {
+    long bytes = symbols.bytes();
+    for (Store set : scratchSets) {
+      bytes += set.bytes();
+    }
+    for (Map<?, ?> memo : memos) {
+      bytes += MEMO_BYTES * memo.size();
+    }
+    return bytes;
   }
 
   public void forgetMemos() {

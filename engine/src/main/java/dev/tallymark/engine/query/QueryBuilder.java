@@ -13,7 +13,6 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,7 +80,7 @@ public final class QueryBuilder {
   private Query build(@Nullable Match delta) {
     addChecks();
     while (!remaining.isEmpty()) {
-      addLevel(remaining.stream().max(Comparator.comparingInt(this::merit)).orElseThrow());
+      addLevel(best());
     }
     int[] registers = results.stream().mapToInt(term -> scope.compile(term, checks)).toArray();
     attachChecks();
@@ -99,8 +98,18 @@ public final class QueryBuilder {
         mayRepeat);
   }
 
+  private Literal best() {
+    var limits = new Limits(scope, remaining);
+    int[] merits = remaining.stream().mapToInt(literal -> merit(literal, limits)).toArray();
+    int best = 0;
+    for (int i = 1; i < merits.length; i++) {
+      best = merits[i] > merits[best] ? i : best;
+    }
+    Invariant.check(merits[best] >= 0, "a body is grounded");
+    return remaining.get(best);
+  }
+
   private void addLevel(Literal literal) {
-    Invariant.check(merit(literal) >= 0, "a body is grounded");
     remaining.remove(literal);
     int before = scope.names().size();
     Level level =
@@ -136,7 +145,7 @@ public final class QueryBuilder {
   }
 
   // Negative for what cannot run yet.
-  private int merit(Literal literal) {
+  private int merit(Literal literal, Limits limits) {
     return switch (literal) {
       case Comparison _ -> -1;
       case Literal.Point point -> point.outer().stream().allMatch(scope::knows) ? WHOLE_TUPLE : -1;
@@ -148,7 +157,6 @@ public final class QueryBuilder {
         if (atom.arguments().stream().allMatch(scope::knows)) {
           yield WHOLE_TUPLE + 1;
         }
-        var limits = new Limits(scope, remaining);
         int merit = 1;
         for (Term argument : atom.arguments()) {
           merit += scope.knows(argument) ? (argument instanceof Variable ? JOINED_COLUMN : 1) : 0;

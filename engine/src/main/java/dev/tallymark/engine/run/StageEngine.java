@@ -365,7 +365,7 @@ public final class StageEngine implements Engine {
 
   @Override
   public long stateBytes() {
-    return heldBytes() + machine.symbols().bytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
+    return heldBytes() + machine.bytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
   }
 
   private long heldBytes() {

@@ -1,45 +1,74 @@
 package dev.tallymark.engine.wait;
 
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The gates that one store's rows wait at, in the order that they were made. */
+/** The gates that one store's rows wait at. */
 final class Gates {
   private static final int FEW = 2048;
 
   private record Key(int stream, Depots depots) {}
 
   private final Map<Key, Gate> byKey = new HashMap<>();
-  private final List<Gate> all = new ArrayList<>();
+  private final List<Gate> busy = new ArrayList<>();
   private int pruneAt = FEW;
 
+  // Gates remember a cut by its number, since one that is rarely asked would keep an old cut alive.
+  private @Nullable Cut cut;
+  private long cutNumber;
+
   Gate of(int stream, Depots depots) {
-    return byKey.computeIfAbsent(
-        new Key(stream, depots),
-        _ -> {
-          all.add(new Gate(stream, depots));
-          return all.getLast();
-        });
+    return byKey.computeIfAbsent(new Key(stream, depots), _ -> new Gate(stream, depots));
   }
 
-  List<Gate> all() {
-    return all;
+  void add(Gate gate, long time, int row) {
+    if (!gate.listed) {
+      gate.listed = true;
+      busy.add(gate);
+    }
+    gate.heap.add(time, row);
+  }
+
+  /** All that have rows, and some that had. Between two {@link #tidy}s it only grows. */
+  List<Gate> busy() {
+    return busy;
+  }
+
+  /** How far a cut has opened a gate. */
+  long through(Gate gate, Cut given) {
+    if (given != cut) {
+      cut = given;
+      cutNumber++;
+    }
+    if (gate.cutNumber != cutNumber) {
+      gate.cutNumber = cutNumber;
+      gate.reach =
+          gate.stream == Gate.TICKS
+              ? given.ticksKnownThrough()
+              : given.through(gate.stream, gate.depots);
+    }
+    return gate.reach;
   }
 
   /**
-   * Names of depots come from facts, so there is no end to them. When the gates have doubled, this
-   * drops the empty ones and says so; whoever remembers gates must then ask again.
+   * Takes the empty gates off the busy list. Names of depots come from facts, so there is no end to
+   * them: when the gates have doubled, this drops the empty ones altogether.
+   *
+   * @return whether it did, so that whoever remembers gates must ask again
    */
-  boolean prune() {
-    if (all.size() < pruneAt) {
+  boolean tidy() {
+    busy.forEach(gate -> gate.listed = gate.heap.size() > 0);
+    busy.removeIf(gate -> !gate.listed);
+    if (byKey.size() < pruneAt) {
       return false;
     }
-    all.removeIf(gate -> gate.heap.size() == 0);
-    byKey.values().removeIf(gate -> gate.heap.size() == 0);
-    pruneAt = 2 * all.size() + FEW;
+    byKey.values().removeIf(gate -> !gate.listed);
+    pruneAt = 2 * byKey.size() + FEW;
     return true;
   }
 }

@@ -76,15 +76,15 @@ public final class Waiting {
     for (int i = 0; i < parts.length; i++) {
       long time = parts[i].time();
       Gate gate = time == Time.NEVER ? null : parts[i].gate();
-      if (gate != null && (cut == null || gate.through(cut) < time)) {
+      if (gate != null && (cut == null || gates.through(gate, cut) < time)) {
         if (i < limit || cut == null) {
-          gate.heap.add(time, row);
+          gates.add(gate, time, row);
         }
         return cut == null ? 0 : i;
       }
     }
     if (cut == null) {
-      gates.of(Gate.TICKS, Depots.ALL).heap.add(Time.NEVER, row);
+      gates.add(gates.of(Gate.TICKS, Depots.ALL), Time.NEVER, row);
       return 0;
     }
     return MET;
@@ -93,7 +93,7 @@ public final class Waiting {
   /** Starts a round of {@link #wake}. */
   public void rewind() {
     nextGate = 0;
-    if (gates.prune()) {
+    if (gates.tidy()) {
       forgetSymbols();
     }
   }
@@ -104,13 +104,13 @@ public final class Waiting {
    * @return false if the fuel ran out first
    */
   public boolean wake(Cut cut, IntConsumer met) {
-    for (List<Gate> all = gates.all(); nextGate < all.size(); nextGate++) {
+    for (List<Gate> all = gates.busy(); nextGate < all.size(); nextGate++) {
       Gate gate = all.get(nextGate);
-      while (gate.heap.size() > 0 && gate.heap.earliest() <= gate.through(cut)) {
+      while (gate.heap.size() > 0 && gate.heap.earliest() <= gates.through(gate, cut)) {
         if (machine.exhausted()) {
           return false;
         }
-        gate.heap.takeThrough(gate.through(cut), woken);
+        gate.heap.takeThrough(gates.through(gate, cut), woken);
         for (int i = 0; i < woken.size(); i++) {
           int row = woken.getInt(i);
           if (!releaseIfCancelled(row) && (parts.length == 1 || watch(row, cut, MET) == MET)) {
@@ -145,7 +145,7 @@ public final class Waiting {
   public void cancel(int row) {
     store.withdraw(row);
     cancelled.set(row);
-    if (++cancelledCount > (store.rows().size() + gates.all().size()) / SWEEP_AT) {
+    if (++cancelledCount > (store.rows().size() + gates.busy().size()) / SWEEP_AT) {
       sweep();
     }
   }
@@ -156,7 +156,7 @@ public final class Waiting {
 
   private void sweep() {
     ready.removeIf(this::releaseIfCancelled);
-    for (Gate gate : gates.all()) {
+    for (Gate gate : gates.busy()) {
       gate.heap.removeIf(this::releaseIfCancelled);
     }
     Invariant.check(cancelledCount == 0, "every waiting row is in a heap");
@@ -189,7 +189,8 @@ public final class Waiting {
       long time = part.time();
       Gate gate = time == Time.NEVER ? null : part.gate();
       if (gate != null) {
-        Invariant.check(gate.through(cut) >= time, "a candidate is decided under a covering cut");
+        Invariant.check(
+            gates.through(gate, cut) >= time, "a candidate is decided under a covering cut");
         stamp = Math.max(stamp, time);
         if (gate.stream != Gate.TICKS) {
           needed.add(new Need.Part(gate.stream, time, cut.resolve(gate.depots)));
@@ -202,7 +203,7 @@ public final class Waiting {
 
   /** Reports what the rows watch, and all the other waits of the first row at each gate. */
   public void holdups(Holdups holdups) {
-    for (Gate gate : List.copyOf(gates.all())) {
+    for (Gate gate : gates.busy()) {
       if (!hasFirst(gate.heap)) {
         continue;
       }
