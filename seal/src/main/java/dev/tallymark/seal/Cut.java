@@ -24,6 +24,7 @@ public final class Cut {
   private final Roster roster;
   private final long[][] through;
   private final long[] slowest;
+  private final long[] furthest;
   private final long horizon;
 
   /** {@code horizon} is the greatest finite close that any depot has ever made. */
@@ -32,13 +33,17 @@ public final class Cut {
     this.horizon = horizon;
     through = new long[streams][roster.size()];
     slowest = new long[streams];
+    furthest = new long[streams];
     for (int stream = 0; stream < streams; stream++) {
       long least = Time.FOR_EVER;
+      long most = Time.NEVER;
       for (int depot = 0; depot < roster.size(); depot++) {
         through[stream][depot] = closes.through(stream, depot);
         least = Math.min(least, through[stream][depot]);
+        most = Math.max(most, through[stream][depot]);
       }
       slowest[stream] = least;
+      furthest[stream] = most;
     }
   }
 
@@ -83,6 +88,11 @@ public final class Cut {
     return slowest[stream];
   }
 
+  /** How far any depot has closed the stream. */
+  public long furthest(int stream) {
+    return furthest[stream];
+  }
+
   public long through(int stream, String depot) {
     int position = roster.indexOf(depot);
     return position < 0 ? slowest[stream] : through[stream][position];
@@ -123,6 +133,10 @@ public final class Cut {
     }
     Roster both = roster.and(other.roster);
     for (int stream = 0; stream < streams(); stream++) {
+      // Mostly every depot is past all those of the other cut, or none has closed the stream.
+      if (slowest[stream] >= other.furthest[stream]) {
+        continue;
+      }
       for (int depot = 0; depot < both.size(); depot++) {
         if (at(both, stream, depot) < other.at(both, stream, depot)) {
           return false;

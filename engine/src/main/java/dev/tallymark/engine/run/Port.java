@@ -2,8 +2,11 @@ package dev.tallymark.engine.run;
 
 import dev.tallymark.engine.store.Codec;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Where tuples in the form of {@link Values} enter a table. */
 final class Port {
@@ -36,11 +39,20 @@ final class Port {
     codec.expect(values, used, symbolsEnd);
   }
 
-  void fact(byte[] values, long since, Closed closed) {
+  /** A fact that a finished cut has closed over can only be a repeat, and is turned away. */
+  void fact(int stream, byte[] values, long since, @Nullable Cut finished) {
     codec.decode(values, symbolic, used, tuple);
-    if (tuple[clock] >= since && !closed.covers(tuple[owner], tuple[clock])) {
+    if (tuple[clock] >= since && (finished == null || !isClosed(stream, finished))) {
       table.add(tuple, tuple[clock], Need.NOTHING);
     }
+  }
+
+  private boolean isClosed(int stream, Cut cut) {
+    if (tuple[clock] > cut.furthest(stream)) {
+      return false;
+    }
+    long closed = cut.through(stream, codec.symbols().text(tuple[owner]));
+    return tuple[clock] <= closed && closed != Time.NEVER;
   }
 
   void tuple(byte[] values, long stamp, Need need) {

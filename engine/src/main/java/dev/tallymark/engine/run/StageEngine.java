@@ -41,9 +41,7 @@ public final class StageEngine implements Engine {
 
   private sealed interface Input {}
 
-  private record Inlet(Port port, Closed closed) {}
-
-  private record Fact(Inlet inlet, byte[] values) implements Input {}
+  private record Fact(Port port, int stream, byte[] values) implements Input {}
 
   private record Received(Port port, Tuple tuple) implements Input {}
 
@@ -62,7 +60,7 @@ public final class StageEngine implements Engine {
   private final Codec codec;
   private final long since;
   private final boolean stateless;
-  private final @Nullable Inlet[] streams;
+  private final @Nullable Port[] streams;
   private final Map<String, Port> received = new HashMap<>();
   private final List<Ticker> tickers = new ArrayList<>();
   private final ArrayDeque<Input> inbox = new ArrayDeque<>();
@@ -84,7 +82,7 @@ public final class StageEngine implements Engine {
     codec = new Codec(machine.symbols());
     since = setup.since();
     stateless = setup.stage().stateless();
-    streams = new Inlet[setup.schema().streams().size()];
+    streams = new Port[setup.schema().streams().size()];
     circuit.tables.forEach(
         (name, table) -> {
           connectInput(setup, table);
@@ -111,10 +109,7 @@ public final class StageEngine implements Engine {
       received.put(relation.name(), new Port(table, codec));
     } else if (relation.kind() instanceof Relation.Stream) {
       int stream = setup.schema().streamNumber(relation.name());
-      streams[stream] =
-          new Inlet(
-              new Port(table, codec, circuit.shape.usedColumns(relation)),
-              new Closed(cuts, machine.symbols(), stream));
+      streams[stream] = new Port(table, codec, circuit.shape.usedColumns(relation));
     } else if (relation.kind() instanceof Relation.Tick(long period)) {
       tickers.add(new Ticker(table, period, since));
     }
@@ -148,9 +143,9 @@ public final class StageEngine implements Engine {
 
   @Override
   public void fact(int stream, byte[] values) {
-    Inlet inlet = streams[stream];
-    if (inlet != null) {
-      inbox.add(new Fact(inlet, values));
+    Port port = streams[stream];
+    if (port != null) {
+      inbox.add(new Fact(port, stream, values));
       inboxBytes += values.length;
     }
   }
@@ -192,10 +187,10 @@ public final class StageEngine implements Engine {
     }
     for (int i = 0; i < BATCH && !machine.exhausted(); i++) {
       switch (inbox.peek()) {
-        case Fact(Inlet inlet, byte[] values) -> {
+        case Fact(Port port, int stream, byte[] values) -> {
           inbox.remove();
           inboxBytes -= values.length;
-          inlet.port.fact(values, since, inlet.closed);
+          port.fact(stream, values, since, cuts.chain);
         }
         case Received(Port port, Tuple tuple) -> {
           inbox.remove();
@@ -215,7 +210,7 @@ public final class StageEngine implements Engine {
     Iterator<Input> inputs = inbox.iterator();
     for (long left = Math.min(BATCH, machine.fuel()); left > 0 && inputs.hasNext(); left--) {
       switch (inputs.next()) {
-        case Fact(Inlet inlet, byte[] values) -> inlet.port.expect(values);
+        case Fact(Port port, int _, byte[] values) -> port.expect(values);
         case Received(Port port, Tuple tuple) -> port.expect(tuple.values());
         case Advance _ -> left = 0;
       }

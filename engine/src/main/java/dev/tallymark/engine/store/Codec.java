@@ -17,6 +17,10 @@ public final class Codec {
     this.symbols = symbols;
   }
 
+  public Symbols symbols() {
+    return symbols;
+  }
+
   /** Columns that are not wanted are left as they are, so their symbols cost no look-up. */
   public void decode(byte[] values, boolean[] symbolic, boolean[] wanted, long[] tuple) {
     reader.open(values);
