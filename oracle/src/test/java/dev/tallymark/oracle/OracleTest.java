@@ -80,6 +80,17 @@ class OracleTest {
   }
 
   @Test
+  void aVariableThatOnlyTheResultWouldBindIsAWitness() {
+    String rules =
+        """
+        .state on(key: symbol)
+        +on(k) @ t :- e(k, _, t).
+        out(k, m) :- m = max t : { e(k, _, t) }, on(k) @ m.
+        """;
+    assertThat(answers(rules, 0, 0, "a1", "b1", "b2", "c2")).containsExactly("b2");
+  }
+
+  @Test
   void divisionByZeroDerivesNothing() {
     String rule = "out(k, 6 / t) :- e(k, _, t), (k = \"a\" ; !(t < 3)).";
     assertThat(answers(rule, 0, 0, "a0", "a1", "b2", "b3")).containsExactly("a6", "b2");

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Which variables the points of one conjunction share with it, and an order to solve it in. */
 final class Scoping {
@@ -23,22 +24,11 @@ final class Scoping {
 
   /** {@code given} are bound already, and {@code wanted} are used once the body is solved. */
   static List<Turn> order(List<Subgoal> body, Set<String> given, Collection<String> wanted) {
-    var grounded = new HashSet<>(given);
-    for (Subgoal subgoal : body) {
-      if (subgoal instanceof Subgoal.Fold fold) {
-        grounded.add(fold.result());
-      }
-    }
     var witnesses = new IdentityHashMap<Subgoal, Set<String>>();
     for (Subgoal subgoal : body) {
-      // What is bound only by way of its own result, as by a state read at it, is not given to it.
-      var before = new HashSet<>(grounded);
-      if (subgoal instanceof Subgoal.Fold fold) {
-        before.remove(fold.result());
-        ground(body, before);
-      }
-      witnesses.put(subgoal, witnesses(subgoal, body, wanted, before));
+      witnesses.put(subgoal, witnesses(subgoal, body, wanted, grounded(body, given, subgoal)));
     }
+    Set<String> grounded = grounded(body, given, null);
     witnesses.values().forEach(grounded::addAll);
     ground(body, grounded);
 
@@ -63,6 +53,19 @@ final class Scoping {
       known.addAll(next.subgoal() instanceof Subgoal.Fold f ? Set.of(f.result()) : next.outer());
     }
     return order;
+  }
+
+  /** What is bound without witnesses, and without the result of one aggregate. */
+  private static Set<String> grounded(
+      List<Subgoal> body, Set<String> given, @Nullable Subgoal without) {
+    var grounded = new HashSet<>(given);
+    for (Subgoal subgoal : body) {
+      if (subgoal instanceof Subgoal.Fold fold && !fold.equals(without)) {
+        grounded.add(fold.result());
+      }
+    }
+    ground(body, grounded);
+    return grounded;
   }
 
   private static Set<String> witnesses(
