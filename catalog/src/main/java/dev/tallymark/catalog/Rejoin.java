@@ -1,7 +1,6 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Topic;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.SortedSet;
@@ -63,7 +62,7 @@ final class Rejoin {
     copy.whole().write(out);
     byte[] frame = wire.frame(from, Wire.Kind.TELL, out.toBytes());
     // Addressed now: a later start of the asker must not take this for its own answer.
-    turns.take(() -> turns.whenDurable(() -> host.network().send(from, Topic.RAFT, frame)));
+    turns.take(() -> turns.whenDurable(() -> wire.send(from, frame)));
     if (first && unheard.contains(from)) {
       ask(from, false);
     }

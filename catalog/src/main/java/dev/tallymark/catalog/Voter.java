@@ -170,7 +170,7 @@ final class Voter implements Transport {
       }
       case ASK -> rejoin.asked(from, in);
       case TELL -> rejoin.told(from, in);
-      case HELLO -> {}
+      case HELLO, PART -> {}
     }
   }
 

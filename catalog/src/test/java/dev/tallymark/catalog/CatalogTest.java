@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Genesis;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -174,6 +178,57 @@ class CatalogTest {
               voter.disk().items().keySet().stream().filter(key -> key[0] == Space.RAFT.ordinal()))
           .hasSizeLessThan(Voter.SNAPSHOT_EVERY + 10);
     }
+  }
+
+  @Test
+  void aFullCatalogRefusesProgramsAndStillRejoins() {
+    var cluster = new Cluster(9, 2, 1);
+    String source = "x".repeat(256 << 10);
+    var outcomes = new ArrayList<Outcome>();
+    // Refused ones are in the log too, which makes it longer than a message can be.
+    for (int i = 0; i < Voter.SNAPSHOT_EVERY - 8; i++) {
+      outcomes.add(
+          cluster.propose(
+              cluster.tallies.getFirst(),
+              new Change.AddProgram("p" + i, source + source, 0, true)));
+    }
+    assertThat(Collections.frequency(outcomes, Outcome.CHANGED)).isEqualTo(16);
+    cluster.tallies.getLast().wipe();
+    cluster.tallies.getLast().start();
+    cluster.commit(new Change.RemoveProgram(1));
+  }
+
+  @Test
+  void aFollowerRunsWithoutMicroRaft() throws ReflectiveOperationException {
+    var withoutRaft =
+        new ClassLoader(getClass().getClassLoader()) {
+          @Override
+          protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            assertThat(name).doesNotStartWith("io.microraft");
+            if (!name.startsWith("dev.tallymark.catalog.")) {
+              return super.loadClass(name, resolve);
+            }
+            try (InputStream in = getResourceAsStream(name.replace('.', '/') + ".class")) {
+              byte[] bytes = in.readAllBytes();
+              return findLoadedClass(name) instanceof Class<?> loaded
+                  ? loaded
+                  : defineClass(name, bytes, 0, bytes.length);
+            } catch (IOException e) {
+              throw new ClassNotFoundException(name, e);
+            }
+          }
+        };
+    var cluster = new Cluster(10, 1, 1);
+    cluster.commit(new Change.AddSite("new", List.of("x", "y"), "hash"));
+    Host host = cluster.world.start("x", same -> same).node();
+    var follower =
+        (Catalog)
+            withoutRaft
+                .loadClass(Catalogs.class.getName())
+                .getMethod("follower", Host.class, Genesis.class)
+                .invoke(null, host, cluster.genesis);
+    follower.propose(add("a"), _ -> {});
+    assertThat(cluster.world.runUntil(() -> follower.current().version() == 2, 1_000)).isTrue();
   }
 
   @Test

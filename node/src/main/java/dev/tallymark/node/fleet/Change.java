@@ -5,7 +5,8 @@ import java.util.List;
 /** A request to change the catalog. Each is safe to make twice. */
 public sealed interface Change {
   /**
-   * Refused if the name holds another program. Without {@code exactSince}, any since is the same.
+   * Refused if the name holds another program, or the catalog is full. Without {@code exactSince},
+   * any since is the same.
    */
   record AddProgram(String name, String source, long since, boolean exactSince) implements Change {}
 

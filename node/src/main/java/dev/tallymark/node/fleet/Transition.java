@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 
 /** What a change makes of a fleet. The version rises by one if it changed, and not otherwise. */
 public record Transition(Fleet fleet, Outcome outcome) {
+  /** All programs together, so that a whole fleet always fits one message. */
+  public static final long MAX_SOURCE_CHARS = 8 << 20;
+
   public static Transition of(Fleet fleet, Change change) {
     return switch (change) {
       case Change.AddProgram add -> addProgram(fleet, add);
@@ -30,6 +33,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(
           fleet,
           held.source().equals(add.source()) && (!add.exactSince() || held.since() == add.since()));
+    }
+    long used = fleet.programs().values().stream().mapToLong(p -> p.source().length()).sum();
+    if (used + add.source().length() > MAX_SOURCE_CHARS) {
+      return unchanged(fleet, false);
     }
     var program = new Deployment(fleet.version() + 1, add.name(), add.source(), add.since());
     return withPrograms(fleet, with(fleet.programs(), add.name(), program));

@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
@@ -100,6 +101,13 @@ final class ProgramCalls {
             throw Problem.noQuorum();
           }
           Deployment program = programs(session).get(change.name());
+          if (outcome == Catalog.Outcome.REFUSED && program == null) {
+            throw new Problem(
+                409,
+                "The catalog is full: all programs together may have "
+                    + Transition.MAX_SOURCE_CHARS
+                    + " characters. Delete some first.");
+          }
           if (outcome == Catalog.Outcome.REFUSED) {
             throw new Problem(
                 409,
