@@ -80,6 +80,13 @@ final class Scoping {
         .forEach(other -> outside.addAll(other.variables()));
     var witnesses = new LinkedHashSet<>(fold.variables());
     witnesses.removeIf(name -> !outside.contains(name) || grounded.contains(name));
+    // What it only tests is another aggregate's witness.
+    for (List<Subgoal> alternative : fold.body()) {
+      var bound = new HashSet<>(grounded);
+      alternative.stream().filter(Subgoal.Fold.class::isInstance).forEach(inner -> bound.addAll(inner.variables()));
+      ground(alternative, bound);
+      witnesses.retainAll(bound);
+    }
     return witnesses;
   }
 
