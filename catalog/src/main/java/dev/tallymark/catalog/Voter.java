@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /** A member of the Raft group. It is deaf to Raft until it has been through {@link Rejoin}. */
 final class Voter implements Transport {
-  static final int SNAPSHOT_EVERY = 128;
+  /** Few, because an entry can hold a whole program, and a rejoin sends them all. */
+static final int SNAPSHOT_EVERY = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
@@ -37,7 +38,7 @@ final class Voter implements Transport {
           .setLeaderElectionTimeoutMillis(500 * Turns.SPEED)
           .setCommitCountToTakeSnapshot(SNAPSHOT_EVERY)
           .setMaxPendingLogEntryCount(1024)
-          .setAppendEntriesRequestBatchSize(256)
+          .setAppendEntriesRequestBatchSize(SNAPSHOT_EVERY)
           .setTransferSnapshotsFromFollowersEnabled(false)
           .setRaftNodeReportPublishPeriodSecs(3600)
           .build();

@@ -183,16 +183,16 @@ class CatalogTest {
   @Test
   void aFullCatalogRefusesProgramsAndStillRejoins() {
     var cluster = new Cluster(9, 2, 1);
-    String source = "x".repeat(256 << 10);
+    String source = "x".repeat(2 << 20);
     var outcomes = new ArrayList<Outcome>();
     // Refused ones are in the log too, which makes it longer than a message can be.
     for (int i = 0; i < Voter.SNAPSHOT_EVERY - 8; i++) {
       outcomes.add(
           cluster.propose(
               cluster.tallies.getFirst(),
-              new Change.AddProgram("p" + i, source + source, 0, true)));
+              new Change.AddProgram("p" + i, source, 0, true)));
     }
-    assertThat(Collections.frequency(outcomes, Outcome.CHANGED)).isEqualTo(16);
+    assertThat(Collections.frequency(outcomes, Outcome.CHANGED)).isEqualTo(4);
     cluster.tallies.getLast().wipe();
     cluster.tallies.getLast().start();
     cluster.commit(new Change.RemoveProgram(1));
