@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** A member of the Raft group. It is deaf to Raft until it has been through {@link Rejoin}. */
 final class Voter implements Transport {
   /** Few, because an entry can hold a whole program, and a rejoin sends them all. */
-static final int SNAPSHOT_EVERY = 32;
+  static final int SNAPSHOT_EVERY = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 

@@ -189,8 +189,7 @@ class CatalogTest {
     for (int i = 0; i < Voter.SNAPSHOT_EVERY - 8; i++) {
       outcomes.add(
           cluster.propose(
-              cluster.tallies.getFirst(),
-              new Change.AddProgram("p" + i, source, 0, true)));
+              cluster.tallies.getFirst(), new Change.AddProgram("p" + i, source, 0, true)));
     }
     assertThat(Collections.frequency(outcomes, Outcome.CHANGED)).isEqualTo(4);
     cluster.tallies.getLast().wipe();

@@ -143,6 +143,15 @@ final class Nemesis {
               dice.percent(50)
                   ? network.cutOneWay(List.of(machine.name()), some())
                   : network.cutOneWay(some(), List.of(machine.name())));
+      case STALE_CATALOG -> {
+        String deaf = dice.among(cluster.tallies()).name();
+        world.after(
+            dice.between(2_000, 30_000),
+            network.lose(
+                message ->
+                    message.to().equals(deaf)
+                        && (message.topic() == Topic.RAFT || message.topic() == Topic.CATALOG)));
+      }
       case MOVE_TWIN -> dice.among(cluster.tallies()).call(node -> moveTwin(node.catalog()));
       case CATALOG_DOWN -> {
         boolean newsToo = dice.percent(50);

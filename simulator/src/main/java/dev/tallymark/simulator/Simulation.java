@@ -111,7 +111,7 @@ public final class Simulation {
   private void addDepot(String depot) {
     List<String> nodes = SmallFleet.nodes(depot, shape.spares());
     operator.after(
-        dice.between(0, shape.millis() / 2),
+        dice.between(0, shape.millis() * 2 / 3),
         new Change.AddSite(depot, nodes, "hash of " + depot),
         _ -> {
           tell(depot + " is added");

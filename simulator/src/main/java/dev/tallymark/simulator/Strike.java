@@ -26,6 +26,10 @@ public enum Strike {
   ONE_WAY_CUT,
   /** Everything else goes on while the catalog's messages are lost. */
   CATALOG_DOWN,
+  /**
+   * A tally node hears the depots but not the catalog, so it learns of a new one only from them.
+   */
+  STALE_CATALOG,
   /** The catalog gives a twin to another node, though nothing may be wrong with it. */
   MOVE_TWIN
 }

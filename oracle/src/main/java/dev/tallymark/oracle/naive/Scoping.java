@@ -83,7 +83,9 @@ final class Scoping {
     // What it only tests is another aggregate's witness.
     for (List<Subgoal> alternative : fold.body()) {
       var bound = new HashSet<>(grounded);
-      alternative.stream().filter(Subgoal.Fold.class::isInstance).forEach(inner -> bound.addAll(inner.variables()));
+      alternative.stream()
+          .filter(Subgoal.Fold.class::isInstance)
+          .forEach(inner -> bound.addAll(inner.variables()));
       ground(alternative, bound);
       witnesses.retainAll(bound);
     }
