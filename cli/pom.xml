@@ -99,6 +99,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Each test starts a fleet: one at a time on a small machine, more on a large one. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
       </plugin>
     </plugins>
   </build>
