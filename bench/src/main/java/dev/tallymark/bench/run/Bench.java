@@ -1,7 +1,5 @@
 package dev.tallymark.bench.run;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.bench.traffic.Traffic;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -12,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -29,7 +26,7 @@ public final class Bench {
   private final Ledger ledger;
   private final List<Workload> workloads = new ArrayList<>();
   private final Map<String, String> coordination = new HashMap<>();
-  private final Gateway.Totals totals = new Gateway.Totals();
+  private final Totals totals = new Totals();
   private final List<Http> threads = new ArrayList<>();
 
   /** {@code records} is an empty directory, for what was sent and heard. */
@@ -45,12 +42,7 @@ public final class Bench {
 
   public Report run() throws IOException, InterruptedException, ExecutionException, SQLException {
     var traffic = new Traffic(settings.profile());
-    traffic
-        .geography()
-        .statics()
-        .forEach(
-            (table, rows) -> rows.forEach(row -> ledger.add(table, String.join("\t", row) + "\n")));
-    Timetable timetable;
+    Run run;
     Future<Meter> first;
     Future<Meter> last;
     try (ledger;
@@ -59,22 +51,22 @@ public final class Bench {
       workloads.forEach(workload -> deploy(control, workload));
       Map<String, List<Listener>> listeners = listen();
       traffic.peek();
-      timetable = new Timetable(settings);
+      var timetable = new Timetable(settings);
+      run = new Run(settings, cluster, timetable, pauses, ledger, totals);
       first = beside.submit(() -> meter(control, timetable.measuredFrom()));
       last = beside.submit(() -> meter(control, timetable.measuredUntil() - 2 * Timetable.SECOND));
-      beside.execute(() -> pauses.carryOut(settings.warmupSeconds() + settings.seconds() + 5));
-      List<Future<Incident>> incidents =
-          settings.incidents().stream()
-              .map(one -> beside.submit(() -> cause(one, timetable)))
-              .toList();
-      new Scanners(traffic, timetable, gateways(timetable)).play();
+      List<Future<Incident>> incidents = run.play(traffic, gateways(run), beside);
       drain(listeners, timetable.through(timetable.lastClose()));
       for (Future<Incident> incident : incidents) {
         incident.get();
       }
       threads.forEach(Http::close);
     }
-    return judge(timetable, first.get(), last.get());
+    return run.report(
+        workloads,
+        coordination,
+        last.get().since(first.get(), node -> node.depot().isPresent()),
+        last.get().since(first.get(), node -> node.depot().isEmpty()));
   }
 
   private Http thread(int connections) {
@@ -114,54 +106,22 @@ public final class Bench {
     return listeners;
   }
 
-  private Map<String, Gateway> gateways(Timetable timetable) {
-    int count =
-        Math.clamp(
-            settings.depots() / 50, 1, Math.min(6, Runtime.getRuntime().availableProcessors()));
+  private Map<String, Uplink> gateways(Run run) {
+    int count = settings.senders();
     List<Http> senders = Stream.generate(() -> thread(DEPOT_CONNECTIONS)).limit(count).toList();
-    var gateways = new LinkedHashMap<String, Gateway>();
+    var gateways = new LinkedHashMap<String, Uplink>();
     cluster
         .sites()
         .forEach(
             (depot, members) ->
                 gateways.put(
-                    depot,
-                    new Gateway(
-                        senders.get(gateways.size() % count),
-                        members,
-                        timetable,
-                        pauses,
-                        ledger,
-                        totals)));
+                    depot, new Gateway(senders.get(gateways.size() % count), members, run)));
     return gateways;
   }
 
   private Meter meter(Http http, long moment) throws InterruptedException {
     Timetable.sleepUntil(moment);
     return Meter.read(http, cluster);
-  }
-
-  private Incident cause(Incident incident, Timetable timetable)
-      throws InterruptedException, IOException {
-    Cluster.Node node =
-        cluster.nodes().stream()
-            .filter(one -> one.name().equals(incident.node()))
-            .findFirst()
-            .orElseThrow();
-    long at = timetable.measuredFrom() + incident.second() * Timetable.SECOND;
-    // Just after a close was due, when most is under way.
-    Timetable.sleepUntil(at + 2_000);
-    (incident.kill() ? Signal.KILL : Signal.STOP).send(node);
-    Timetable.sleepUntil(at + incident.lasting() * Timetable.SECOND);
-    if (incident.kill()) {
-      new ProcessBuilder(node.start())
-          .redirectErrorStream(true)
-          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-          .start();
-    } else {
-      Signal.CONTINUE.send(node);
-    }
-    return incident;
   }
 
   /** Waits until each program has said that there is nothing more, at one node at least. */
@@ -176,48 +136,5 @@ public final class Bench {
       Thread.sleep(50);
     }
     listeners.values().forEach(ofProgram -> ofProgram.forEach(Listener::stop));
-  }
-
-  private Report judge(Timetable timetable, Meter first, Meter last) throws SQLException {
-    var outcomes = new LinkedHashMap<String, Report.Outcome>();
-    var byNeed = new TreeMap<String, Waits>();
-    try (var judge = new Judge(ledger, timetable.through(timetable.lastClose()))) {
-      for (Workload workload : workloads) {
-        String kind = requireNonNull(coordination.get(workload.name()));
-        var waits = new Waits(timetable, pauses, cluster);
-        Waits ofKind = byNeed.computeIfAbsent(kind, _ -> new Waits(timetable, pauses, cluster));
-        Report.Verdict verdict =
-            judge.check(
-                workload,
-                answer -> {
-                  waits.add(answer);
-                  ofKind.add(answer);
-                });
-        outcomes.put(
-            workload.name(),
-            new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
-      }
-    }
-    var summaries = new TreeMap<String, Report.Wait>();
-    byNeed.forEach((kind, waits) -> summaries.put(kind, waits.summary()));
-    var ingest =
-        new Report.Ingest(
-            totals.measured().sum() / settings.seconds(),
-            totals.acked().sum(),
-            totals.refused().sum(),
-            totals.retries().sum(),
-            totals.open().sum(),
-            totals.close().spread(),
-            totals.ack().spread(),
-            totals.ackFromFloor().spread());
-    return new Report(
-        settings,
-        cluster.tallies().size(),
-        cluster.shards(),
-        ingest,
-        outcomes,
-        summaries,
-        last.since(first, node -> node.depot().isPresent()),
-        last.since(first, node -> node.depot().isEmpty()));
   }
 }

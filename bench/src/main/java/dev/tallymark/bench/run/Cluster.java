@@ -63,7 +63,7 @@ public record Cluster(
   }
 
   /** Each depot's two members. */
-  SortedMap<String, List<Node>> sites() {
+  public SortedMap<String, List<Node>> sites() {
     return nodes.stream()
         .filter(node -> node.depot.isPresent() && !node.spare)
         .collect(

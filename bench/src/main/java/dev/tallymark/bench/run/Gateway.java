@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -14,84 +13,50 @@ import java.util.stream.IntStream;
  * One depot's client. It sends each batch and close when it is due, whatever is still unanswered,
  * and again until the reply is definite. A close waits only for batches that it would make late.
  */
-final class Gateway {
-  /** Facts of one stream. A late batch is one that the closes do not wait for. */
-  record Batch(List<Fact> facts, long due, boolean late) {}
-
-  /**
-   * What all gateways have seen. The latencies and {@code measured} are of the measured seconds.
-   */
-  record Totals(
-      Latency close,
-      Latency ack,
-      Latency ackFromFloor,
-      LongAdder acked,
-      LongAdder measured,
-      LongAdder refused,
-      LongAdder retries,
-      LongAdder open) {
-    Totals() {
-      this(
-          new Latency(),
-          new Latency(),
-          new Latency(),
-          new LongAdder(),
-          new LongAdder(),
-          new LongAdder(),
-          new LongAdder(),
-          new LongAdder());
-    }
-  }
-
+final class Gateway implements Uplink {
   private static final long RETRY_MILLIS = 50;
 
   private final Http http;
   private final List<Cluster.Node> members;
   private final Timetable timetable;
-  private final Pauses pauses;
-  private final Ledger ledger;
+  private final Run run;
   private final Totals totals;
   private final PriorityQueue<Long> earliestUnacked = new PriorityQueue<>();
   private final ArrayDeque<Long> closes = new ArrayDeque<>();
   private int member;
 
-  Gateway(
-      Http http,
-      List<Cluster.Node> members,
-      Timetable timetable,
-      Pauses pauses,
-      Ledger ledger,
-      Totals totals) {
+  Gateway(Http http, List<Cluster.Node> members, Run run) {
     this.http = http;
     this.members = members;
-    this.timetable = timetable;
-    this.pauses = pauses;
-    this.ledger = ledger;
-    this.totals = totals;
+    this.run = run;
+    timetable = run.timetable();
+    totals = run.totals();
   }
 
-  void upload(Batch batch) {
-    totals.open.increment();
+  @Override
+  public void upload(Batch batch) {
+    totals.open().increment();
     http.run(
         () -> {
           long earliest =
-              batch.late
+              batch.late()
                   ? Long.MAX_VALUE
-                  : batch.facts.stream().mapToLong(Fact::at).min().orElseThrow();
+                  : batch.facts().stream().mapToLong(Fact::at).min().orElseThrow();
           earliestUnacked.add(earliest);
           send(
               batch,
-              batch.facts,
+              batch.facts(),
               () -> {
                 earliestUnacked.remove(earliest);
-                totals.open.decrement();
+                totals.open().decrement();
                 sendCloses();
               });
         });
   }
 
-  void close(long close) {
-    totals.open.increment();
+  @Override
+  public void close(long close) {
+    totals.open().increment();
     http.run(
         () -> {
           closes.add(close);
@@ -108,10 +73,8 @@ final class Gateway {
           "/v1/close",
           "{\"through\":" + timetable.through(close) + "}",
           _ -> {
-            if (timetable.measures(timetable.second(close))) {
-              totals.close.add(Timetable.now() - timetable.second(close));
-            }
-            totals.open.decrement();
+            run.closed(close);
+            totals.open().decrement();
           });
     }
   }
@@ -124,13 +87,13 @@ final class Gateway {
         body.toString(),
         reply -> {
           if (reply.status() == 200) {
-            acked(batch, facts);
+            run.acked(members, batch.due(), facts);
             done.run();
             return;
           }
           var late = new BitSet();
           reply.json().path("late").forEach(line -> late.set(line.asInt()));
-          totals.refused.add(late.cardinality());
+          totals.refused().add(late.cardinality());
           List<Fact> rest =
               IntStream.range(0, facts.size())
                   .filter(line -> !late.get(line))
@@ -144,21 +107,6 @@ final class Gateway {
         });
   }
 
-  private void acked(Batch batch, List<Fact> facts) {
-    long floor = pauses.allAwake(members, batch.due);
-    if (timetable.measures(batch.due)) {
-      totals.ack.add(Timetable.now() - batch.due);
-      totals.ackFromFloor.add(Timetable.now() - floor);
-      totals.measured.add(facts.size());
-    }
-    totals.acked.add(facts.size());
-    var lines = new StringBuilder();
-    for (Fact fact : facts) {
-      fact.appendLine(lines.append(floor).append('\t'));
-    }
-    ledger.add(facts.getFirst().stream(), lines);
-  }
-
   private void post(String path, String body, Consumer<Http.Reply> definite) {
     int asked = member;
     http.call(HttpMethod.POST, members.get(asked).url() + path, body)
@@ -167,7 +115,7 @@ final class Gateway {
               switch (reply.status()) {
                 case 200, 409 -> definite.accept(reply);
                 case 0, 429, 503 -> {
-                  totals.retries.increment();
+                  totals.retries().increment();
                   member = reply.status() == 0 ? (asked + 1) % members.size() : member;
                   http.after(RETRY_MILLIS, () -> post(path, body, definite));
                 }

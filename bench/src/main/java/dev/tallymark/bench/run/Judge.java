@@ -52,7 +52,7 @@ final class Judge implements AutoCloseable {
   Report.Verdict check(Workload workload, Consumer<Expected> each) throws SQLException {
     load(
         "heard(arrival BIGINT, link TEXT, need BIGINT, depots TEXT, answer TEXT)",
-        Listener.tableOf(workload.name()));
+        Ledger.answersOf(workload.name()));
     sql.execute("CREATE OR REPLACE TABLE model AS " + workload.query());
     List<String> columns = columnsOfModel();
     boolean monotone = columns.removeLast().equals("\"sent\"");

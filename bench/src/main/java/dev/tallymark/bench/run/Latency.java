@@ -4,7 +4,7 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /** Delays, in microseconds. */
-final class Latency {
+public final class Latency {
   /** Stands for an answer that never came. */
   static final long FOR_EVER = 86_400 * Timetable.SECOND;
 

@@ -33,10 +33,6 @@ final class Listener {
     http.run(this::connect);
   }
 
-  static String tableOf(String program) {
-    return "answers_" + program;
-  }
-
   long progress() {
     return progress;
   }
@@ -84,7 +80,6 @@ final class Listener {
     }
   }
 
-  /** Columns: arrival, connection, the latest time needed, the depots needed, the row. */
   private void note(JsonNode answer) {
     var line =
         new StringBuilder()
@@ -116,6 +111,6 @@ final class Listener {
                 .valueStream()
                 .map(JsonNode::asString)
                 .collect(Collectors.joining(" ")));
-    ledger.add(tableOf(program), line.append('\n'));
+    ledger.add(Ledger.answersOf(program), line.append('\n'));
   }
 }

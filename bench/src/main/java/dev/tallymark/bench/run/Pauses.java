@@ -19,6 +19,8 @@ public final class Pauses {
     NONE,
     /** One node each minute. */
     ONE,
+    /** Every depot each minute, its nodes together, and no tally node. */
+    DEPOTS,
     /** Every node each minute, each at its own phase. */
     ALL
   }
@@ -36,11 +38,17 @@ public final class Pauses {
     this.seed = seed;
     this.cluster = cluster;
     var random = new SplittableRandom(seed);
-    cluster.nodes().forEach(node -> phases.put(node.name(), random.nextLong(MINUTE)));
+    if (mode == Mode.DEPOTS) {
+      for (String depot : cluster.depots()) {
+        long phase = random.nextLong(MINUTE);
+        cluster.site(depot).forEach(node -> phases.put(node.name(), phase));
+      }
+    }
+    cluster.nodes().forEach(node -> phases.putIfAbsent(node.name(), random.nextLong(MINUTE)));
   }
 
   /** The first moment, from this one on, at which none of the nodes is paused. */
-  long allAwake(List<Cluster.Node> nodes, long moment) {
+  public long allAwake(List<Cluster.Node> nodes, long moment) {
     for (Cluster.Node node : mode == Mode.NONE ? List.<Cluster.Node>of() : nodes) {
       long began = moment - Math.floorMod(moment - phaseOf(node), MINUTE);
       if (moment < began + LENGTH && happens(node, began)) {
@@ -79,6 +87,7 @@ public final class Pauses {
   private boolean happens(Cluster.Node node, long began) {
     return switch (mode) {
       case NONE -> false;
+      case DEPOTS -> node.depot().isPresent();
       case ALL -> true;
       case ONE ->
           cluster

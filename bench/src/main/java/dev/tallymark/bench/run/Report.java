@@ -62,7 +62,7 @@ public record Report(
       Spread ackFromFloor) {}
 
   public record Share(double total, double median, double max) {
-    static Share of(double[] sorted) {
+    public static Share of(double[] sorted) {
       return sorted.length == 0
           ? new Share(0, 0, 0)
           : new Share(

@@ -26,14 +26,14 @@ final class Scanners {
 
   private final Traffic traffic;
   private final Timetable timetable;
-  private final Map<String, Gateway> gateways;
+  private final Map<String, Uplink> gateways;
   private final Random random;
   private final Map<Lane, Long> phases = new HashMap<>();
   private final Map<Lane, Filling> filling = new HashMap<>();
   private final PriorityQueue<Filling> byDue =
       new PriorityQueue<>(Comparator.comparingLong(Filling::due));
 
-  Scanners(Traffic traffic, Timetable timetable, Map<String, Gateway> gateways) {
+  Scanners(Traffic traffic, Timetable timetable, Map<String, Uplink> gateways) {
     this.traffic = traffic;
     this.timetable = timetable;
     this.gateways = gateways;
@@ -87,7 +87,7 @@ final class Scanners {
   private void flush(Filling batch, long due) {
     if (!batch.facts.isEmpty()) {
       requireNonNull(gateways.get(batch.lane.depot))
-          .upload(new Gateway.Batch(List.copyOf(batch.facts), due, batch.lane.late));
+          .upload(new Uplink.Batch(List.copyOf(batch.facts), due, batch.lane.late));
       batch.facts.clear();
     }
   }

@@ -23,6 +23,12 @@ public record Settings(
     Pauses.Mode pauses,
     List<Incident> incidents) {
 
+  /** How many threads send for the depots. */
+  public int senders() {
+    long wanted = Math.max(depots / 50, rate / 100_000);
+    return Math.clamp(wanted, 1, Math.min(6, Runtime.getRuntime().availableProcessors()));
+  }
+
   public Profile profile() {
     return Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat();
   }

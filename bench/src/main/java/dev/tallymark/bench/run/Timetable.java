@@ -6,8 +6,8 @@ import java.time.Duration;
  * The fixed schedule of a run, which nothing that the fleet does can move. Moments are microseconds
  * since 1970. Close k is due at every depot k seconds after the start.
  */
-final class Timetable {
-  static final long SECOND = 1_000_000;
+public final class Timetable {
+  public static final long SECOND = 1_000_000;
 
   /**
    * A depot's scanners upload each stream once a second, so a close trails them by a little more.
@@ -19,29 +19,29 @@ final class Timetable {
   private final Settings settings;
   private final long start;
 
-  Timetable(Settings settings) {
+  public Timetable(Settings settings) {
     this.settings = settings;
     start = (now() / SECOND + 2) * SECOND;
   }
 
-  static long now() {
+  public static long now() {
     return EPOCH + System.nanoTime() / 1000;
   }
 
-  static void sleepUntil(long moment) throws InterruptedException {
+  public static void sleepUntil(long moment) throws InterruptedException {
     Thread.sleep(Duration.ofNanos(1000 * Math.max(0, moment - now())));
   }
 
-  long second(long k) {
+  public long second(long k) {
     return start + k * SECOND;
   }
 
-  long measuredFrom() {
+  public long measuredFrom() {
     return second(settings.warmupSeconds());
   }
 
   /** No scanner makes an upload after this. */
-  long measuredUntil() {
+  public long measuredUntil() {
     return second(settings.warmupSeconds() + settings.seconds());
   }
 
@@ -50,7 +50,7 @@ final class Timetable {
   }
 
   /** The first close that is above every fact. */
-  long lastClose() {
+  public long lastClose() {
     return closeFor(eventTime(measuredUntil()));
   }
 
@@ -58,7 +58,7 @@ final class Timetable {
     return Math.floorDiv((moment - start) * settings.speed(), 1000);
   }
 
-  long through(long close) {
+  public long through(long close) {
     return settings.profile().closableAt(eventTime(second(close) - ALLOWANCE));
   }
 

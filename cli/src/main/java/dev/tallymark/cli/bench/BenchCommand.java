@@ -68,7 +68,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Subscribes at this many tally nodes, and takes the first copy.")
   private int attach = 1;
 
-  @Option(names = "--pauses", description = "Pauses `one` node or `all` nodes for 2 s each minute.")
+  @Option(
+      names = "--pauses",
+      description = "Pauses `one` node, all `depots` or `all` nodes for 2 s each minute.")
   private String pauses = "none";
 
   @Option(

@@ -1,0 +1,135 @@
+package dev.tallymark.bench.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Traffic;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+
+/**
+ * All of a run that does not depend on what is measured: the traffic, the faults and the verdict.
+ */
+public record Run(
+    Settings settings,
+    Cluster cluster,
+    Timetable timetable,
+    Pauses pauses,
+    Ledger ledger,
+    Totals totals) {
+
+  /** Returns after the last close was due. The faults go on {@code beside}, and may last longer. */
+  public List<Future<Incident>> play(
+      Traffic traffic, Map<String, Uplink> uplinks, ExecutorService beside)
+      throws InterruptedException {
+    traffic
+        .geography()
+        .statics()
+        .forEach(
+            (table, rows) -> rows.forEach(row -> ledger.add(table, String.join("\t", row) + "\n")));
+    beside.execute(() -> pauses.carryOut(settings.warmupSeconds() + settings.seconds() + 5));
+    List<Future<Incident>> incidents =
+        settings.incidents().stream().map(one -> beside.submit(() -> cause(one))).toList();
+    new Scanners(traffic, timetable, uplinks).play();
+    return incidents;
+  }
+
+  /** Notes facts of one stream as held by a depot. The answers are judged by these alone. */
+  public void acked(List<Cluster.Node> members, long due, List<Fact> facts) {
+    long floor = pauses.allAwake(members, due);
+    if (timetable.measures(due)) {
+      totals.ack().add(Timetable.now() - due);
+      totals.ackFromFloor().add(Timetable.now() - floor);
+      totals.measured().add(facts.size());
+    }
+    totals.acked().add(facts.size());
+    var lines = new StringBuilder();
+    for (Fact fact : facts) {
+      fact.appendLine(lines.append(floor).append('\t'));
+    }
+    ledger.add(facts.getFirst().stream(), lines);
+  }
+
+  public void closed(long close) {
+    if (timetable.measures(timetable.second(close))) {
+      totals.close().add(Timetable.now() - timetable.second(close));
+    }
+  }
+
+  /** Judges the ledger, which must be closed. */
+  public Report report(
+      List<Workload> workloads,
+      Map<String, String> coordination,
+      Report.Cost depotNodes,
+      Report.Cost tallyNodes)
+      throws SQLException {
+    var outcomes = new LinkedHashMap<String, Report.Outcome>();
+    var byNeed = new TreeMap<String, Waits>();
+    try (var judge = new Judge(ledger, timetable.through(timetable.lastClose()))) {
+      for (Workload workload : workloads) {
+        String kind = requireNonNull(coordination.get(workload.name()));
+        var waits = new Waits(timetable, pauses, cluster);
+        Waits ofKind = byNeed.computeIfAbsent(kind, _ -> new Waits(timetable, pauses, cluster));
+        Report.Verdict verdict =
+            judge.check(
+                workload,
+                answer -> {
+                  waits.add(answer);
+                  ofKind.add(answer);
+                });
+        outcomes.put(
+            workload.name(),
+            new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
+      }
+    }
+    var summaries = new TreeMap<String, Report.Wait>();
+    byNeed.forEach((kind, waits) -> summaries.put(kind, waits.summary()));
+    var ingest =
+        new Report.Ingest(
+            totals.measured().sum() / settings.seconds(),
+            totals.acked().sum(),
+            totals.refused().sum(),
+            totals.retries().sum(),
+            totals.open().sum(),
+            totals.close().spread(),
+            totals.ack().spread(),
+            totals.ackFromFloor().spread());
+    return new Report(
+        settings,
+        cluster.tallies().size(),
+        cluster.shards(),
+        ingest,
+        outcomes,
+        summaries,
+        depotNodes,
+        tallyNodes);
+  }
+
+  private Incident cause(Incident incident) throws InterruptedException, IOException {
+    Cluster.Node node =
+        cluster.nodes().stream()
+            .filter(one -> one.name().equals(incident.node()))
+            .findFirst()
+            .orElseThrow();
+    long at = timetable.measuredFrom() + incident.second() * Timetable.SECOND;
+    // Just after a close was due, when most is under way.
+    Timetable.sleepUntil(at + 2_000);
+    (incident.kill() ? Signal.KILL : Signal.STOP).send(node);
+    Timetable.sleepUntil(at + incident.lasting() * Timetable.SECOND);
+    if (incident.kill()) {
+      new ProcessBuilder(node.start())
+          .redirectErrorStream(true)
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .start();
+    } else {
+      Signal.CONTINUE.send(node);
+    }
+    return incident;
+  }
+}

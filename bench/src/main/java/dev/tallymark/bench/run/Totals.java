@@ -1,0 +1,26 @@
+package dev.tallymark.bench.run;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** What all gateways have seen. The latencies and {@code measured} are of the measured seconds. */
+public record Totals(
+    Latency close,
+    Latency ack,
+    Latency ackFromFloor,
+    LongAdder acked,
+    LongAdder measured,
+    LongAdder refused,
+    LongAdder retries,
+    LongAdder open) {
+  public Totals() {
+    this(
+        new Latency(),
+        new Latency(),
+        new Latency(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder());
+  }
+}
