@@ -30,7 +30,8 @@ class RestartIT {
   enum Disk {
     INTACT,
     DELETED,
-    DAMAGED
+    DAMAGED,
+    OLD
   }
 
   @BeforeAll
@@ -54,10 +55,19 @@ class RestartIT {
     "d000-b, DELETED",
     "t1, DELETED",
     "d000-a, DAMAGED",
-    "t0, DAMAGED"
+    "t0, DAMAGED",
+    "d000-a, OLD",
+    "d000-b, OLD",
+    "t1, OLD"
   })
   void noFactIsLostAndNoAnswerChanges(String name, Disk disk) throws Exception {
     Node victim = cluster.node(name);
+    if (disk == Disk.OLD) {
+      victim.kill();
+      Shell.succeed(Shell.run("cp", "-r", victim.data(), victim.data() + ".old"));
+      victim.start();
+      victim.awaitServing();
+    }
     String parcel = name + "-" + disk;
     now += 3 * DAY;
     post("d000", scan(parcel, "d000", now) + scan("moving", "d000", now));
@@ -133,6 +143,10 @@ class RestartIT {
     switch (disk) {
       case INTACT -> {}
       case DELETED -> Shell.succeed(Shell.run("rm", "-r", data));
+      case OLD -> {
+        Shell.succeed(Shell.run("rm", "-r", data));
+        Files.move(Path.of(data + ".old"), data);
+      }
       case DAMAGED -> {
         try (Stream<Path> files = Files.list(data.resolve("store"))) {
           for (Path file : files.toList()) {
