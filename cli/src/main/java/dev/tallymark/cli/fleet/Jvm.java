@@ -62,7 +62,7 @@ final class Jvm {
     return join(SMALL, heap);
   }
 
-  /** For tally nodes and the proxy, which are few and busy: both compilers, and short pauses. */
+  /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */
   static List<String> busy(String heap) {
     int collectors = Math.min(4, Runtime.getRuntime().availableProcessors());
     return join(

@@ -20,9 +20,11 @@ record Share(
     Optional<String> host,
     Optional<String> data,
     Optional<String> depotHeap,
-    Optional<String> tallyHeap) {
+    Optional<String> tallyHeap,
+    Optional<Boolean> busyDepots) {
   private static final Share ALL =
-      new Share(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+      new Share(
+          Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
 
   static Share remembered(FleetDir dir) throws IOException {
     return Files.exists(file(dir)) ? FleetDir.read(file(dir), Share.class) : ALL;
@@ -41,7 +43,8 @@ record Share(
             host.or(last::host),
             data.or(last::data),
             depotHeap.or(last::depotHeap),
-            tallyHeap.or(last::tallyHeap));
+            tallyHeap.or(last::tallyHeap),
+            busyDepots.or(last::busyDepots));
     var hosts = config.nodes().stream().map(Endpoint::host).distinct().toList();
     if (share.host.map(name -> !hosts.contains(name)).orElse(hosts.size() > 1)) {
       throw new BadConfig(

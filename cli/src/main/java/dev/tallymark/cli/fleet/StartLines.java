@@ -22,7 +22,8 @@ record StartLines(FleetDir dir, Share share) {
   void writeOptions(FleetConfig config, Image image) throws IOException {
     long tallies =
         config.nodes().stream().filter(node -> node.depot().isEmpty() && share.has(node)).count();
-    write("depot", Jvm.depot(share.depotHeap().orElse(Jvm.DEPOT_HEAP)), image);
+    String heap = share.depotHeap().orElse(Jvm.DEPOT_HEAP);
+    write("depot", share.busyDepots().orElse(false) ? Jvm.busy(heap) : Jvm.depot(heap), image);
     write("tally", Jvm.busy(share.tallyHeap().orElseGet(() -> Jvm.tallyHeap(tallies))), image);
     write("proxy", Jvm.busy(Jvm.PROXY_HEAP), image);
   }

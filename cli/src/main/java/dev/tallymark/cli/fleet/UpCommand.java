@@ -58,6 +58,12 @@ public final class UpCommand extends FleetCommand {
   private @Nullable String tallyHeap;
 
   @Option(
+      names = "--busy-depots",
+      negatable = true,
+      description = "Tunes the depot nodes here for speed instead of size, as for a hub.")
+  private @Nullable Boolean busyDepots;
+
+  @Option(
       names = "--patience",
       paramLabel = "SECONDS",
       description = "Gives up when no node has got further for this long (default: 120).")
@@ -127,7 +133,8 @@ public final class UpCommand extends FleetCommand {
         Optional.ofNullable(host),
         Optional.ofNullable(data).map(path -> path.toAbsolutePath().normalize().toString()),
         heap(depotHeap),
-        heap(tallyHeap));
+        heap(tallyHeap),
+        Optional.ofNullable(busyDepots));
   }
 
   private static Optional<String> heap(@Nullable String size) {

@@ -42,7 +42,10 @@ class CommandsIT {
       assertThat(cluster.nodes()).noneMatch(Node::listens);
       assertThat(bystander.isAlive()).isTrue();
 
-      succeed(tallymark("up", "--dir", cluster.dir()));
+      succeed(tallymark("up", "--dir", cluster.dir(), "--busy-depots"));
+      assertThat(cluster.dir().resolve("run/depot.options"))
+          .content()
+          .doesNotContain("TieredStopAtLevel");
       assertThat(replica.get("/v1/facts/scan").is(200).text()).isEqualTo(scan("P", "d000", 1));
     } finally {
       bystander.destroyForcibly();
