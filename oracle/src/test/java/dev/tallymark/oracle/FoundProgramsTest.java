@@ -35,12 +35,23 @@ class FoundProgramsTest {
                         min v : { scan{at: v}, v < t + 6ms, t + 1ms < v } <= e.
       """;
 
+  /** The parcel was taken for two variables, so any parcel in the state was an answer. */
+  private static final String STATE_READ_AT_A_MAXIMUM_WITH_ITS_WITNESS =
+      """
+      .state moved(parcel: symbol)
+      +moved(p) @ t :- move{parcel: p, at: t}.
+      .decl out(parcel: symbol)
+      .output out
+      out(p) :- last = max t : { move{parcel: p, at: t}, t < 12 }, moved(p) @ last.
+      """;
+
   @ParameterizedTest(name = "program {index}")
   @ValueSource(
       strings = {
         COUNT_OF_A_PRIVATE_RELATION_AT_A_NAMED_DEPOT,
         SUM_AT_A_DEPOT_THAT_IS_NAMED_TWICE,
-        WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE
+        WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE,
+        STATE_READ_AT_A_MAXIMUM_WITH_ITS_WITNESS
       })
   void keepsEveryPromiseInEveryLayout(String program) {
     for (long seed = 0; seed < 12; seed++) {

@@ -30,10 +30,13 @@ record Witnesses(Variables variables, Binding binding, Names names) {
       loose.removeAll(bound);
       var next = new ArrayList<Item>();
       for (Item item : body) {
-        if (!(item instanceof Item.Fold fold) || loose.isEmpty()) {
+        if (item instanceof Item.Fold fold && fold.hasWitnesses()) {
+          Set<String> wanted = readAtResult(fold, given, body);
+          wanted.addAll(loose);
+          next.addAll(
+              wanted.isEmpty() ? List.of(fold) : expose(fold, binding.taken(fold, given, body), wanted));
+        } else if (!(item instanceof Item.Fold fold) || loose.isEmpty()) {
           next.add(item);
-        } else if (fold.hasWitnesses()) {
-          next.addAll(expose(fold, binding.taken(fold, given, body), loose));
         } else {
           next.add(fold);
           next.addAll(hoisted(fold, bound, loose));
@@ -45,6 +48,20 @@ record Witnesses(Variables variables, Binding binding, Names names) {
       body = next;
     }
     return body;
+  }
+
+  /** A state that is read at the aggregate's result cannot bind a variable for the aggregate. */
+  private Set<String> readAtResult(Item.Fold fold, Set<String> given, List<Item> body) {
+    var read = new LinkedHashSet<String>();
+    for (Item item : body) {
+      if (item instanceof Item.Read state && state.time().isPresent()) {
+        read.addAll(variables.of(state.arguments()));
+      }
+    }
+    if (!read.isEmpty()) {
+      read.removeAll(binding.without(fold, given, body));
+    }
+    return read;
   }
 
   private List<Item> expose(Item.Fold fold, Set<String> taken, Set<String> loose) {
