@@ -45,13 +45,23 @@ class FoundProgramsTest {
       out(p) :- last = max t : { move{parcel: p, at: t}, t < 12 }, moved(p) @ last.
       """;
 
+  /** The comparison went ahead of its atom, and so the private column was to be joined on. */
+  private static final String PRIVATE_FILTER_ON_AN_ATOM_THAT_WAITS_FOR_A_COUNT =
+      """
+      .decl out(depot: symbol)
+      .output out
+      out(d) :- move{at: t}, n = count : { move{at: t} }, scan{depot: d, weight: n, signer: s},
+                s = "SIGNER-y".
+      """;
+
   @ParameterizedTest(name = "program {index}")
   @ValueSource(
       strings = {
         COUNT_OF_A_PRIVATE_RELATION_AT_A_NAMED_DEPOT,
         SUM_AT_A_DEPOT_THAT_IS_NAMED_TWICE,
         WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE,
-        STATE_READ_AT_A_MAXIMUM_WITH_ITS_WITNESS
+        STATE_READ_AT_A_MAXIMUM_WITH_ITS_WITNESS,
+        PRIVATE_FILTER_ON_AN_ATOM_THAT_WAITS_FOR_A_COUNT
       })
   void keepsEveryPromiseInEveryLayout(String program) {
     for (long seed = 0; seed < 12; seed++) {

@@ -62,7 +62,9 @@ public final class SplitAtPoints {
       Atom candidate = candidates(clause, found, schedule.live(kept));
       Point point = next(head.relation(), schedule);
       schedule.take(point);
-      List<Literal> then = schedule.takeAll(Literal.Comparison.class::isInstance);
+      List<Literal> atoms = schedule.rest().stream().filter(Atom.class::isInstance).toList();
+      List<Literal> then =
+          schedule.takeAll(l -> l instanceof Literal.Comparison && !filters(l, atoms, schedule));
       boolean last = schedule.rest().isEmpty();
       List<Variable> needed = schedule.live(kept);
       Atom passed =
@@ -87,12 +89,12 @@ public final class SplitAtPoints {
    */
   private List<Literal> advance(Clause clause, Schedule schedule) {
     Set<Variable> awaited = awaited(schedule.rest());
+    List<Literal> behind =
+        schedule.rest().stream()
+            .filter(l -> l instanceof Atom && !Collections.disjoint(Variables.of(l), awaited))
+            .toList();
     List<Literal> found =
-        schedule.takeAll(
-            literal ->
-                !waits(literal)
-                    && !(literal instanceof Atom
-                        && !Collections.disjoint(Variables.of(literal), awaited)));
+        schedule.takeAll(l -> !waits(l) && !behind.contains(l) && !filters(l, behind, schedule));
     boolean enough =
         schedule.rest().stream().anyMatch(literal -> waits(literal) && schedule.ready(literal))
             && schedule.bound().containsAll(Variables.ofTerms(clause.order().stream().toList()));
@@ -100,6 +102,13 @@ public final class SplitAtPoints {
       found.addAll(schedule.takeAll(literal -> !waits(literal)));
     }
     return found;
+  }
+
+  /** A filter stays with its atom: {@code s = "kim"} must not bind a private {@code s} early. */
+  private static boolean filters(Literal literal, List<Literal> atoms, Schedule schedule) {
+    return literal instanceof Literal.Comparison
+        && Collections.disjoint(Variables.of(literal), schedule.bound())
+        && !Collections.disjoint(Variables.of(literal), Variables.of(atoms));
   }
 
   /** The variables that are equated to the results of waiting aggregates. */

@@ -34,7 +34,9 @@ record Witnesses(Variables variables, Binding binding, Names names) {
           Set<String> wanted = readAtResult(fold, given, body);
           wanted.addAll(loose);
           next.addAll(
-              wanted.isEmpty() ? List.of(fold) : expose(fold, binding.taken(fold, given, body), wanted));
+              wanted.isEmpty()
+                  ? List.of(fold)
+                  : expose(fold, binding.taken(fold, given, body), wanted));
         } else if (!(item instanceof Item.Fold fold) || loose.isEmpty()) {
           next.add(item);
         } else {
