@@ -71,6 +71,19 @@ class InvariantsTest {
   }
 
   @Test
+  void aShardThatHearsOfAProgramLateMissesNoTuple() {
+    var fleet = new ScriptedFleet(2, 4, 2);
+    List.of("t2", "t3").forEach(node -> fleet.catalog.setCutOff(node, true));
+    Deployment losses = fleet.deploy("losses", LOSSES);
+    loseParcels(fleet);
+    fleet.close(40 * HOUR, "d000", "d001");
+    fleet.settle();
+    List.of("t2", "t3").forEach(node -> fleet.catalog.setCutOff(node, false));
+
+    assertThat(fleet.answers("t0", losses)).containsExactlyInAnyOrderElementsOf(expectedLosses());
+  }
+
+  @Test
   void twoTwinsCutsAreNeverMerged() {
     var fleet = new ScriptedFleet(2, 4, 2);
     Deployment losses = fleet.deploy("losses", LOSSES);

@@ -13,6 +13,10 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Network;
+import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -37,6 +41,16 @@ import java.util.stream.IntStream;
 final class ScriptedFleet {
   static final long HOUR = 3_600_000;
 
+
+  /** Decided at each depot, so an answer reaches a twin ahead of the seal that it needs. */
+  static final String QUIET =
+      """
+      .decl quiet(parcel: symbol)
+      .output quiet
+      quiet(p) :- scan{parcel: p, depot: d, at: t},
+                  !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 1h }.
+      """;
+
   private static final Path NORTHGATE =
       Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
   private static final Schema SCHEMA =
@@ -48,6 +62,7 @@ final class ScriptedFleet {
   private final Genesis genesis;
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
   private final Map<String, Machine<TallyNode>> tallies = new TreeMap<>();
+  private final Map<String, Network> networks = new TreeMap<>();
 
   /** Every depot is a stop of route {@code r}. */
   ScriptedFleet(int depots, int tallyNodes, int shards) {
@@ -65,7 +80,7 @@ final class ScriptedFleet {
             name ->
                 tallies.put(
                     name,
-                    world.start(name, host -> new TallyNode(host, genesis, catalog.at(host)))));
+                    world.start(name, this::bootTally)));
     settle();
   }
 
@@ -88,6 +103,20 @@ final class ScriptedFleet {
 
   Machine<TallyNode> tally(String name) {
     return requireNonNull(tallies.get(name));
+  }
+
+  Machine<DepotNode> member(String name) {
+    return requireNonNull(members.get(name));
+  }
+
+  /** Its data still gets through. Running the result mends this. */
+  Runnable loseSeals(String depot) {
+    return world.network().lose(message -> site(depot).contains(message.from()) && LinkText.isSeal(message.topic(), message.body()));
+  }
+
+  /** A copy of a tally node's message turns up. */
+  void repeat(Envelope message) {
+    requireNonNull(networks.get(message.from())).send(message.to(), message.topic(), message.body());
   }
 
   Deployment deploy(String name, String source) {
@@ -132,6 +161,11 @@ final class ScriptedFleet {
         .filter(Tally.Answer.class::isInstance)
         .map(event -> Values.decode(((Tally.Answer) event).values()))
         .toList();
+  }
+
+  private TallyNode bootTally(Host host) {
+    networks.put(host.name(), host.network());
+    return new TallyNode(host, genesis, catalog.at(host));
   }
 
   private void call(

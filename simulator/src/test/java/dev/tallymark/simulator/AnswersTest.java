@@ -1,0 +1,155 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import dev.tallymark.seal.Mark;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.seal.Time;
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.QUIET;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
+import static dev.tallymark.simulator.ScriptedFleet.site;
+
+import dev.tallymark.tally.Tally;
+
+/** Progress, cursors and evidence, in the executions that random runs seldom come upon. */
+class AnswersTest {
+  private static final String SEEN =
+      """
+      .decl seen(parcel: symbol)
+      .output seen
+      seen(p) :- scan{parcel: p}.
+      """;
+
+  @Test
+  void progressDoesNotPassAHeldAnswer() {
+    var fleet = new ScriptedFleet(2, 1, 1);
+    Deployment quiet = fleet.deploy("quiet", QUIET);
+    fleet.close(5 * HOUR, "d001");
+    fleet.settle();
+    Runnable mend = fleet.loseSeals("d001");
+    fleet.scan("p", "d001", 10 * HOUR, "arrive");
+    fleet.close(20 * HOUR, "d001");
+    fleet.settle();
+    // The same answer from earlier facts, which the engine takes for a repeat.
+    fleet.scan("p", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+
+    if (fleet.answers("t0", quiet).isEmpty()) {
+      assertThat(progress(fleet, quiet)).isLessThan(2 * HOUR);
+    }
+    mend.run();
+    assertThat(fleet.answers("t0", quiet)).containsExactly(List.of("p"));
+    assertThat(progress(fleet, quiet)).isEqualTo(5 * HOUR);
+  }
+
+  @Test
+  void progressGoesOnThoughSomeAnswerIsAlwaysHeld() {
+    var fleet = new ScriptedFleet(2, 1, 1);
+    Deployment quiet = fleet.deploy("quiet", QUIET);
+    Runnable mendPrevious = () -> {};
+    for (int round = 1; round <= 10; round++) {
+      String depot = round % 2 == 0 ? "d000" : "d001";
+      Runnable mend = fleet.loseSeals(depot);
+      fleet.scan("p" + round, depot, (10 * round - 5) * HOUR, "arrive");
+      fleet.close(10 * round * HOUR, depot);
+      fleet.settle();
+      mendPrevious.run();
+      fleet.settle();
+      mendPrevious = mend;
+    }
+
+    assertThat(fleet.answers("t0", quiet)).hasSize(9);
+    assertThat(progress(fleet, quiet)).isGreaterThanOrEqualTo(70 * HOUR);
+  }
+
+  @Test
+  void aHeldAnswerOutlivesARestart() {
+    var fleet = new ScriptedFleet(1, 1, 1);
+    Deployment quiet = fleet.deploy("quiet", QUIET);
+    Runnable mend = fleet.loseSeals("d000");
+    fleet.scan("p", "d000", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000");
+    fleet.world.run(15_000);
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    mend.run();
+
+    assertThat(fleet.answers("t0", quiet)).containsExactly(List.of("p"));
+  }
+
+  @Test
+  void aNodeThatHearsOfAProgramLateHasAllItsAnswers() {
+    var fleet = new ScriptedFleet(1, 3, 1);
+    fleet.catalog.setCutOff("t2", true);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.scan("p", "d000", 1, "arrive");
+    fleet.settle();
+    fleet.catalog.setCutOff("t2", false);
+
+    assertThat(fleet.answers("t2", seen)).containsExactly(List.of("p"));
+  }
+
+  @Test
+  void aCursorSkipsNothingAtANodeWithAnotherOrder() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.world.network().cut(List.of("t0"), List.of("t1", "d001-a"));
+    fleet.world.network().cut(List.of("t1"), site("d000"));
+    fleet.scan("first at t0", "d000", 1, "arrive");
+    fleet.scan("first at t1", "d001", 1, "arrive");
+    assertThat(fleet.answers("t0", seen)).containsExactly(List.of("first at t0"));
+    String cursor = fleet.events("t0", seen, Optional.empty()).getLast().cursor();
+    fleet.world.network().heal();
+    fleet.settle();
+
+    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(cursor)))).contains(List.of("first at t1"));
+  }
+
+  @Test
+  void aCursorSkipsNothingJustAboveItsProgress() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.scan("covered", "d000", 5, "arrive");
+    fleet.close(5, "d000");
+    fleet.settle();
+    String cursor = fleet.events("t0", seen, Optional.empty()).getLast().cursor();
+    fleet.scan("next", "d000", 6, "arrive");
+    fleet.settle();
+
+    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(cursor)))).containsExactly(List.of("next"));
+  }
+
+  @Test
+  void evidenceNamesANewDepotAtANodeThatIsCutOffFromTheCatalog() {
+    var fleet = new ScriptedFleet(1, 3, 1);
+    Deployment missing = fleet.deploy("missing", example("missing"));
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(HOUR, "d000");
+    fleet.catalog.setCutOff("t2", true);
+    fleet.catalog.apply(new Change.AddSite("d001", site("d001"), "a hash"));
+    fleet.startDepot("d001");
+    fleet.scan("other", "d001", 2 * HOUR, "delivered");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.settle();
+    var alert = (Tally.Answer) fleet.events("t2", missing, Optional.empty()).getFirst();
+
+    assertThat(fleet.tally("t2").node().evidence(alert.seal().orElseThrow()))
+        .isEqualTo(
+            new Tally.Marks(
+                List.of(
+                    new Tally.Witness("d000", "scan", new Mark(30 * HOUR, 1)),
+                    new Tally.Witness("d001", "scan", new Mark(30 * HOUR, 1)))));
+  }
+
+  private static long progress(ScriptedFleet fleet, Deployment program) {
+    return fleet.events("t0", program, Optional.empty()).stream()
+        .mapToLong(event -> event instanceof Tally.Progress told ? told.through() : Time.NEVER)
+        .max()
+        .orElse(Time.NEVER);
+  }
+}
