@@ -13,15 +13,21 @@ public sealed interface Item {
   /** A tuple, named by the send of the program's plan that it left through. */
   record Derived(long program, int stage, int send, Tuple tuple) implements Item {}
 
-  /** A close that a later answer in the same log relies on. */
-  record Evidence(String depot, int stream, Mark mark) implements Item {}
+  /**
+   * A close that a later answer in the same log relies on.
+   *
+   * @param joined the depots whose news that depot's log carries, all before the close included
+   */
+  record Evidence(String depot, int stream, Mark mark, List<String> joined) implements Item {}
 
   default void write(Out out) {
     switch (this) {
       case Derived(long program, int stage, int send, Tuple tuple) ->
           tuple.write(out.natural(stage + 1).natural(program).natural(send));
-      case Evidence(String depot, int stream, Mark mark) ->
-          mark.write(out.natural(0).text(depot).natural(stream));
+      case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
+mark.write(out.natural(0).text(depot).natural(stream));
+out.list(joined, (name, o) -> o.text(name));
+}
     }
   }
 
@@ -31,7 +37,7 @@ public sealed interface Item {
       int kind = in.index();
       items.add(
           kind == 0
-              ? new Evidence(in.text(), in.index(), Mark.read(in))
+              ? new Evidence(in.text(), in.index(), Mark.read(in), in.list(In::text))
               : new Derived(in.natural(), kind - 1, in.index(), Tuple.read(in)));
     }
     return items;

@@ -17,6 +17,7 @@ import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -25,31 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
 final class EvidenceStore {
-  /** Starts the keys of depots that twins have named. No depot has the empty name. */
-  private static final byte[] NAMED = Space.EVIDENCE.key().text("").toBytes();
+  private record Close(Mark mark, List<String> joined) {}
 
   private final Disk disk;
   private final Schema schema;
 
-  /** A twin may hear of a depot from another's log, before this node's catalog has admitted it. */
-  private final SortedSet<String> named = new TreeSet<>();
-
   EvidenceStore(Disk disk, Schema schema) {
     this.disk = disk;
     this.schema = schema;
-    disk.scan(NAMED, Space.after(NAMED), Integer.MAX_VALUE, Integer.MAX_VALUE)
-        .forEach(item -> named.add(new In(item.value()).text()));
   }
 
   void add(Item.Evidence evidence, Batch batch) {
     Mark mark = evidence.mark();
-    if (named.add(evidence.depot())) {
-      byte[] name = new Out().text(evidence.depot()).toBytes();
-      batch.put(new Out().raw(NAMED).raw(name).toBytes(), name);
-    }
     batch.put(
         keyOf(evidence.depot(), evidence.stream(), mark.through()),
-        new Out().natural(mark.count()).toBytes());
+        new Out().natural(mark.count()).list(evidence.joined(), (name, out) -> out.text(name)).toBytes());
   }
 
   Tally.Evidence of(SealId seal, Fleet fleet) {
@@ -66,50 +57,50 @@ final class EvidenceStore {
         return new Tally.NoSuchSeal();
       }
       String stream = schema.streams().get(part.stream()).name();
-      for (String depot : depotsOf(part, fleet)) {
-        Optional<Mark> mark =
-            firstCovering(depot, part).or(() -> birthCovering(fleet.sites().get(depot), part));
-        if (mark.isEmpty()) {
-          return new Tally.NotHereYet();
-        }
-        marks.putIfAbsent(List.of(depot, stream), new Tally.Witness(depot, stream, mark.get()));
-      }
+      var depots = new ArrayList<>(depotsOf(part, fleet));
+for (int next = 0; next < depots.size(); next++) {
+String depot = depots.get(next);
+Optional<Close> close = firstCovering(depot, part).or(() -> birthCovering(fleet.sites().get(depot), part));
+if (close.isEmpty()) { return new Tally.NotHereYet(); }
+marks.putIfAbsent(List.of(depot, stream), new Tally.Witness(depot, stream, close.get().mark));
+// This node's catalog may be behind, but the closes carry the news of those that it lacks.
+for (String joined : close.get().joined) {
+if (part.depots() instanceof Depots.All && !isAdmitted(joined, fleet) && !depots.contains(joined)) { depots.add(joined); }
+}
+}
     }
     return new Tally.Marks(List.copyOf(marks.values()));
   }
 
   /** "Every depot" is those that had joined by then (I7). */
-  private Collection<String> depotsOf(Need.Part part, Fleet fleet) {
-    if (part.depots() instanceof Depots.Named(var names)) {
-      return names;
-    }
-    var depots = new TreeSet<>(named);
-    for (Site site : fleet.sites().values()) {
-      if (site.joinedAt().orElse(Time.FOR_EVER) < part.through()) {
-        depots.add(site.depot());
-      } else if (site.joinedAt().isPresent()) {
-        depots.remove(site.depot());
-      }
-    }
-    return depots;
+  private static List<String> depotsOf(Need.Part part, Fleet fleet) {
+    return part.depots() instanceof Depots.Named(var names)
+        ? names
+        : fleet.sites().values().stream()
+            .filter(site -> site.joinedAt().orElse(Time.FOR_EVER) < part.through())
+            .map(Site::depot)
+            .toList();
   }
 
-  private static Optional<Mark> birthCovering(@Nullable Site site, Need.Part part) {
+  private static boolean isAdmitted(String depot, Fleet fleet) {
+return fleet.sites().get(depot) instanceof Site site && site.joinedAt().isPresent();
+}
+
+private static Optional<Close> birthCovering(@Nullable Site site, Need.Part part) {
     long joinedAt = site == null ? Time.NEVER : site.joinedAt().orElse(Time.NEVER);
-    return joinedAt >= part.through() ? Optional.of(new Mark(joinedAt, 0)) : Optional.empty();
+    return joinedAt >= part.through() ? Optional.of(new Close(new Mark(joinedAt, 0), List.of())) : Optional.empty();
   }
 
-  private Optional<Mark> firstCovering(String depot, Need.Part part) {
+  private Optional<Close> firstCovering(String depot, Need.Part part) {
     byte[] prefix = prefixOf(depot, part.stream()).toBytes();
     return disk
         .scan(keyOf(depot, part.stream(), part.through()), Space.after(prefix), 1, 1)
         .stream()
         .findFirst()
         .map(
-            item ->
-                new Mark(
-                    ByteBuffer.wrap(item.key()).getLong(prefix.length) ^ Long.MIN_VALUE,
-                    new In(item.value()).natural()));
+            item -> { long through = ByteBuffer.wrap(item.key()).getLong(prefix.length) ^ Long.MIN_VALUE;
+var in = new In(item.value());
+return new Close(new Mark(through, in.natural()), in.list(In::text)); });
   }
 
   private static Out prefixOf(String depot, int stream) {

@@ -1,5 +1,8 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
@@ -124,6 +127,15 @@ final class Frontier {
       newest = reach.mark(stream).through() > newest.through() ? reach.mark(stream) : newest;
     }
     return newest;
+  }
+
+  /** The depots whose news the twin has had from this one. */
+  List<String> joinedVia(String depot) {
+    Coverage coverage = requireNonNull(sources.get(depot)).coverage;
+    return Stream.concat(Stream.of(coverage.usual()), coverage.exceptions().values().stream())
+        .flatMap(reach -> reach.joined().stream())
+        .distinct()
+        .toList();
   }
 
   /** What the program's candidates that are pending at the depots wait for. */

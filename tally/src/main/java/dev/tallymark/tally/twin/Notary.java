@@ -32,12 +32,12 @@ final class Notary {
   private final Frontier frontier;
   private final Outbox answers;
   private final Map<Long, List<Held>> held = new TreeMap<>();
-  private final Map<Long, Long> reported = new HashMap<>();
+  private final Map<Long, Long> reached = new HashMap<>();
 
   // How far the evidence in the outbox goes: for one depot, and for all depots of a roster.
   private final Map<Close, Long> shown = new HashMap<>();
   private final Map<Integer, Long> shownForAll = new HashMap<>();
-  private final Set<String> named = new HashSet<>();
+  private int rosterSize;
 
   Notary(Frontier frontier, Outbox answers) {
     this.frontier = frontier;
@@ -46,7 +46,7 @@ final class Notary {
 
   void add(Item.Derived answer) {
     if (!release(answer)) {
-      hold(new Held(answer, reported.getOrDefault(answer.program(), Time.NEVER)));
+      hold(new Held(answer, reached.getOrDefault(answer.program(), Time.NEVER)));
     }
   }
 
@@ -58,17 +58,14 @@ final class Notary {
 
   /** How much of its engines' progress a program may report. */
   long progress(long program, long evaluated) {
-    long through =
-        held.get(program) instanceof List<Held> waiting
-            ? Math.min(evaluated, waiting.getFirst().progress)
-            : evaluated;
-    reported.put(program, through);
-    return through;
+    // Not what is reported: each held answer would hand its limit on to the next, for ever.
+    reached.merge(program, evaluated, Math::max);
+    return held.get(program) instanceof List<Held> waiting ? Math.min(evaluated, waiting.getFirst().progress) : evaluated;
   }
 
   void forget(long program) {
     held.remove(program);
-    reported.remove(program);
+    reached.remove(program);
   }
 
   /** Shows every newest close, so that a seal made by a twin that is lost can be shown as well. */
@@ -109,25 +106,13 @@ final class Notary {
       names.forEach(depot -> show(depot, part.stream(), part.through()));
       return;
     }
-    followRoster();
+    if (rosterSize != frontier.roster().size()) { rosterSize = frontier.roster().size(); shownForAll.clear(); }
     if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
       long least = Time.FOR_EVER;
       for (String depot : frontier.roster().names()) {
         least = Math.min(least, show(depot, part.stream(), part.through()));
       }
       shownForAll.put(part.stream(), least);
-    }
-  }
-
-  /** Names a new depot ahead of any close that came after the news of it (I7). */
-  private void followRoster() {
-    if (named.size() != frontier.roster().size()) {
-      shownForAll.clear();
-      for (String depot : frontier.roster().names()) {
-        if (named.add(depot)) {
-          answers.add(new Item.Evidence(depot, 0, Mark.NONE));
-        }
-      }
     }
   }
 
@@ -139,8 +124,7 @@ final class Notary {
     if (mark.through() <= known) {
       return known;
     }
-    followRoster();
-    answers.add(new Item.Evidence(depot, stream, mark));
+    answers.add(new Item.Evidence(depot, stream, mark, frontier.joinedVia(depot)));
     shown.put(close, mark.through());
     return mark.through();
   }
