@@ -15,6 +15,8 @@ import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 
 import dev.tallymark.tally.Tally;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.LinkText;
 
 /** Progress, cursors and evidence, in the executions that random runs seldom come upon. */
 class AnswersTest {
@@ -144,6 +146,30 @@ class AnswersTest {
                 List.of(
                     new Tally.Witness("d000", "scan", new Mark(30 * HOUR, 1)),
                     new Tally.Witness("d001", "scan", new Mark(30 * HOUR, 1)))));
+  }
+
+  @Test
+  void evidenceIsNotShortOfANewDepotWhenAnAnswerOvertakesItsClose() {
+    var fleet = new ScriptedFleet(1, 3, 1);
+    Deployment missing = fleet.deploy("missing", example("missing"));
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(HOUR, "d000");
+    fleet.catalog.setCutOff("t2", true);
+    Runnable mend = fleet.world.network().lose(
+        message -> message.to().equals("t2") && message.topic() == Topic.FLOW
+            && LinkText.describe(message.topic(), message.body()).contains("Evidence[depot=d001"));
+    fleet.catalog.apply(new Change.AddSite("d001", site("d001"), "a hash"));
+    fleet.startDepot("d001");
+    fleet.close(30 * HOUR, "d001");
+    fleet.world.run(15_000);
+    fleet.close(30 * HOUR, "d000");
+    fleet.settle();
+    String seal = ((Tally.Answer) fleet.events("t2", missing, Optional.empty()).getFirst()).seal().orElseThrow();
+
+    assertThat(fleet.tally("t2").node().evidence(seal)).isEqualTo(new Tally.NotHereYet());
+    mend.run();
+    fleet.settle();
+    assertThat(((Tally.Marks) fleet.tally("t2").node().evidence(seal)).marks()).hasSize(2);
   }
 
   private static long progress(ScriptedFleet fleet, Deployment program) {

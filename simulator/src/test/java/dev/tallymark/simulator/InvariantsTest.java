@@ -72,15 +72,17 @@ class InvariantsTest {
 
   @Test
   void aShardThatHearsOfAProgramLateMissesNoTuple() {
+    for (List<String> late : List.of(List.of("t0", "t1"), List.of("t2", "t3"))) {
     var fleet = new ScriptedFleet(2, 4, 2);
-    List.of("t2", "t3").forEach(node -> fleet.catalog.setCutOff(node, true));
+    late.forEach(node -> fleet.catalog.setCutOff(node, true));
     Deployment losses = fleet.deploy("losses", LOSSES);
     loseParcels(fleet);
     fleet.close(40 * HOUR, "d000", "d001");
     fleet.settle();
-    List.of("t2", "t3").forEach(node -> fleet.catalog.setCutOff(node, false));
+    late.forEach(node -> fleet.catalog.setCutOff(node, false));
 
     assertThat(fleet.answers("t0", losses)).containsExactlyInAnyOrderElementsOf(expectedLosses());
+    }
   }
 
   @Test
@@ -159,6 +161,25 @@ class InvariantsTest {
     fleet.scan("p", "d001", 2, "arrive");
     fleet.close(HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", late)).containsExactly(List.of("r", 0L, 1L));
+  }
+
+  @Test
+  void equalSharesOfTwoDepotsAreBothCounted() {
+    var fleet = new ScriptedFleet(2, 4, 2);
+    Deployment scans =
+        fleet.deploy(
+            "scans",
+            """
+            .decl scans(hour: time, total: number)
+            .output scans
+            scans(w, n) :- scan{at: t}, w = bucket(t, 1h),
+                           n = count : { scan{at: u}, w = bucket(u, 1h) }.
+            """);
+    fleet.scan("p", "d000", 1, "arrive");
+    fleet.scan("p", "d001", 1, "arrive");
+    fleet.close(HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", scans)).containsExactly(List.of(0L, 2L));
   }
 
   @Test

@@ -93,6 +93,6 @@ class MutantsTest {
 
   private static Optional<String> run(MutatedSystem system, String check, int seeds)
       throws ReflectiveOperationException {
-    return check.equals(Mutant.SEEDS) ? system.simulate(seeds) : system.test(check);
+    return check.startsWith(Mutant.SEEDS) ? system.simulate(seeds, check.substring(Mutant.SEEDS.length()).strip()) : system.test(check);
   }
 }

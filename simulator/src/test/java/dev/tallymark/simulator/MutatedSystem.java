@@ -43,7 +43,7 @@ final class MutatedSystem extends ClassLoader {
     int first =
         Stream.concat(
                 edits.stream().map(Mutant.Edit::module),
-                checks.stream().map(check -> check.equals(Mutant.SEEDS) ? "simulator" : check.split("/")[0]))
+                checks.stream().map(check -> check.startsWith(Mutant.SEEDS) ? "simulator" : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)
             .min()
             .orElseThrow();
@@ -75,15 +75,15 @@ final class MutatedSystem extends ClassLoader {
     }
   }
 
-  /** The first broken promise among the seeds. A mere exception does not count. */
-  Optional<String> simulate(int seeds) throws ReflectiveOperationException {
+  /** The first seed that breaks a promise with these first words. A mere exception does not count. */
+  Optional<String> simulate(int seeds, String promise) throws ReflectiveOperationException {
     var run =
         loadClass(Simulation.class.getName()).getMethod("run", long.class, OptionalInt.class, Consumer.class);
     Consumer<String> silence = _ -> {};
     for (long seed = 0; seed < seeds; seed++) {
       Object report = run.invoke(null, seed, OptionalInt.empty(), silence);
       var failure = (Optional<?>) report.getClass().getMethod("failure").invoke(report);
-      if (failure.orElse(null) instanceof AssertionError broken) {
+      if (failure.orElse(null) instanceof AssertionError broken && String.valueOf(broken.getMessage()).startsWith(promise)) {
         return Optional.of("seed " + seed + ": " + broken.getMessage());
       }
     }
