@@ -1,22 +1,22 @@
 package dev.tallymark.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Deployment;
-import java.util.List;
-import dev.tallymark.seal.Mark;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.seal.Time;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.QUIET;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
 import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.tally.Tally;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LinkText;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 
 /** Progress, cursors and evidence, in the executions that random runs seldom come upon. */
 class AnswersTest {
@@ -109,7 +109,8 @@ class AnswersTest {
     fleet.world.network().heal();
     fleet.settle();
 
-    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(cursor)))).contains(List.of("first at t1"));
+    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(cursor))))
+        .contains(List.of("first at t1"));
   }
 
   @Test
@@ -123,7 +124,8 @@ class AnswersTest {
     fleet.scan("next", "d000", 6, "arrive");
     fleet.settle();
 
-    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(cursor)))).containsExactly(List.of("next"));
+    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(cursor))))
+        .containsExactly(List.of("next"));
   }
 
   @Test
@@ -155,16 +157,26 @@ class AnswersTest {
     fleet.scan("lost", "d000", 1, "arrive");
     fleet.close(HOUR, "d000");
     fleet.catalog.setCutOff("t2", true);
-    Runnable mend = fleet.world.network().lose(
-        message -> message.to().equals("t2") && message.topic() == Topic.FLOW
-            && LinkText.describe(message.topic(), message.body()).contains("Evidence[depot=d001"));
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.to().equals("t2")
+                        && message.topic() == Topic.FLOW
+                        && LinkText.describe(message.topic(), message.body())
+                            .contains("Evidence[depot=d001"));
     fleet.catalog.apply(new Change.AddSite("d001", site("d001"), "a hash"));
     fleet.startDepot("d001");
     fleet.close(30 * HOUR, "d001");
     fleet.world.run(15_000);
     fleet.close(30 * HOUR, "d000");
     fleet.settle();
-    String seal = ((Tally.Answer) fleet.events("t2", missing, Optional.empty()).getFirst()).seal().orElseThrow();
+    String seal =
+        ((Tally.Answer) fleet.events("t2", missing, Optional.empty()).getFirst())
+            .seal()
+            .orElseThrow();
 
     assertThat(fleet.tally("t2").node().evidence(seal)).isEqualTo(new Tally.NotHereYet());
     mend.run();

@@ -73,15 +73,15 @@ class InvariantsTest {
   @Test
   void aShardThatHearsOfAProgramLateMissesNoTuple() {
     for (List<String> late : List.of(List.of("t0", "t1"), List.of("t2", "t3"))) {
-    var fleet = new ScriptedFleet(2, 4, 2);
-    late.forEach(node -> fleet.catalog.setCutOff(node, true));
-    Deployment losses = fleet.deploy("losses", LOSSES);
-    loseParcels(fleet);
-    fleet.close(40 * HOUR, "d000", "d001");
-    fleet.settle();
-    late.forEach(node -> fleet.catalog.setCutOff(node, false));
+      var fleet = new ScriptedFleet(2, 4, 2);
+      late.forEach(node -> fleet.catalog.setCutOff(node, true));
+      Deployment losses = fleet.deploy("losses", LOSSES);
+      loseParcels(fleet);
+      fleet.close(40 * HOUR, "d000", "d001");
+      fleet.settle();
+      late.forEach(node -> fleet.catalog.setCutOff(node, false));
 
-    assertThat(fleet.answers("t0", losses)).containsExactlyInAnyOrderElementsOf(expectedLosses());
+      assertThat(fleet.answers("t0", losses)).containsExactlyInAnyOrderElementsOf(expectedLosses());
     }
   }
 

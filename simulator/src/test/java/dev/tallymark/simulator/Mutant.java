@@ -1,12 +1,12 @@
 package dev.tallymark.simulator;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.nio.file.Path;
+import java.util.stream.Collectors;
 
 /**
  * A seeded bug, as {@code mutants.txt} describes it.
@@ -38,7 +38,8 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
       var matches = Pattern.compile(regex).matcher(source).results().toList();
       if (matches.size() != 1) {
         throw new IllegalStateException(
-            "%s has `%s` %d times: bring mutants.txt up to date".formatted(file, before, matches.size()));
+            "%s has `%s` %d times: bring mutants.txt up to date"
+                .formatted(file, before, matches.size()));
       }
       return source.substring(0, matches.getFirst().start())
           + after
@@ -49,7 +50,8 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
   static List<Mutant> all() throws IOException {
     var mutants = new ArrayList<Mutant>();
     String file = "";
-    for (String line : Files.readAllLines(HOME.resolve("simulator/src/test/resources/mutants.txt"))) {
+    for (String line :
+        Files.readAllLines(HOME.resolve("simulator/src/test/resources/mutants.txt"))) {
       String[] parts = line.split(" ", 2);
       String rest = parts.length > 1 ? parts[1] : "";
       switch (parts[0]) {

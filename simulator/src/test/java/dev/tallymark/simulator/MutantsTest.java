@@ -1,19 +1,19 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.DynamicTest.dynamicTest;
-
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
@@ -29,7 +29,8 @@ class MutantsTest {
   private static final int CONTROL_SEEDS = 10;
   private static final ExecutorService POOL =
       Executors.newFixedThreadPool(
-          Integer.getInteger("mutants.threads", Math.min(4, Runtime.getRuntime().availableProcessors())),
+          Integer.getInteger(
+              "mutants.threads", Math.min(4, Runtime.getRuntime().availableProcessors())),
           Thread.ofPlatform().daemon().factory());
 
   @AfterAll
@@ -64,7 +65,8 @@ class MutantsTest {
             .flatMap(mutant -> mutant.edits().stream())
             .map(edit -> new Mutant.Edit(edit.file(), edit.before(), edit.before()))
             .toList();
-    List<String> checks = mutants.stream().flatMap(mutant -> mutant.checks().stream()).distinct().toList();
+    List<String> checks =
+        mutants.stream().flatMap(mutant -> mutant.checks().stream()).distinct().toList();
     var system = new MutatedSystem(edits, checks);
     for (String check : checks) {
       assertThat(run(system, check, CONTROL_SEEDS)).as(check).isEmpty();
@@ -85,7 +87,8 @@ class MutantsTest {
       }
       if (SURVEY) {
         System.out.println(
-            "%s | %s | %.140s".formatted(mutant.name(), check, found.orElse("MISSED").replaceAll("\\s+", " ")));
+            "%s | %s | %.140s"
+                .formatted(mutant.name(), check, found.orElse("MISSED").replaceAll("\\s+", " ")));
       }
     }
     return missed;
@@ -93,6 +96,8 @@ class MutantsTest {
 
   private static Optional<String> run(MutatedSystem system, String check, int seeds)
       throws ReflectiveOperationException {
-    return check.startsWith(Mutant.SEEDS) ? system.simulate(seeds, check.substring(Mutant.SEEDS.length()).strip()) : system.test(check);
+    return check.startsWith(Mutant.SEEDS)
+        ? system.simulate(seeds, check.substring(Mutant.SEEDS.length()).strip())
+        : system.test(check);
   }
 }

@@ -1,25 +1,26 @@
 package dev.tallymark.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayOutputStream;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.StringWriter;
+import java.lang.reflect.InvocationTargetException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import java.io.StringWriter;
-import java.lang.reflect.InvocationTargetException;
-import java.net.URI;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.tools.FileObject;
 import javax.tools.ForwardingJavaFileManager;
 import javax.tools.JavaCompiler;
@@ -32,7 +33,18 @@ import javax.tools.ToolProvider;
 final class MutatedSystem extends ClassLoader {
   /** Each uses only those before it, which can so stay as they are, already warm. */
   private static final List<String> MODULES =
-      List.of("language", "seal", "analyzer", "oracle", "engine", "node", "fakes", "catalog", "depot", "tally", "simulator");
+      List.of(
+          "language",
+          "seal",
+          "analyzer",
+          "oracle",
+          "engine",
+          "node",
+          "fakes",
+          "catalog",
+          "depot",
+          "tally",
+          "simulator");
 
   private final Map<String, ByteArrayOutputStream> compiled = new HashMap<>();
   private final Set<String> reloaded = new HashSet<>();
@@ -43,14 +55,19 @@ final class MutatedSystem extends ClassLoader {
     int first =
         Stream.concat(
                 edits.stream().map(Mutant.Edit::module),
-                checks.stream().map(check -> check.startsWith(Mutant.SEEDS) ? "simulator" : check.split("/")[0]))
+                checks.stream()
+                    .map(
+                        check ->
+                            check.startsWith(Mutant.SEEDS) ? "simulator" : check.split("/")[0]))
             .mapToInt(MODULES::indexOf)
             .min()
             .orElseThrow();
     reloaded.addAll(MODULES.subList(first, MODULES.size()));
     var sources = new TreeMap<Path, String>();
     for (Mutant.Edit edit : edits) {
-      sources.put(edit.path(), edit.applyTo(sources.getOrDefault(edit.path(), Files.readString(edit.path()))));
+      sources.put(
+          edit.path(),
+          edit.applyTo(sources.getOrDefault(edit.path(), Files.readString(edit.path()))));
     }
     compile(sources);
   }
@@ -75,15 +92,19 @@ final class MutatedSystem extends ClassLoader {
     }
   }
 
-  /** The first seed that breaks a promise with these first words. A mere exception does not count. */
+  /**
+   * The first seed that breaks a promise with these first words. A mere exception does not count.
+   */
   Optional<String> simulate(int seeds, String promise) throws ReflectiveOperationException {
     var run =
-        loadClass(Simulation.class.getName()).getMethod("run", long.class, OptionalInt.class, Consumer.class);
+        loadClass(Simulation.class.getName())
+            .getMethod("run", long.class, OptionalInt.class, Consumer.class);
     Consumer<String> silence = _ -> {};
     for (long seed = 0; seed < seeds; seed++) {
       Object report = run.invoke(null, seed, OptionalInt.empty(), silence);
       var failure = (Optional<?>) report.getClass().getMethod("failure").invoke(report);
-      if (failure.orElse(null) instanceof AssertionError broken && String.valueOf(broken.getMessage()).startsWith(promise)) {
+      if (failure.orElse(null) instanceof AssertionError broken
+          && String.valueOf(broken.getMessage()).startsWith(promise)) {
         return Optional.of("seed " + seed + ": " + broken.getMessage());
       }
     }
@@ -91,7 +112,8 @@ final class MutatedSystem extends ClassLoader {
   }
 
   @Override
-  protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
     String module = name.startsWith("dev.tallymark.") ? name.split("\\.")[2] : "";
     if (!reloaded.contains(module)) {
       return super.loadClass(name, resolve);
@@ -124,7 +146,9 @@ final class MutatedSystem extends ClassLoader {
     JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
     List<JavaFileObject> units =
         sources.entrySet().stream()
-            .map(source -> SimpleJavaFileObject.forSource(source.getKey().toUri(), source.getValue()))
+            .map(
+                source ->
+                    SimpleJavaFileObject.forSource(source.getKey().toUri(), source.getValue()))
             .toList();
     var errors = new StringWriter();
     try (var files = new IntoMemory(compiler.getStandardFileManager(null, null, UTF_8))) {
@@ -141,7 +165,10 @@ final class MutatedSystem extends ClassLoader {
 
     @Override
     public JavaFileObject getJavaFileForOutput(
-        JavaFileManager.Location location, String name, JavaFileObject.Kind kind, FileObject sibling) {
+        JavaFileManager.Location location,
+        String name,
+        JavaFileObject.Kind kind,
+        FileObject sibling) {
       return new SimpleJavaFileObject(URI.create("memory:///" + name), kind) {
         @Override
         public OutputStream openOutputStream() {

@@ -1,16 +1,17 @@
 package dev.tallymark.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.Envelope;
-import dev.tallymark.node.link.LinkText;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.node.Topic;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.QUIET;
 import static dev.tallymark.simulator.ScriptedFleet.example;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.LinkText;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** What one end of a flow remembers means nothing to the next life of the other (I3, I4). */
 class RestartsTest {
@@ -18,14 +19,17 @@ class RestartsTest {
   void anOldOpeningDoesNotReviveAFlowAtARestartedDepot() {
     var fleet = new ScriptedFleet(1, 1, 1);
     var openings = new ArrayList<Envelope>();
-    fleet.world.network().tap(
-        message -> {
-          if (message.topic() == Topic.FLOW_REPLY
-              && message.to().equals("d000-a")
-              && LinkText.describe(message.topic(), message.body()).contains(" open ")) {
-            openings.add(message);
-          }
-        });
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.FLOW_REPLY
+                  && message.to().equals("d000-a")
+                  && LinkText.describe(message.topic(), message.body()).contains(" open ")) {
+                openings.add(message);
+              }
+            });
     Deployment missing = fleet.deploy("missing", example("missing"));
     Envelope opening = openings.getLast();
     fleet.scan("found", "d000", 1, "arrive");

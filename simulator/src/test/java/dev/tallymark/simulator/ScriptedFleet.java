@@ -16,11 +16,11 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
-import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.link.LinkText;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
 import java.io.IOException;
@@ -40,7 +40,6 @@ import java.util.stream.IntStream;
 /** A small Northgate fleet of production nodes, for tests that spell out one execution. */
 final class ScriptedFleet {
   static final long HOUR = 3_600_000;
-
 
   /** Decided at each depot, so an answer reaches a twin ahead of the seal that it needs. */
   static final String QUIET =
@@ -74,13 +73,7 @@ final class ScriptedFleet {
             SCHEMA, Map.of("route_stop", stops, "region", List.of()), OptionalLong.empty(), fleet);
     catalog = new FakeCatalog(world, genesis);
     fleet.sites().keySet().forEach(this::startDepot);
-    fleet
-        .tallies()
-        .forEach(
-            name ->
-                tallies.put(
-                    name,
-                    world.start(name, this::bootTally)));
+    fleet.tallies().forEach(name -> tallies.put(name, world.start(name, this::bootTally)));
     settle();
   }
 
@@ -111,12 +104,18 @@ final class ScriptedFleet {
 
   /** Its data still gets through. Running the result mends this. */
   Runnable loseSeals(String depot) {
-    return world.network().lose(message -> site(depot).contains(message.from()) && LinkText.isSeal(message.topic(), message.body()));
+    return world
+        .network()
+        .lose(
+            message ->
+                site(depot).contains(message.from())
+                    && LinkText.isSeal(message.topic(), message.body()));
   }
 
   /** A copy of a tally node's message turns up. */
   void repeat(Envelope message) {
-    requireNonNull(networks.get(message.from())).send(message.to(), message.topic(), message.body());
+    requireNonNull(networks.get(message.from()))
+        .send(message.to(), message.topic(), message.body());
   }
 
   Deployment deploy(String name, String source) {

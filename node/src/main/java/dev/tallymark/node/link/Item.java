@@ -25,9 +25,9 @@ public sealed interface Item {
       case Derived(long program, int stage, int send, Tuple tuple) ->
           tuple.write(out.natural(stage + 1).natural(program).natural(send));
       case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
-mark.write(out.natural(0).text(depot).natural(stream));
-out.list(joined, (name, o) -> o.text(name));
-}
+        mark.write(out.natural(0).text(depot).natural(stream));
+        out.list(joined, (name, o) -> o.text(name));
+      }
     }
   }
 

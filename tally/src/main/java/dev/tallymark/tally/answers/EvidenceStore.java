@@ -15,13 +15,10 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
@@ -40,7 +37,10 @@ final class EvidenceStore {
     Mark mark = evidence.mark();
     batch.put(
         keyOf(evidence.depot(), evidence.stream(), mark.through()),
-        new Out().natural(mark.count()).list(evidence.joined(), (name, out) -> out.text(name)).toBytes());
+        new Out()
+            .natural(mark.count())
+            .list(evidence.joined(), (name, out) -> out.text(name))
+            .toBytes());
   }
 
   Tally.Evidence of(SealId seal, Fleet fleet) {
@@ -58,16 +58,24 @@ final class EvidenceStore {
       }
       String stream = schema.streams().get(part.stream()).name();
       var depots = new ArrayList<>(depotsOf(part, fleet));
-for (int next = 0; next < depots.size(); next++) {
-String depot = depots.get(next);
-Optional<Close> close = firstCovering(depot, part).or(() -> birthCovering(fleet.sites().get(depot), part));
-if (close.isEmpty()) { return new Tally.NotHereYet(); }
-marks.putIfAbsent(List.of(depot, stream), new Tally.Witness(depot, stream, close.get().mark));
-// This node's catalog may be behind, but the closes carry the news of those that it lacks.
-for (String joined : close.get().joined) {
-if (part.depots() instanceof Depots.All && !isAdmitted(joined, fleet) && !depots.contains(joined)) { depots.add(joined); }
-}
-}
+      for (int next = 0; next < depots.size(); next++) {
+        String depot = depots.get(next);
+        Optional<Close> close =
+            firstCovering(depot, part).or(() -> birthCovering(fleet.sites().get(depot), part));
+        if (close.isEmpty()) {
+          return new Tally.NotHereYet();
+        }
+        marks.putIfAbsent(
+            List.of(depot, stream), new Tally.Witness(depot, stream, close.get().mark));
+        // This node's catalog may be behind, but the closes carry the news of those that it lacks.
+        for (String joined : close.get().joined) {
+          if (part.depots() instanceof Depots.All
+              && !isAdmitted(joined, fleet)
+              && !depots.contains(joined)) {
+            depots.add(joined);
+          }
+        }
+      }
     }
     return new Tally.Marks(List.copyOf(marks.values()));
   }
@@ -83,12 +91,14 @@ if (part.depots() instanceof Depots.All && !isAdmitted(joined, fleet) && !depots
   }
 
   private static boolean isAdmitted(String depot, Fleet fleet) {
-return fleet.sites().get(depot) instanceof Site site && site.joinedAt().isPresent();
-}
+    return fleet.sites().get(depot) instanceof Site site && site.joinedAt().isPresent();
+  }
 
-private static Optional<Close> birthCovering(@Nullable Site site, Need.Part part) {
+  private static Optional<Close> birthCovering(@Nullable Site site, Need.Part part) {
     long joinedAt = site == null ? Time.NEVER : site.joinedAt().orElse(Time.NEVER);
-    return joinedAt >= part.through() ? Optional.of(new Close(new Mark(joinedAt, 0), List.of())) : Optional.empty();
+    return joinedAt >= part.through()
+        ? Optional.of(new Close(new Mark(joinedAt, 0), List.of()))
+        : Optional.empty();
   }
 
   private Optional<Close> firstCovering(String depot, Need.Part part) {
@@ -98,9 +108,11 @@ private static Optional<Close> birthCovering(@Nullable Site site, Need.Part part
         .stream()
         .findFirst()
         .map(
-            item -> { long through = ByteBuffer.wrap(item.key()).getLong(prefix.length) ^ Long.MIN_VALUE;
-var in = new In(item.value());
-return new Close(new Mark(through, in.natural()), in.list(In::text)); });
+            item -> {
+              long through = ByteBuffer.wrap(item.key()).getLong(prefix.length) ^ Long.MIN_VALUE;
+              var in = new In(item.value());
+              return new Close(new Mark(through, in.natural()), in.list(In::text));
+            });
   }
 
   private static Out prefixOf(String depot, int stream) {

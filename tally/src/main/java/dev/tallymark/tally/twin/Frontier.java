@@ -1,7 +1,6 @@
 package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Host;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,10 +10,8 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -60,7 +58,9 @@ final class Notary {
   long progress(long program, long evaluated) {
     // Not what is reported: each held answer would hand its limit on to the next, for ever.
     reached.merge(program, evaluated, Math::max);
-    return held.get(program) instanceof List<Held> waiting ? Math.min(evaluated, waiting.getFirst().progress) : evaluated;
+    return held.get(program) instanceof List<Held> waiting
+        ? Math.min(evaluated, waiting.getFirst().progress)
+        : evaluated;
   }
 
   void forget(long program) {
@@ -106,7 +106,10 @@ final class Notary {
       names.forEach(depot -> show(depot, part.stream(), part.through()));
       return;
     }
-    if (rosterSize != frontier.roster().size()) { rosterSize = frontier.roster().size(); shownForAll.clear(); }
+    if (rosterSize != frontier.roster().size()) {
+      rosterSize = frontier.roster().size();
+      shownForAll.clear();
+    }
     if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
       long least = Time.FOR_EVER;
       for (String depot : frontier.roster().names()) {
