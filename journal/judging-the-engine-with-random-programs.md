@@ -46,8 +46,13 @@ generator after the second, so old seeds need not replay. A case counts if it wa
 | 1 to 3 shards, long histories | 100,000 to 101,999 | 1,860 | 0 |
 | one process, long histories | 110,000 to 112,999 | 2,733 | 0 |
 | known needs, one process and 2 shards | 0 to 4,999 | 10,000 | 0 |
+| one process, after the last fix | 210,000 to 215,999 | 5,665 | 0 |
+| 1 to 3 shards, after the last fix | 200,000 to 203,999 | 3,778 | 0 |
 
 Of long histories, 3% were left out because a cross product made them too large for the evaluator.
+
+Of the 154 cases that Soufflé's `tests/evaluation` lists, `bin/souffle-suite` passes 112 and skips 42,
+each for a feature that the language leaves out by name. At first 109 gave the right tuples.
 
 ## What was found
 
