@@ -61,6 +61,13 @@ final class Nemesis {
     }
   }
 
+  /** Chance alone too seldom keeps the news of a depot from a twin. */
+  void ambushNewDepot() {
+    if (!healed && !strikes.isEmpty() && dice.percent(50)) {
+      strike(Strike.STALE_CATALOG, any());
+    }
+  }
+
   void heal() {
     healed = true;
     network.heal();

@@ -83,12 +83,13 @@ public final class Simulation {
     Residency.watch(cluster);
     cluster.machines().forEach(machine -> world.after(dice.upToOneOf(0, 300), machine::start));
     cluster.depots().values().forEach(this::open);
-    IntStream.range(0, shape.newcomers())
-        .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i)));
+
     IntStream.range(0, shape.programs())
         .forEach(i -> addProgram("p" + i, i > 0 && dice.percent(40)));
     var losses = new Losses(cluster, depot -> requireNonNull(scanners.get(depot.name())));
     var nemesis = new Nemesis(cluster, dice.split(), shape, losses, this::tell);
+    IntStream.range(0, shape.newcomers())
+        .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i), nemesis));
     world.run(shape.millis());
     seen.put(
         "answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
@@ -108,15 +109,18 @@ public final class Simulation {
     scripts.add(new Script(world, dice.split(), shape, workload, scanner));
   }
 
-  private void addDepot(String depot) {
+  private void addDepot(String depot, Nemesis nemesis) {
+    long at = dice.between(0, shape.millis() * 2 / 3);
+    world.after(at, nemesis::ambushNewDepot);
     List<String> nodes = SmallFleet.nodes(depot, shape.spares());
     operator.after(
-        dice.between(0, shape.millis() * 2 / 3),
+        at,
         new Change.AddSite(depot, nodes, "hash of " + depot),
         _ -> {
           tell(depot + " is added");
           DepotRecord record = cluster.addSite(depot, nodes);
-          record.machines().forEach(Machine::start);
+          long delay = dice.upToOneOf(0, shape.millis() / 3);
+          record.machines().forEach(machine -> world.after(delay, machine::start));
           open(record);
         });
   }

@@ -1,0 +1,49 @@
+# What the simulator found
+
+## How it judges
+The final model depends on the run: which facts were late, and when a depot joined. The first plan was to script a lawful
+history, so that the model is known beforehand and each answer is judged as it comes. That rules out late facts, wall clocks and
+joins, which is where the risk is. So scanners run free, the truth is what the depots committed (held against what was sent and
+acknowledged), and the model is worked out at the end. Only needs and evidence are judged at once. Since a seed replays, judging late loses nothing.
+
+Compiling each program at each node was 68% of the time (JFR, 400 seeds). Nodes on one thread now share their last few plans.
+
+## Bugs
+Seeds name runs on the commit of the day, and move when the code does.
+
+| seed | what broke | cause |
+| --- | --- | --- |
+| 1705 | a spare never served, or copied, again | A replica recruited it and then went back to its owner without a word. The spare now asks |
+| 591 | a seal's evidence lacked a depot | The twin knew the newcomer from its sponsor's log; the node that answered went by its older catalog. Twins now name depots ahead of their closes |
+| 1380 | an accepted program threw at every node | Candidates were to be ordered by a value equal to the aggregate that they waited for |
+| 2492, 2417 | answers were missing | A count nested in an aggregate with a witness lost its variables. The one-process tests found it at the same time |
+| 299, 985, 4157, 6473 | the oracle disagreed, or gave up | `_` beside a nested aggregate (first two, settled with the one-process tests), and two ways of mistaking a witness |
+
+The catalog's own fault test found two more; see `a-voter-rejoins-at-every-start.md`.
+No seed showed a lost fact, or an answer that came early.
+
+## Checks of mine that were wrong
+- *An answer whose need was met must already have come.* Not if its tick did not exist yet: a depot that has left is closed for ever, but ticks stop at the greatest finite close.
+- *An answer that comes after `progress` must not hold in every continuation of the facts so far.* A row can have one derivation that is sure but waits, and
+  another that streams from a later fact (seed 3950). Now the oracle, and one engine given those facts and closes, must both have the row.
+
+## Can it fail?
+Each bug was put by hand into a copy of one or two classes.
+
+| bug | seeds that failed | mostly by |
+| --- | --- | --- |
+| commit on the replica's `held`, not its `durable` | 94 of 100 | durable on two disks |
+| a seal takes effect without its count | 12 of 100 | the node's own check on progress |
+| flows always have the same name | 84 of 100 | never serves again |
+| a place in an outbox outlives the twin's restart | 38 of 100 | the node's own check |
+| progress of the fastest shard, with the node's check off | 13 of 100 | progress is honest |
+| a cursor's position is used at any node | 5 of 100 | every answer comes |
+| answers are not deduplicated | 72 of 100 | twice on one connection |
+| counts in evidence are capped at 3 | 49 of 100 | counts are exact |
+| a raw fact is sent to a tally node | 95 of 100 | no private value leaves |
+| a voter trusts its disk | 1 of 100 | every call succeeds |
+| seals between shards are ignored | 162 of 600 | every answer comes |
+| two twins' cuts are merged | 1 of 600 | the node's own check on progress |
+| the news of a depot in a log is ignored | 3 of 600 (1, before new depots were ambushed) | the node's own check on progress |
+
+The rare ones say where the simulator is weak: the 400 seeds of the tests may miss them, and it takes a campaign.
