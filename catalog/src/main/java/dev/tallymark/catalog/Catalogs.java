@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Starts a node's part of the catalog. See {@code docs/catalog.md}. */
 public final class Catalogs {
+  /** Versions leap by this when the voters have lost their log and go on from a copy. */
+  public static final long VERSION_LEAP = Ledger.LEAP;
+
   private static final int MAX_VOTERS = 3;
   private static final int DELTAS_KEPT = 1024;
 

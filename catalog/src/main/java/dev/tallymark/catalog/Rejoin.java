@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  */
 final class Rejoin {
 
+  private static final long TERMS_A_LEAP = 1 << 20;
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 800;
 
@@ -87,13 +88,24 @@ final class Rejoin {
     Runnable finish =
         () -> {
           running = true;
-          done.accept(image);
+          done.accept(image.last().index() == 0 ? startedAnew(image) : image);
         };
     if (anotherIsRunning) {
       finish.run();
     } else {
       survey.run(image.last().index() == 0 || Catalogs.voters(copy.genesis()).size() == 1, finish);
     }
+  }
+
+  /**
+   * A log that follows the loss of all disks outranks the old one, which a backup may bring back.
+   */
+  private Image startedAnew(Image blank) {
+    long leaps = copy.version() == 0 ? 0 : copy.version() / Ledger.LEAP + 1;
+    return new Image(
+        Math.max(blank.term(), Math.toIntExact(leaps * TERMS_A_LEAP)),
+        blank.snapshot(),
+        blank.entries());
   }
 
   private void askUntilHeard(long wait) {

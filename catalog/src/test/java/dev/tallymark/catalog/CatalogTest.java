@@ -118,6 +118,29 @@ class CatalogTest {
   }
 
   @Test
+  void aBackupFromBeforeTheLossOfAllDisksDoesNotOutrankTheNewLog() {
+    var cluster = new Cluster(11, 3, 1);
+    for (int i = 0; i < 4; i++) {
+      cluster.tallies.forEach(Machine::crash);
+      cluster.tallies.forEach(Machine::start);
+      cluster.commit(add("before " + i));
+    }
+    cluster.world.run(1_000);
+    Machine<Catalog> victim = cluster.tallies.getFirst();
+    FakeDisk.Copy backup = victim.disk().copy();
+    cluster.tallies.forEach(Machine::wipe);
+    cluster.tallies.forEach(Machine::start);
+    cluster.commit(add("after"));
+    victim.restore(backup);
+    cluster.tallies.forEach(Machine::crash);
+    cluster.tallies.forEach(Machine::start);
+    cluster.commit(add("last"));
+    assertThat(cluster.newest().version())
+        .as("one leap, and none since")
+        .isEqualTo(Ledger.LEAP + 6);
+  }
+
+  @Test
   void aNodeLearnsFromOneTallyNodeWithNoQuorum() {
     var cluster = new Cluster(5, 4, 1);
     cluster.commit(add("a"));

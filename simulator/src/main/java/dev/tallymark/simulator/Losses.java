@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.fleet.Fleet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,6 +29,8 @@ final class Losses {
 
   /** The version that only the depots' copies have, until the voters have gone on from it. */
   private OptionalLong salvaging = OptionalLong.empty();
+
+  private int totalLosses;
 
   Losses(Cluster cluster, Function<DepotRecord, Scanner> scanners) {
     this.cluster = cluster;
@@ -78,9 +81,21 @@ final class Losses {
                             == version);
     if (copied) {
       salvaging = OptionalLong.of(version);
+      totalLosses++;
       harm.run();
       behind.addAll(voters.size() > 1 ? voters : List.of());
     }
+  }
+
+  /** Its versions leap whenever the catalog falls back on a copy. */
+  void checkNothingElseWasLost() {
+    Violation.check(
+        salvages(cluster.newestFleet()) <= totalLosses,
+        "the catalog loses its log only with all its disks");
+  }
+
+  static long salvages(Fleet fleet) {
+    return fleet.version() / Catalogs.VERSION_LEAP;
   }
 
   private boolean isSalvaging() {

@@ -97,6 +97,7 @@ public final class Simulation {
     tell("healing");
     nemesis.heal();
     recover();
+    losses.checkNothingElseWasLost();
     closeAndAwaitProgress();
     tell("closing for ever");
     closeAll(Time.FOR_EVER);
@@ -325,7 +326,7 @@ public final class Simulation {
     seen.put(
         "twins replaced",
         cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
-    seen.put("catalogs salvaged", fleet.version() / 1_000_000);
+    seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world
         .fired()
