@@ -18,7 +18,7 @@ final class Slots {
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
 
-  /** A table stays half empty, for speed, until it is huge. A frugal one fills up much sooner. */
+  /** A table stays a third empty, for speed, until it is huge. A frugal one fills up much sooner. */
   Slots(boolean frugal) {
     this.frugal = frugal;
   }
@@ -71,7 +71,7 @@ final class Slots {
     slots[position] = (long) hash << 32 | Integer.toUnsignedLong(value);
     size++;
     boolean tight = isTight();
-    if (size > (tight ? slots.length / 5 * 4 : slots.length / 2)) {
+    if (size > (tight ? slots.length / 5 * 4 : slots.length / 3 * 2)) {
       resize(tight ? slots.length + slots.length / 2 : 2 * slots.length);
     }
   }
@@ -100,7 +100,7 @@ final class Slots {
 
   /** What the entries take at the usual load. */
   long bytes() {
-    return (frugal ? 12L : 22L) * size;
+    return (frugal ? 12L : 17L) * size;
   }
 
   private boolean isTight() {
