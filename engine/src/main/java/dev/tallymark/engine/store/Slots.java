@@ -18,7 +18,9 @@ final class Slots {
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
 
-  /** A table stays a third empty, for speed, until it is huge. A frugal one fills up much sooner. */
+  /**
+   * A table stays a third empty, for speed, until it is huge. A frugal one fills up much sooner.
+   */
   Slots(boolean frugal) {
     this.frugal = frugal;
   }
