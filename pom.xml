@@ -199,6 +199,13 @@
 
   <profiles>
     <profile>
+      <!-- -Pflink: the comparison that bin/versus-flink runs. Nothing depends on it. -->
+      <id>flink</id>
+      <modules>
+        <module>flink</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- -Dquick: only what it takes to run. -->
       <id>quick</id>
       <activation>

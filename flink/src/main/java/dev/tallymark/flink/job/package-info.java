@@ -1,0 +1,2 @@
+/** What runs inside Flink. */
+package dev.tallymark.flink.job;
