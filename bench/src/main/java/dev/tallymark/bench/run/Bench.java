@@ -1,5 +1,7 @@
 package dev.tallymark.bench.run;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.bench.traffic.Traffic;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -18,7 +21,7 @@ import java.util.stream.Stream;
 /** One run, against a fleet that is up, has a manual clock, and has never been given a fact. */
 public final class Bench {
   private static final int DEPOT_CONNECTIONS = 8;
-  private static final long DRAIN = 120 * Timetable.SECOND;
+  static final long DRAIN = 120 * Timetable.SECOND;
 
   private final Settings settings;
   private final Cluster cluster;
@@ -45,6 +48,7 @@ public final class Bench {
     Run run;
     Future<Meter> first;
     Future<Meter> last;
+    Optional<Recovery> recovery = Optional.empty();
     try (ledger;
         var beside = Executors.newCachedThreadPool()) {
       Http control = thread(1);
@@ -55,18 +59,33 @@ public final class Bench {
       run = new Run(settings, cluster, timetable, pauses, ledger, totals);
       first = beside.submit(() -> meter(control, timetable.measuredFrom()));
       last = beside.submit(() -> meter(control, timetable.measuredUntil() - 2 * Timetable.SECOND));
-      List<Future<Incident>> incidents = run.play(traffic, gateways(run), beside);
+      Map<String, Gateway> gateways = gateways(run);
+      var uplinks = new LinkedHashMap<String, Uplink>(gateways);
+      Optional<Future<Recovery>> recovering = Optional.empty();
+      if (settings.outage().isPresent()) {
+        Outage outage = settings.outage().get();
+        var backlog = new Backlog(requireNonNull(gateways.get(outage.depot())), outage, run);
+        uplinks.put(outage.depot(), backlog);
+        var watch = new OutageWatch(outage, run, control, () -> progress(listeners));
+        recovering =
+            Optional.of(beside.submit(() -> watch.follow(beside.submit(backlog::release))));
+      }
+      List<Future<Incident>> incidents = run.play(traffic, uplinks, beside);
       drain(listeners, timetable.through(timetable.lastClose()));
       for (Future<Incident> incident : incidents) {
         incident.get();
       }
+      if (recovering.isPresent()) {
+        recovery = Optional.of(recovering.get().get());
+      }
       threads.forEach(Http::close);
     }
     return run.report(
-        workloads,
-        coordination,
-        last.get().since(first.get(), node -> node.depot().isPresent()),
-        last.get().since(first.get(), node -> node.depot().isEmpty()));
+            workloads,
+            coordination,
+            last.get().since(first.get(), node -> node.depot().isPresent()),
+            last.get().since(first.get(), node -> node.depot().isEmpty()))
+        .with(recovery);
   }
 
   private Http thread(int connections) {
@@ -106,10 +125,10 @@ public final class Bench {
     return listeners;
   }
 
-  private Map<String, Uplink> gateways(Run run) {
+  private Map<String, Gateway> gateways(Run run) {
     int count = settings.senders();
     List<Http> senders = Stream.generate(() -> thread(DEPOT_CONNECTIONS)).limit(count).toList();
-    var gateways = new LinkedHashMap<String, Uplink>();
+    var gateways = new LinkedHashMap<String, Gateway>();
     cluster
         .sites()
         .forEach(
@@ -124,15 +143,21 @@ public final class Bench {
     return Meter.read(http, cluster);
   }
 
+  /** How far every program has said that there is nothing more, at one node at least. */
+  private static long progress(Map<String, List<Listener>> listeners) {
+    return listeners.values().stream()
+        .mapToLong(
+            ofProgram -> ofProgram.stream().mapToLong(Listener::progress).max().orElseThrow())
+        .min()
+        .orElseThrow();
+  }
+
   /** Waits until each program has said that there is nothing more, at one node at least. */
   private void drain(Map<String, List<Listener>> listeners, long through)
       throws InterruptedException {
     long deadline = Timetable.now() + DRAIN;
     while (Timetable.now() < deadline
-        && (totals.open().sum() > 0
-            || !listeners.values().stream()
-                .allMatch(
-                    ofProgram -> ofProgram.stream().anyMatch(one -> one.progress() >= through)))) {
+        && (totals.open().sum() > 0 || progress(listeners) < through)) {
       Thread.sleep(50);
     }
     listeners.values().forEach(ofProgram -> ofProgram.forEach(Listener::stop));

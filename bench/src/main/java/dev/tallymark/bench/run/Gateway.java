@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,7 @@ final class Gateway implements Uplink {
   private final Totals totals;
   private final PriorityQueue<Long> earliestUnacked = new PriorityQueue<>();
   private final ArrayDeque<Long> closes = new ArrayDeque<>();
+  private final AtomicInteger unacked = new AtomicInteger();
   private int member;
 
   Gateway(Http http, List<Cluster.Node> members, Run run) {
@@ -33,8 +35,14 @@ final class Gateway implements Uplink {
     totals = run.totals();
   }
 
+  /** How many batches are under way. */
+  int unacked() {
+    return unacked.get();
+  }
+
   @Override
   public void upload(Batch batch) {
+    unacked.incrementAndGet();
     totals.open().increment();
     http.run(
         () -> {
@@ -48,6 +56,7 @@ final class Gateway implements Uplink {
               batch.facts(),
               () -> {
                 earliestUnacked.remove(earliest);
+                unacked.decrementAndGet();
                 totals.open().decrement();
                 sendCloses();
               });

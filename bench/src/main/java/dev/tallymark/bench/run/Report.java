@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,7 +22,13 @@ public record Report(
     Map<String, Outcome> programs,
     Map<String, Wait> byNeed,
     Cost depotNodes,
-    Cost tallyNodes) {
+    Cost tallyNodes,
+    Optional<Recovery> recovery) {
+
+  Report with(Optional<Recovery> afterOutage) {
+    return new Report(
+        settings, tallies, shards, ingest, programs, byNeed, depotNodes, tallyNodes, afterOutage);
+  }
 
   public record Spread(long count, double p50Ms, double p99Ms, double maxMs) {
     String text() {
@@ -32,7 +39,7 @@ public record Report(
   }
 
   /**
-   * @param unpaused the answers that needed no paused depot
+   * @param unpaused the answers that needed no paused depot, nor ever the one with the outage
    * @param pastFloor the others, counted from when their depots could first have closed
    */
   public record Wait(Spread all, Spread unpaused, Spread pastFloor) {}
@@ -137,6 +144,7 @@ public record Report(
     lines.add(
         "depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
     lines.add("tally: " + tallyNodes.text());
+    recovery.ifPresent(outage -> lines.add(outage.text()));
     programs.forEach(
         (name, outcome) -> {
           if (!outcome.verdict.isRight()) {

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -42,12 +43,13 @@ public record Run(
 
   /** Notes facts of one stream as held by a depot. The answers are judged by these alone. */
   public void acked(List<Cluster.Node> members, long due, List<Fact> facts) {
-    long floor = pauses.allAwake(members, due);
-    if (timetable.measures(due)) {
+    String depot = facts.getFirst().depot();
+    long floor = pauses.allAwake(members, timetable.reachable(depot, due));
+    if (timetable.measures(due) && !timetable.hasOutage(depot)) {
       totals.ack().add(Timetable.now() - due);
       totals.ackFromFloor().add(Timetable.now() - floor);
-      totals.measured().add(facts.size());
     }
+    totals.measured().add(timetable.measures(due) ? facts.size() : 0);
     totals.acked().add(facts.size());
     var lines = new StringBuilder();
     for (Fact fact : facts) {
@@ -108,7 +110,8 @@ public record Run(
         outcomes,
         summaries,
         depotNodes,
-        tallyNodes);
+        tallyNodes,
+        Optional.empty());
   }
 
   private Incident cause(Incident incident) throws InterruptedException, IOException {

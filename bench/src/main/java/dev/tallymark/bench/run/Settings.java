@@ -1,7 +1,9 @@
 package dev.tallymark.bench.run;
 
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Profile;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What one run does.
@@ -21,7 +23,36 @@ public record Settings(
     List<String> programs,
     int attach,
     Pauses.Mode pauses,
-    List<Incident> incidents) {
+    List<Incident> incidents,
+    Hot hot,
+    Optional<Outage> outage) {
+
+  /** With no hot key and no outage. */
+  public Settings(
+      long seed,
+      int depots,
+      long rate,
+      long speed,
+      int warmupSeconds,
+      int seconds,
+      List<String> programs,
+      int attach,
+      Pauses.Mode pauses,
+      List<Incident> incidents) {
+    this(
+        seed,
+        depots,
+        rate,
+        speed,
+        warmupSeconds,
+        seconds,
+        programs,
+        attach,
+        pauses,
+        incidents,
+        Hot.NONE,
+        Optional.empty());
+  }
 
   /** How many threads send for the depots. */
   public int senders() {
@@ -30,6 +61,6 @@ public record Settings(
   }
 
   public Profile profile() {
-    return Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat();
+    return Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat().with(hot);
   }
 }

@@ -49,6 +49,38 @@ public final class Timetable {
     return moment >= measuredFrom() && moment < measuredUntil();
   }
 
+  /** Whether this is the depot that has the outage. */
+  boolean hasOutage(String depot) {
+    return settings.outage().filter(outage -> outage.depot().equals(depot)).isPresent();
+  }
+
+  long startOf(Outage outage) {
+    return measuredFrom() + outage.second() * SECOND;
+  }
+
+  /** Off the millisecond, so that nothing else is due at this moment. */
+  long endOf(Outage outage) {
+    return startOf(outage) + outage.lasting() * SECOND + 1;
+  }
+
+  boolean endsOutage(long moment) {
+    return settings.outage().filter(outage -> moment == endOf(outage)).isPresent();
+  }
+
+  /** The first moment, from this one on, at which a depot's scanners can reach it. */
+  long reachable(String depot, long moment) {
+    return settings
+        .outage()
+        .filter(outage -> hasOutage(depot) && moment >= startOf(outage))
+        .map(outage -> Math.max(moment, endOf(outage)))
+        .orElse(moment);
+  }
+
+  /** The last close that was due at a moment. */
+  long closeDueBy(long moment) {
+    return Math.min(lastClose(), Math.floorDiv(moment - start, SECOND));
+  }
+
   /** The first close that is above every fact. */
   public long lastClose() {
     return closeFor(eventTime(measuredUntil()));

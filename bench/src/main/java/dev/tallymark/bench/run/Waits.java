@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * How long answers took: from when the close that one needs was due, or for a monotone one its last
@@ -18,6 +19,7 @@ final class Waits {
   private final Pauses pauses;
   private final SortedMap<String, List<Cluster.Node>> sites;
   private final Map<Floor, Long> floors = new HashMap<>();
+  private final Map<String, Boolean> needsOutage = new HashMap<>();
   private final Latency all = new Latency();
   private final Latency unpaused = new Latency();
   private final Latency pastFloor = new Latency();
@@ -41,8 +43,13 @@ final class Waits {
           answer.depots().isEmpty()
               ? due
               : floors.computeIfAbsent(new Floor(due, answer.depots()), this::floorOf);
+      boolean hindered =
+          floor != due
+              || timetable.endsOutage(due)
+              || needsOutage.computeIfAbsent(
+                  answer.depots(), depots -> named(depots).anyMatch(timetable::hasOutage));
       all.add(arrival - due);
-      (floor == due ? unpaused : pastFloor).add(arrival - floor);
+      (hindered ? pastFloor : unpaused).add(arrival - floor);
     }
   }
 
@@ -57,11 +64,17 @@ final class Waits {
 
   /** When the depots that are needed could first have closed. */
   private long floorOf(Floor floor) {
-    List<String> named = List.of(floor.depots.split(",", -1));
-    return (named.contains("all") ? sites.keySet() : named)
-        .stream()
-            .mapToLong(depot -> pauses.allAwake(requireNonNull(sites.get(depot)), floor.due))
-            .max()
-            .orElseThrow();
+    return named(floor.depots)
+        .mapToLong(
+            depot ->
+                pauses.allAwake(
+                    requireNonNull(sites.get(depot)), timetable.reachable(depot, floor.due)))
+        .max()
+        .orElseThrow();
+  }
+
+  private Stream<String> named(String depots) {
+    List<String> named = List.of(depots.split(",", -1));
+    return (named.contains("all") ? sites.keySet() : named).stream();
   }
 }

@@ -31,6 +31,10 @@ public record Workload(String name, String source, String query) {
 
   /** One of the examples under {@code home}, or one of the benchmark's own programs. */
   public static Workload named(String name, Path home) throws IOException {
+    Optional<Workload> steps = Steps.named(name);
+    if (steps.isPresent()) {
+      return steps.get();
+    }
     String query =
         resource(name + ".sql")
             .orElseThrow(

@@ -22,9 +22,15 @@ public final class Geography {
   private final List<Route> throughHub = new ArrayList<>();
   private final List<Route> direct = new ArrayList<>();
 
-  Geography(Dice dice, int size) {
+  /** Routes that scans name, but that no trailer drives. */
+  private final List<Route> nominal = new ArrayList<>();
+
+  Geography(Dice dice, int size, Hot hot) {
     depots = IntStream.range(0, size).mapToObj(i -> numbered("d", i)).toList();
     active = size < LEAST_DEPOTS_WITH_AN_IDLE_ONE ? size : size - Math.max(1, size / 20);
+    if (hot == Hot.ROUTE) {
+      nominal.add(new Route(Hot.ROUTE_NAME, depots.subList(0, active)));
+    }
     for (int i = 0; i < active; i++) {
       throughHub.add(new Route(numbered("r", 2 * i), stops(dice.at("hub").at(i), true)));
       direct.add(new Route(numbered("r", 2 * i + 1), stops(dice.at("direct").at(i), false)));
@@ -55,7 +61,8 @@ public final class Geography {
     statics.put("region", depots.stream().map(depot -> List.of(depot, regionOf(depot))).toList());
     statics.put(
         "route_stop",
-        Stream.concat(throughHub.stream(), direct.stream())
+        Stream.of(throughHub, direct, nominal)
+            .flatMap(List::stream)
             .flatMap(route -> route.stops().stream().map(stop -> List.of(route.name(), stop)))
             .distinct()
             .toList());

@@ -18,7 +18,8 @@ public record Profile(
     long start,
     long disorder,
     double lateShare,
-    boolean waves) {
+    boolean waves,
+    Hot hot) {
 
   public Profile {
     if (depots < 1 || factsPerHour < 1 || disorder < 0 || lateShare < 0 || lateShare > 1) {
@@ -30,24 +31,28 @@ public record Profile(
   /** From time 0, with waves, five minutes of disorder and one late upload in 500. */
   public static Profile of(long seed, int depots, long factsPerHour) {
     return new Profile(
-        seed, depots, factsPerHour, 0, Duration.ofMinutes(5).toMillis(), 0.002, true);
+        seed, depots, factsPerHour, 0, Duration.ofMinutes(5).toMillis(), 0.002, true, Hot.NONE);
   }
 
   public Profile startingAt(long time) {
-    return new Profile(seed, depots, factsPerHour, time, disorder, lateShare, waves);
+    return new Profile(seed, depots, factsPerHour, time, disorder, lateShare, waves, hot);
   }
 
   public Profile withDisorder(long millis) {
-    return new Profile(seed, depots, factsPerHour, start, millis, lateShare, waves);
+    return new Profile(seed, depots, factsPerHour, start, millis, lateShare, waves, hot);
   }
 
   public Profile withLateShare(double share) {
-    return new Profile(seed, depots, factsPerHour, start, disorder, share, waves);
+    return new Profile(seed, depots, factsPerHour, start, disorder, share, waves, hot);
+  }
+
+  public Profile with(Hot key) {
+    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, waves, key);
   }
 
   /** The same rate at every hour, as a benchmark at a stated load wants it. */
   public Profile flat() {
-    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, false);
+    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, false, hot);
   }
 
   /** How far a depot may close once it has all uploads up to a time, refusing only late ones. */

@@ -42,7 +42,7 @@ public final class Traffic {
   public Traffic(Profile profile) {
     this.profile = profile;
     dice = new Dice(profile.seed()).at("traffic");
-    geography = new Geography(dice.at("geography"), profile.depots());
+    geography = new Geography(dice.at("geography"), profile.depots(), profile.hot());
     labels = new Labels(dice.at("labels"));
     handling = Math.min(profile.disorder() / 2, LONGEST_HANDLING);
 
@@ -134,6 +134,7 @@ public final class Traffic {
         Handling.facts(
             labels, due.journey(), due.step(), due.bag(), due.until() - handling, due.until());
     facts.removeIf(fact -> fact.at() < profile.start());
+    facts.replaceAll(profile.hot()::apply);
     return facts.isEmpty()
         ? null
         : new Upload(due.journey().depot(due.step()), due.time(), due.late(), facts);

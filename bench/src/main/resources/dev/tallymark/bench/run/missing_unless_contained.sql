@@ -1,8 +1,8 @@
 WITH RECURSIVE
   unseen AS (
-    SELECT DISTINCT parcel, t FROM scan s
-    WHERE status <> 'delivered'
-      AND NOT EXISTS (FROM scan u WHERE u.parcel = s.parcel AND u.t > s.t AND u.t <= s.t + 86400000)),
+    SELECT DISTINCT parcel, t FROM scan
+    QUALIFY status <> 'delivered'
+      AND 0 = count(*) OVER (PARTITION BY parcel ORDER BY t RANGE BETWEEN 1 FOLLOWING AND 86400000 FOLLOWING)),
   inside(item, container, first, linked) AS (
     SELECT item, container, t, t FROM packed WHERE item IN (SELECT parcel FROM unseen)
     UNION

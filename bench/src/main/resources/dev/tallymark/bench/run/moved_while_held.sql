@@ -1,4 +1,9 @@
-SELECT DISTINCT s.parcel, s.depot, s.t, s.t - 1 AS need
-FROM scan s JOIN customs h ON h.parcel = s.parcel
-WHERE s.status = 'depart' AND h.action = 'hold' AND h.t < s.t
-  AND NOT EXISTS (FROM customs r WHERE r.parcel = s.parcel AND r.action = 'release' AND h.t < r.t AND r.t < s.t)
+-- The last hold before the scan decides: it is in force unless a release lies strictly between.
+SELECT DISTINCT parcel, depot, t, t - 1 AS need
+FROM (
+  SELECT parcel, depot, t, status AS what FROM scan WHERE status = 'depart' AND parcel IN (SELECT parcel FROM customs)
+  UNION ALL
+  SELECT parcel, depot, t, action FROM customs)
+WINDOW earlier AS (PARTITION BY parcel ORDER BY t RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+QUALIFY what = 'depart'
+  AND max(t) FILTER (what = 'hold') OVER earlier >= coalesce(max(t) FILTER (what = 'release') OVER earlier, -1)

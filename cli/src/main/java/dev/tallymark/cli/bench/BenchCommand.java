@@ -3,10 +3,12 @@ package dev.tallymark.cli.bench;
 import dev.tallymark.bench.run.Bench;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.bench.run.Incident;
+import dev.tallymark.bench.run.Outage;
 import dev.tallymark.bench.run.Pauses;
 import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.Settings;
 import dev.tallymark.bench.run.Workload;
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.TrafficFiles;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -60,7 +63,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--programs",
       split = ",",
-      description = "Programs by name, or `all` for Northgate's eleven.")
+      description =
+          "Programs by name, or `all` for Northgate's eleven. There are also steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
   private List<String> programs = List.of("all");
 
   @Option(
@@ -78,6 +82,15 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Such as kill:t0@20+5 or pause:d003-a@10+2: the node, the measured second, and for how long.")
   private List<String> incidents = List.of();
+
+  @Option(names = "--hot", description = "Puts a tenth of all facts on one `parcel` or `route`.")
+  private String hot = "none";
+
+  @Option(
+      names = "--outage",
+      description =
+          "Such as d007@10+180: the depot whose scanners cannot reach it, from which measured second, and for how long.")
+  private @Nullable String outage;
 
   @Option(names = "--seed", description = "Chooses the traffic (default: a new one).")
   private @Nullable Long seed;
@@ -181,7 +194,9 @@ public final class BenchCommand implements Callable<Integer> {
             .toList(),
         attach,
         Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
-        incidents.stream().map(Incident::parse).toList());
+        incidents.stream().map(Incident::parse).toList(),
+        Hot.valueOf(hot.toUpperCase(Locale.ROOT)),
+        Optional.ofNullable(outage).map(text -> Outage.parse(text, depots, seconds)));
   }
 
   private static Path writeStatics(Path directory, Settings settings) throws IOException {
