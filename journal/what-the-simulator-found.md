@@ -21,7 +21,7 @@ Seeds name runs on the commit of the day, and move when the code does.
 | 299, 985, 4157, 6473 | the oracle disagreed, or gave up | `_` beside a nested aggregate (first two, settled with the one-process tests), and two ways of mistaking a witness |
 
 The catalog's own fault test found two more; see `a-voter-rejoins-at-every-start.md`.
-No seed showed a lost fact, or an answer that came early.
+No seed showed a lost fact, or an answer that came before its closes.
 
 ## Checks of mine that were wrong
 - *An answer whose need was met must already have come.* Not if its tick did not exist yet: a depot that has left is closed for ever, but ticks stop at the greatest finite close.
@@ -48,3 +48,18 @@ Each bug was put by hand into a copy of one or two classes.
 | the news of a depot in a log is ignored | 3 of 600 (1, before new depots were ambushed) | the node's own check on progress |
 
 The rare ones say where the simulator is weak: the 400 seeds of the tests may miss them, and it takes a campaign.
+
+## Campaigns
+All are `bin/tallymark simulate`, on a machine that was busy with other work. A seed took about 0.15 s of CPU, and one of 1,000 depots about 60 s.
+
+| commit | arguments | failed |
+| --- | --- | --- |
+| 3675204 | `--seeds 12000` | 1 (6473, above) |
+| 3675204 | `--seeds 4 --depots 1000` | 0, but few nodes were struck |
+| 53b1dd2 | `--seed 12000 --seeds 14000` | 2 (16760, above, and 24050 for the same reason) |
+| b3b2c74 | `--seed 26000 --seeds 7000` | 0 |
+
+The last covered 104 hours of virtual time and 115 million messages, with 51,626 crashes, 148,549 power cuts, 111,822 faults
+during recovery, 43,972 empty and 8,712 old disks, 7,467 corrupt blocks, 29,662 writes to a full disk, 12,214 pauses and 14,711 clock jumps.
+In it 4,341 pairs changed, 1,776 twins moved, 5,228 depots joined, and the catalog was salvaged 2,399 times.
+The campaign of 100,000 seeds is still to be run.
