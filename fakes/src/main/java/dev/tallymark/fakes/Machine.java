@@ -82,9 +82,15 @@ public final class Machine<T> {
       var incarnation = new Incarnation();
       running = incarnation;
       starts++;
-      var host = new Host(name, incarnation, random.split(), incarnation, disk.open(incarnation));
+      Host host = hostOf(incarnation, disk.open(incarnation));
       incarnation.run(() -> incarnation.node = boot.apply(host));
     }
+  }
+
+  /** The world has one thread, so a node's further state machines take turns with its first. */
+  private Host hostOf(Incarnation incarnation, Disk opened) {
+    return new Host(
+        name, incarnation, random.split(), incarnation, opened, _ -> hostOf(incarnation, opened));
   }
 
   /** Ends the process. What it wrote stays, though it is no more durable than it was. */

@@ -16,9 +16,9 @@ import java.util.function.Consumer;
 
 /** Asks a twin of each shard who holds a program back, and answers such questions. */
 final class Inquiries {
-  /** What a twin on this node says, if there is one that knows the program. */
+  /** Asks a twin on this node, which replies only if it is there and knows the program. */
   interface Twins {
-    Optional<List<Tally.Waiting>> waiting(int shard, long program);
+    void ask(int shard, long program, Consumer<List<Tally.Waiting>> reply);
   }
 
   private record Inquiry(
@@ -76,20 +76,17 @@ final class Inquiries {
     long name = in.fixed();
     int shard = in.index();
     if (in.flag()) {
-      twins
-          .waiting(shard, in.natural())
-          .ifPresent(
-              waiting -> {
-                var reply = new Out().fixed(name).natural(shard).flag(false);
-                reply.list(
-                    waiting,
-                    (w, out) ->
-                        out.text(w.depot())
-                            .text(w.stream())
-                            .signed(w.through())
-                            .signed(w.needed()));
-                host.network().send(from, Topic.WAITING, reply.toBytes());
-              });
+      twins.ask(
+          shard,
+          in.natural(),
+          waiting -> {
+            var reply = new Out().fixed(name).natural(shard).flag(false);
+            reply.list(
+                waiting,
+                (w, out) ->
+                    out.text(w.depot()).text(w.stream()).signed(w.through()).signed(w.needed()));
+            host.network().send(from, Topic.WAITING, reply.toBytes());
+          });
     } else if (open.get(name) instanceof Inquiry inquiry) {
       inquiry.byShard.putIfAbsent(
           shard, in.list(_ -> new Tally.Waiting(in.text(), in.text(), in.signed(), in.signed())));

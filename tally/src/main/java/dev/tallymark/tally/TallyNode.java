@@ -13,22 +13,21 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.Answers;
-import dev.tallymark.tally.twin.Twin;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A tally node: the twins that the catalog places on it, and a copy of all answers. */
 public final class TallyNode implements Tally {
   private final Host host;
   private final Genesis genesis;
-  private final Map<Long, Planned> plans = new HashMap<>();
-  private final Map<Integer, Twin> twins = new TreeMap<>();
+  private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
+  private final List<ShardThread> shards;
   private final Answers answers;
   private final Inquiries inquiries;
 
@@ -39,14 +38,13 @@ public final class TallyNode implements Tally {
     this.host = host;
     this.genesis = genesis;
     answers = new Answers(host, genesis, catalog.current(), this::planOf);
-    inquiries =
-        new Inquiries(
-            host,
-            catalog,
-            (shard, program) ->
-                Optional.ofNullable(twins.get(shard)).flatMap(twin -> twin.waiting(program)));
+    shards =
+        IntStream.range(0, genesis.fleet().shards().size())
+            .mapToObj(shard -> new ShardThread(host, shard, genesis, this::planOf))
+            .toList();
+    inquiries = new Inquiries(host, catalog, this::askTwin);
     new Understudy(host, catalog, answers);
-    placeTwins(catalog.current());
+    shards.forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     catalog.refresh(_ -> versionAtStart = OptionalLong.of(catalog.current().version()));
     host.network().listen(Topic.FLOW, this::receiveForward);
@@ -87,20 +85,16 @@ public final class TallyNode implements Tally {
   private void follow(Fleet fleet) {
     plans.keySet().removeIf(fleet::hasRemoved);
     answers.follow(fleet);
-    placeTwins(fleet);
+    shards.forEach(shard -> shard.follow(fleet));
   }
 
-  private void placeTwins(Fleet fleet) {
-    for (int shard = 0; shard < fleet.shards().size(); shard++) {
-      if (!fleet.shards().get(shard).contains(host.name())) {
-        Optional.ofNullable(twins.remove(shard)).ifPresent(Twin::stop);
-        Twin.erase(host.disk(), shard);
-      } else if (twins.get(shard) instanceof Twin twin) {
-        twin.follow(fleet);
-      } else {
-        twins.put(shard, new Twin(host, shard, genesis, fleet, this::planOf));
-      }
-    }
+  private void askTwin(int shard, long program, Consumer<List<Waiting>> reply) {
+    shards
+        .get(shard)
+        .hand(
+            twin ->
+                twin.waiting(program)
+                    .ifPresent(waiting -> host.clock().after(0, () -> reply.accept(waiting))));
   }
 
   private Planned planOf(Deployment program) {
@@ -112,16 +106,14 @@ public final class TallyNode implements Tally {
     Route route = Route.read(in);
     if (route.to() == Route.ANSWERS) {
       answers.receive(route.from(), from, Forward.read(in));
-    } else if (twins.get(route.to()) instanceof Twin twin) {
-      twin.receive(route.from(), from, Forward.read(in));
+    } else {
+      shards.get(route.to()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
     }
   }
 
   private void receiveReply(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    if (twins.get(route.from()) instanceof Twin twin) {
-      twin.receive(route.to(), from, Reply.read(in));
-    }
+    shards.get(route.from()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 }

@@ -3,9 +3,13 @@ package dev.tallymark.server.host;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Network;
+import dev.tallymark.node.Threads;
 import dev.tallymark.node.Topic;
 import dev.tallymark.server.wire.Loop;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -104,19 +108,41 @@ public final class Supervisor<R> {
   }
 
   private void begin(Store store) {
-    var life = new Life(failure -> drop(store, failure), halt);
+    var sides = new ArrayList<SideThread>();
+    var life = new Life(failure -> drop(store, sides, failure), halt);
     var disk = new GroupCommitDisk(store, diskThread, task -> loop.execute(() -> life.enter(task)));
     mailbox = new Mailbox(sender, life);
-    var random = new SplittableRandom(new SecureRandom().nextLong());
-    var host = new Host(name, new LoopClock(loop, life), random, mailbox, disk);
+    var clock = new LoopClock(loop, life);
+    Network network = mailbox;
+    Threads threads =
+        purpose -> {
+          sides.add(new SideThread(purpose, clock, network));
+          SideThread side = sides.getLast();
+          return new Host(
+              name,
+              side,
+              freshRandom(),
+              side,
+              new GroupCommitDisk(store, diskThread, side),
+              SideThread::refuse);
+        };
+    var host = new Host(name, clock, freshRandom(), network, disk, threads);
     life.enter(() -> running = new Running<>(life, make.apply(host)));
   }
 
-  private void drop(Store store, Failure failure) {
+  private static SplittableRandom freshRandom() {
+    return new SplittableRandom(new SecureRandom().nextLong());
+  }
+
+  private void drop(Store store, List<SideThread> sides, Failure failure) {
     running = null;
     mailbox = null;
-    // On the disk's thread, so that it follows any sync that is still under way.
-    diskThread.execute(store::close);
+    // On the disk's thread, so that it follows any sync that a thread asked for before it ended.
+    diskThread.execute(
+        () -> {
+          sides.forEach(SideThread::end);
+          diskThread.execute(store::close);
+        });
     retry(failure);
   }
 

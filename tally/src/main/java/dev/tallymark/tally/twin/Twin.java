@@ -52,6 +52,7 @@ public final class Twin {
 
   private static final long HEARTBEAT_MILLIS = 1_000;
   private static final long CHECKPOINT_MILLIS = 10_000;
+  private static final long AFTER_CLOSES_MILLIS = 300;
 
   /** The time between checkpoints, as a multiple of the time that the last one took. */
   private static final long CHECKPOINT_REST = 50;
@@ -117,8 +118,7 @@ public final class Twin {
       notary.restore(saved.get());
     }
     programs = evaluations.ids();
-    // Twins that saved at the same moment would both be late at once.
-    checkpointDue = now() + host.random().nextLong(CHECKPOINT_MILLIS);
+    checkpointDue = nextCheckpoint(0);
     follow(fleet);
     heartbeat.within(HEARTBEAT_MILLIS);
   }
@@ -281,8 +281,23 @@ public final class Twin {
     // Nothing waits for this. It bounds what a power cut makes the twin do again.
     host.disk().sync(() -> {});
     unsaved = false;
-    checkpointDue = now() + Math.max(CHECKPOINT_MILLIS, CHECKPOINT_REST * (now() - start));
+    checkpointDue = nextCheckpoint(now() - start);
     LOG.debug("saved shard {} in {} ms", shard, now() - start);
+  }
+
+  /**
+   * Twins take turns, each covering for the other, and each starts when the closes of a second have
+   * passed. Periods are powers of two, so twins with different periods still never start together.
+   */
+  private long nextCheckpoint(long lastTook) {
+    long period =
+        CHECKPOINT_MILLIS
+            * Long.highestOneBit(Math.max(1, 2 * CHECKPOINT_REST * lastTook / CHECKPOINT_MILLIS));
+    long turnOfThisTwin =
+        fleet.shards().get(shard).indexOf(host.name()) == 0 ? 0 : CHECKPOINT_MILLIS / 2;
+    return now()
+        + period
+        - Math.floorMod(host.clock().wallMillis() - turnOfThisTwin - AFTER_CLOSES_MILLIS, period);
   }
 
   private In restoreEvaluations(Iterator<InputStream> sections) throws IOException {
