@@ -3,6 +3,9 @@ package dev.tallymark.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.LinkText;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -12,13 +15,20 @@ final class Residency {
 
   private Residency() {}
 
+  /** Compression must not hide a value from this check. */
+  private static byte[] expanded(Envelope message) {
+    return message.topic() == Topic.FLOW
+        ? LinkText.describe(Topic.FLOW, message.body()).getBytes(UTF_8)
+        : new byte[0];
+  }
+
   static void watch(Cluster cluster) {
     cluster
         .world()
         .network()
         .tap(
             message -> {
-              if (hasSecret(message.body())) {
+              if (hasSecret(message.body()) || hasSecret(expanded(message))) {
                 Optional<DepotRecord> site = cluster.depotOf(message.from());
                 Violation.check(
                     site.isPresent() && site.equals(cluster.depotOf(message.to())),

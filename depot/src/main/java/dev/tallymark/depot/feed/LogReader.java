@@ -11,6 +11,7 @@ import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Packer;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ final class LogReader implements Outlink.Cursor {
 
   @Override
   public void fill(Outflow flow, long now) {
-    var packer = new Packer(body -> flow.send(body, now));
+    var packer = new Packer(body -> flow.send(Squeeze.pack(body), now));
     Pace pace = Pace.decode(flow.terms());
     int entries = 0;
     Long position = programsAt.lowerKey(log.length());

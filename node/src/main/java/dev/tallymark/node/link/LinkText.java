@@ -38,7 +38,11 @@ public final class LinkText {
               "data "
                   + data.number()
                   + " "
-                  + Item.readAll(data.body()).stream().map(LinkText::describe).toList();
+                  + Item.readAll(
+                          route.from() == Route.DEPOT ? Squeeze.unpack(data.body()) : data.body())
+                      .stream()
+                      .map(LinkText::describe)
+                      .toList();
           case Forward.Seal seal ->
               "seal of "
                   + seal.count()

@@ -15,6 +15,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
@@ -271,7 +272,7 @@ final class Frontier {
 
     @Override
     public boolean take(byte[] body) {
-      receiver.take(Item.readAll(body));
+      receiver.take(Item.readAll(Squeeze.unpack(body)));
       return true;
     }
 

@@ -1,0 +1,64 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.node.Network;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+
+/**
+ * Compresses what leaves a depot. Several programs send the same parcels, times and names in one
+ * body, and a depot's line is the one that is paid for.
+ */
+public final class Squeeze {
+  /** Shorter bodies have too little in them that repeats. */
+  private static final int WORTHWHILE_BYTES = 128;
+
+  // Each holds native memory and is dear to make, and a thread uses one at a time.
+  private static final ThreadLocal<Deflater> DEFLATER =
+      ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
+  private static final ThreadLocal<Inflater> INFLATER =
+      ThreadLocal.withInitial(() -> new Inflater(true));
+
+  private Squeeze() {}
+
+  /** The length of the items, or 0 if they are not compressed; and then the rest. */
+  public static byte[] pack(byte[] items) {
+    if (items.length >= WORTHWHILE_BYTES) {
+      Deflater deflater = DEFLATER.get();
+      deflater.reset();
+      deflater.setInput(items);
+      deflater.finish();
+      byte[] shorter = new byte[items.length];
+      int length = deflater.deflate(shorter);
+      if (deflater.finished()) {
+        return new Out().natural(items.length).raw(shorter, 0, length).toBytes();
+      }
+    }
+    return new Out().natural(0).raw(items).toBytes();
+  }
+
+  public static byte[] unpack(byte[] body) {
+    var in = new In(body);
+    int length = in.index();
+    if (length == 0) {
+      return in.rest();
+    }
+    if (length > Network.MAX_BODY_BYTES) {
+      throw new In.Malformed("a body longer than any message");
+    }
+    Inflater inflater = INFLATER.get();
+    inflater.reset();
+    inflater.setInput(in.rest());
+    byte[] items = new byte[length];
+    try {
+      if (inflater.inflate(items) == length) {
+        return items;
+      }
+    } catch (DataFormatException _) {
+      // Reported below.
+    }
+    throw new In.Malformed("a body that does not expand to its length");
+  }
+}
