@@ -18,8 +18,8 @@ Reasoned about; only the last was built.
 The 38 mutants take 31 s on four threads of a busy machine.
 
 ## What it showed
-`-Dmutants.survey=true` runs the simulator's 400 seeds on every mutant. In the first survey it caught 29 of
-36, of which 23 by seed 13; the latest were at seeds 86 and 164. It missed seven, which scripted executions catch:
+`-Dmutants.survey=true` runs the simulator's 400 seeds on every mutant. In the first survey it caught 30 of
+37, of which 23 by seed 13; the latest were at seeds 86 and 164. It missed seven, which scripted executions catch:
 
 | mutant | why we think that the seeds miss it |
 | --- | --- |

@@ -38,7 +38,7 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
       var matches = Pattern.compile(regex).matcher(source).results().toList();
       if (matches.size() != 1) {
         throw new IllegalStateException(
-            "%s has `%s` %d times: bring mutants.txt up to date"
+            "%s has `%s` %d times: bring mutants.txt or squeezes.txt up to date"
                 .formatted(file, before, matches.size()));
       }
       return source.substring(0, matches.getFirst().start())
@@ -47,11 +47,11 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
     }
   }
 
-  static List<Mutant> all() throws IOException {
+  static List<Mutant> read(String resource) throws IOException {
     var mutants = new ArrayList<Mutant>();
     String file = "";
     for (String line :
-        Files.readAllLines(HOME.resolve("simulator/src/test/resources/mutants.txt"))) {
+        Files.readAllLines(HOME.resolve("simulator/src/test/resources/" + resource))) {
       String[] parts = line.split(" ", 2);
       String rest = parts.length > 1 ? parts[1] : "";
       switch (parts[0]) {
@@ -64,7 +64,7 @@ record Mutant(String name, List<Edit> edits, List<String> checks) {
           mutants.getLast().edits.add(new Edit(edit.file, edit.before, edit.after + " " + rest));
         }
         case "fails" -> mutants.getLast().checks.add(rest);
-        default -> throw new IllegalStateException("mutants.txt has a stray line: " + line);
+        default -> throw new IllegalStateException(resource + " has a stray line: " + line);
       }
     }
     return mutants;

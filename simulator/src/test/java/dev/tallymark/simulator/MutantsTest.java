@@ -41,7 +41,7 @@ class MutantsTest {
   @TestFactory
   List<DynamicTest> everyMutantIsCaught() throws IOException {
     var tests = new ArrayList<DynamicTest>();
-    for (Mutant mutant : Mutant.all()) {
+    for (Mutant mutant : Mutant.read("mutants.txt")) {
       if (mutant.name().matches(".*(" + ONLY + ").*")) {
         Future<List<String>> missed = POOL.submit(() -> checksThatMiss(mutant));
         tests.add(
@@ -59,7 +59,7 @@ class MutantsTest {
   /** Or else it might be the compiling and loading that the checks object to. */
   @Test
   void withEditsThatChangeNothingEveryCheckPasses() throws Exception {
-    List<Mutant> mutants = Mutant.all();
+    List<Mutant> mutants = Mutant.read("mutants.txt");
     List<Mutant.Edit> edits =
         mutants.stream()
             .flatMap(mutant -> mutant.edits().stream())

@@ -96,19 +96,23 @@ final class MutatedSystem extends ClassLoader {
    * The first seed that breaks a promise with these first words. A mere exception does not count.
    */
   Optional<String> simulate(int seeds, String promise) throws ReflectiveOperationException {
-    var run =
-        loadClass(Simulation.class.getName())
-            .getMethod("run", long.class, OptionalInt.class, Consumer.class);
-    Consumer<String> silence = _ -> {};
     for (long seed = 0; seed < seeds; seed++) {
-      Object report = run.invoke(null, seed, OptionalInt.empty(), silence);
-      var failure = (Optional<?>) report.getClass().getMethod("failure").invoke(report);
-      if (failure.orElse(null) instanceof AssertionError broken
+      if (failureOf(seed).orElse(null) instanceof AssertionError broken
           && String.valueOf(broken.getMessage()).startsWith(promise)) {
         return Optional.of("seed " + seed + ": " + broken.getMessage());
       }
     }
     return Optional.empty();
+  }
+
+  /** What one seed of the simulator threw. */
+  Optional<Throwable> failureOf(long seed) throws ReflectiveOperationException {
+    Consumer<String> silence = _ -> {};
+    Object report =
+        loadClass(Simulation.class.getName())
+            .getMethod("run", long.class, OptionalInt.class, Consumer.class)
+            .invoke(null, seed, OptionalInt.empty(), silence);
+    return ((Optional<?>) report.getClass().getMethod("failure").invoke(report)).map(Throwable.class::cast);
   }
 
   @Override
