@@ -15,7 +15,7 @@ Reasoned about; only the last was built.
   so a refactoring breaks the mutant loudly. Only a failed assertion counts as a catch, never an exception, and the
   same edits with nothing changed must pass. Modules before the mutated one are shared, and stay warm.
 
-The 38 mutants take 31 s on four threads of a busy machine.
+The first 38 mutants took 31 s on four threads of a busy machine.
 
 ## What it showed
 `-Dmutants.survey=true` runs the simulator's 400 seeds on every mutant. In the first survey it caught 30 of
@@ -42,6 +42,17 @@ Four of our own checks or mutants were at fault.
 
 Many mutants die of a production check, "no answer comes after the progress that covers it", before the
 judge sees them. That node halts, as it should.
+
+The judge of `progress` looked only at answers that came with a need within it, which leaves out just
+those whose other derivation needed less. It now looks at all, and the seeds still pass.
+
+## The same edits make limits tiny
+We planted a failing check in three branches: a twin holds a program back, limits a backfill, or gives
+other shards credit again. **The simulator's 400 seeds reached none of them**, since a depot there has tens of facts and work
+takes no time. `squeezes.txt` shrinks the constants, as FoundationDB's `BUGGIFY` does, but from outside the production code.
+Then the three were reached by seeds 5, 32 and 2, and the depot's checkpoint mutant died at seed 21. We
+expected bugs there and found none: 1,000 seeds of each of four squeezes passed
+(`-Dsqueezed.firstSeed=1000 -Dsqueezed.seeds=1000`). Losing seals on purpose still did not catch the two held-answer mutants that we tried.
 
 ## Two real bugs, from reading the code with these in mind
 Each was first shown by a test that failed, and is now a mutant.

@@ -97,9 +97,9 @@ final class Judge {
   }
 
   /** A subscriber that had been told of this progress got this answer for the first time. */
-  void cameAfter(long progress, Row row, Need need) {
-    if (progress != Time.NEVER
-        && need.parts().stream().allMatch(part -> part.through() <= progress)) {
+  void cameAfter(long progress, Row row) {
+    // Whatever need it came with: another derivation of it may have needed less.
+    if (progress != Time.NEVER) {
       overtaken.add(new Overtaken(row, progress));
     }
   }

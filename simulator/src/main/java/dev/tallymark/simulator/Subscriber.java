@@ -146,7 +146,7 @@ final class Subscriber {
           Judge.Row row = judge.answered(answer, tally);
           Violation.check(seen.add(row), "no answer comes twice on one connection", row);
           if (rows.add(row)) {
-            judge.cameAfter(progress, row, answer.need());
+            judge.cameAfter(progress, row);
           }
         }
         case Tally.Progress(long through, _) -> {

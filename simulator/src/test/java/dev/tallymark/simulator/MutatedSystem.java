@@ -112,7 +112,8 @@ final class MutatedSystem extends ClassLoader {
         loadClass(Simulation.class.getName())
             .getMethod("run", long.class, OptionalInt.class, Consumer.class)
             .invoke(null, seed, OptionalInt.empty(), silence);
-    return ((Optional<?>) report.getClass().getMethod("failure").invoke(report)).map(Throwable.class::cast);
+    return ((Optional<?>) report.getClass().getMethod("failure").invoke(report))
+        .map(Throwable.class::cast);
   }
 
   @Override
