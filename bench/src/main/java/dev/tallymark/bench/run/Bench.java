@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** One run, against a fleet that is up, has a manual clock, and has never been given a fact. */
 public final class Bench {
   private static final int DEPOT_CONNECTIONS = 8;
+  private static final long METER_LEAD = 7 * Timetable.SECOND / 2;
   static final long DRAIN = 120 * Timetable.SECOND;
 
   private final Settings settings;
@@ -57,8 +58,9 @@ public final class Bench {
       traffic.peek();
       var timetable = new Timetable(settings);
       run = new Run(settings, cluster, timetable, pauses, ledger, totals);
-      first = beside.submit(() -> meter(control, timetable.measuredFrom()));
-      last = beside.submit(() -> meter(control, timetable.measuredUntil() - 2 * Timetable.SECOND));
+      // A reading costs each node more than a close does, so neither falls in the measured time.
+      first = beside.submit(() -> meter(control, timetable.measuredFrom() - METER_LEAD));
+      last = beside.submit(() -> meter(control, timetable.measuredUntil()));
       Map<String, Gateway> gateways = gateways(run);
       var uplinks = new LinkedHashMap<String, Uplink>(gateways);
       Optional<Future<Recovery>> recovering = Optional.empty();

@@ -56,8 +56,8 @@ public record Settings(
 
   /** How many threads send for the depots. */
   public int senders() {
-    long wanted = Math.max(depots / 50, rate / 100_000);
-    return Math.clamp(wanted, 1, Math.min(6, Runtime.getRuntime().availableProcessors()));
+    long wanted = Math.max(depots / 20, rate / 100_000);
+    return Math.clamp(wanted, 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
   }
 
   public Profile profile() {
