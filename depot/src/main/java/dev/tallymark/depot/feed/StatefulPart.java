@@ -142,8 +142,9 @@ final class StatefulPart implements Part {
       host.disk().write(new Batch().put(keyAt(position), derived.encode()));
       quietFrom = position + 1;
     }
-    position++;
-    if (host.clock().steadyMillis() - savedAt >= CHECKPOINT_MILLIS) {
+    // Answers wait for a close, and all depots close at once. So it saves after facts if it can.
+    long period = CHECKPOINT_MILLIS * (log.read(position++) instanceof Entry.Close ? 4 : 1);
+    if (host.clock().steadyMillis() - savedAt >= period) {
       byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
       checkpoint.write(List.of(out -> out.write(place), engine::save));
       savedAt = host.clock().steadyMillis();
