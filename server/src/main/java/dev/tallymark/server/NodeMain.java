@@ -23,6 +23,9 @@ public final class NodeMain {
         () -> {
           FleetConfig config = dir.config();
           new NodeServer(config, Inputs.genesis(dir, config), name, data).start();
+          if (Boolean.getBoolean("tallymark.sweep")) {
+            HeapSweeper.start();
+          }
         });
   }
 }

@@ -37,8 +37,16 @@ final class Jvm {
           "-XX:NewSize=4m",
           "-XX:MaxNewSize=32m",
           "-XX:TieredStopAtLevel=1",
-          // What runs once a second would otherwise be interpreted for minutes.
-          "-XX:CompileThresholdScaling=0.1",
+          // What runs once a second would otherwise be interpreted for minutes, and be compiled
+          // piece by piece during closes, at every depot at once.
+          "-XX:CompileThresholdScaling=0.02",
+          "-XX:CompileCommand=quiet",
+          // Else the growth of the code brings a full collection, also during a close.
+          "-XX:SweeperThreshold=100",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=20",
+          "-XX:-ShrinkHeapInSteps",
+          "-Dtallymark.sweep=true",
           // Profiles are for the compiler that these do not use.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-AOTReplayTraining",
@@ -46,6 +54,21 @@ final class Jvm {
           "-XX:ReservedCodeCacheSize=32m",
           "-XX:TrimNativeHeapInterval=15000",
           "-Dio.netty.allocator.maxOrder=4");
+
+  /**
+   * Code for starting and for compiling programs, which is not worth the memory of compiling early.
+   */
+  private static final List<String> SELDOM_RUN =
+      List.of(
+          "dev/tallymark/language",
+          "dev/tallymark/analyzer",
+          "org/antlr",
+          "java/lang/classfile",
+          "java/lang/constant",
+          "java/lang/reflect",
+          "jdk/internal/classfile",
+          "jdk/internal/constant",
+          "sun/invoke");
 
   private static final long LEAST_TALLY_MIB = 512;
 
@@ -59,7 +82,10 @@ final class Jvm {
   }
 
   static List<String> depot(String heap) {
-    return join(SMALL, heap);
+    Stream<String> later =
+        SELDOM_RUN.stream()
+            .map("-XX:CompileCommand=CompileThresholdScaling,%s/*.*,100.0"::formatted);
+    return join(Stream.concat(SMALL.stream(), later).toList(), heap);
   }
 
   /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */

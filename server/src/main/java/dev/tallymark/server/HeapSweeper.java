@@ -1,0 +1,43 @@
+package dev.tallymark.server;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Keeps a small node's heap near what it needs. The serial collector leaves its old generation
+ * alone until the heap is at its limit, and a depot's limit is for the largest bodies.
+ */
+final class HeapSweeper {
+  private static final long SECOND = 1_000;
+  private static final long PERIOD_MILLIS = 10 * SECOND;
+  private static final long LEAST_GROWTH = 2 << 20;
+
+  /** A collection takes longer the more there is to keep, so above this the heap may double. */
+  private static final long SMALL_HEAP = 24 << 20;
+
+  private HeapSweeper() {}
+
+  static void start() {
+    Thread.ofPlatform().name("sweeper").daemon().start(HeapSweeper::run);
+  }
+
+  private static void run() {
+    long swept = 0;
+    try {
+      while (true) {
+        // Closes are due on the second, and every fleet-wide answer waits for the slowest.
+        long phase = ThreadLocalRandom.current().nextLong(SECOND / 4, 3 * SECOND / 4);
+        Thread.sleep(PERIOD_MILLIS + phase - System.currentTimeMillis() % SECOND);
+        if (Runtime.getRuntime().totalMemory() > nextSweepAt(swept)) {
+          System.gc();
+          swept = Runtime.getRuntime().totalMemory();
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static long nextSweepAt(long swept) {
+    return swept + Math.max(LEAST_GROWTH, swept - SMALL_HEAP);
+  }
+}
