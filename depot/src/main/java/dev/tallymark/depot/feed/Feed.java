@@ -107,7 +107,7 @@ public final class Feed {
   private Part partOf(Planned planned) {
     return planned.plan().stages().getFirst().stateless()
         ? new StatelessPart(planned, log)
-        : new StatefulPart(planned, log, host, depot);
+        : new StatefulPart(planned, log, host, depot, turn);
   }
 
   private void followTwins(Fleet fleet) {

@@ -4,6 +4,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
@@ -35,11 +36,17 @@ final class StatefulPart implements Part {
   private static final int ENTRIES_A_TURN = 64;
   private static final long CHECKPOINT_MILLIS = 30_000;
 
+  /** Answers wait for a close, and all depots close at once, so a checkpoint lets it pass. */
+  private static final long AFTER_CLOSE_MILLIS = 300;
+
+  private static final long NOT_DUE = Long.MAX_VALUE;
+
   private record Saved(long position, Engine engine) {}
 
   private final Planned planned;
   private final CommittedLog log;
   private final Host host;
+  private final Alarm turn;
   private final Roster roster;
   private final Blob checkpoint;
   private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
@@ -56,8 +63,11 @@ final class StatefulPart implements Part {
   private long quietFrom;
 
   private long savedAt;
+  private long saveAt = NOT_DUE;
 
-  StatefulPart(Planned planned, CommittedLog log, Host host, String depot) {
+  /** {@code turn} leads to another call of {@link #work}. */
+  StatefulPart(Planned planned, CommittedLog log, Host host, String depot, Alarm turn) {
+    this.turn = turn;
     this.planned = planned;
     this.log = log;
     this.host = host;
@@ -92,6 +102,9 @@ final class StatefulPart implements Part {
 
   @Override
   public boolean work() {
+    if (engine != null && !withinEntry) {
+      saveIfDue(engine);
+    }
     for (int i = 0; engine != null && i < ENTRIES_A_TURN && position < log.length(); i++) {
       if (!withinEntry) {
         give(log.read(position), engine);
@@ -142,9 +155,19 @@ final class StatefulPart implements Part {
       host.disk().write(new Batch().put(keyAt(position), derived.encode()));
       quietFrom = position + 1;
     }
-    // Answers wait for a close, and all depots close at once. So it saves after facts if it can.
-    long period = CHECKPOINT_MILLIS * (log.read(position++) instanceof Entry.Close ? 4 : 1);
-    if (host.clock().steadyMillis() - savedAt >= period) {
+    position++;
+    long now = host.clock().steadyMillis();
+    if (saveAt == NOT_DUE && now - savedAt >= CHECKPOINT_MILLIS) {
+      saveAt = log.read(position - 1) instanceof Entry.Close ? now + AFTER_CLOSE_MILLIS : now;
+    }
+    saveIfDue(engine);
+  }
+
+  private void saveIfDue(Engine engine) {
+    if (host.clock().steadyMillis() < saveAt) {
+      turn.by(saveAt);
+    } else {
+      saveAt = NOT_DUE;
       byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
       checkpoint.write(List.of(out -> out.write(place), engine::save));
       savedAt = host.clock().steadyMillis();
