@@ -2,6 +2,7 @@ package dev.tallymark.cli;
 
 import dev.tallymark.cli.bench.BenchCommand;
 import dev.tallymark.cli.bench.ChaosCommand;
+import dev.tallymark.cli.bench.ContrastCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       SimulateCommand.class,
       ProxyCommand.class,
       BenchCommand.class,
+      ContrastCommand.class,
       ChaosCommand.class
     })
 public final class Tallymark {

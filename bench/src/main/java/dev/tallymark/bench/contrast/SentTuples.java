@@ -1,0 +1,52 @@
+package dev.tallymark.bench.contrast;
+
+import java.util.function.Consumer;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.In;
+import dev.tallymark.node.link.Item;
+import java.util.List;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.Topic;
+import dev.tallymark.seal.flow.Forward;
+
+/**
+ * Counts the tuples in a fleet's messages, for one twin: those that the first twin of each shard is
+ * sent by depots and by other shards' first twins, and their answers to one other node.
+ */
+final class SentTuples implements Consumer<Envelope> {
+  private final List<String> firstTwins;
+  private final String subscribed;
+  private long forOneTwin;
+  private long inAll;
+
+  SentTuples(Fleet fleet) {
+    firstTwins = fleet.shards().stream().map(List::getFirst).toList();
+    subscribed = fleet.shards().getFirst().getLast();
+  }
+
+  @Override
+  public void accept(Envelope message) {
+    if (message.topic() != Topic.FLOW || message.from().equals(message.to())) {
+      return;
+    }
+    var in = new In(message.body());
+    Route route = Route.read(in);
+    if (Forward.read(in) instanceof Forward.Data data) {
+      long tuples = Item.readAll(data.body()).stream().filter(Item.Derived.class::isInstance).count();
+      boolean from = route.from() == Route.DEPOT || firstTwins.contains(message.from());
+      boolean to = route.to() == Route.ANSWERS ? message.to().equals(subscribed) : firstTwins.contains(message.to());
+      forOneTwin += from && to ? tuples : 0;
+      inAll += tuples;
+    }
+  }
+
+  long forOneTwin() {
+    return forOneTwin;
+  }
+
+  /** With every twin's copy, and the answers to every tally node. */
+  long inAll() {
+    return inAll;
+  }
+}
