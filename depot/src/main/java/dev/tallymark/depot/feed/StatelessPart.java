@@ -4,6 +4,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.DepotClaim;
@@ -21,6 +22,7 @@ final class StatelessPart implements Part {
   private final CommittedLog log;
   private final List<Integer> streams;
   private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
+  private final Repeats repeats;
   private Derivation.Collector collector;
   private @Nullable Engine engine;
 
@@ -32,8 +34,9 @@ final class StatelessPart implements Part {
     this.planned = planned;
     this.log = log;
     streams = planned.streams();
+    repeats = new Repeats(planned.plan().stages().getFirst());
     collector = new Derivation.Collector(planned);
-    engine = Engines.create(planned.setup(0), collector);
+    engine = Engines.create(planned.setup(0), this::collect);
   }
 
   @Override
@@ -48,6 +51,7 @@ final class StatelessPart implements Part {
         || !streams.contains(stream)) {
       return Optional.of(Derivation.NOTHING);
     }
+    repeats.start(position);
     for (byte[] row : rows) {
       engine.fact(stream, row);
     }
@@ -67,6 +71,12 @@ final class StatelessPart implements Part {
       last = derived;
     }
     return Optional.of(derived);
+  }
+
+  private void collect(int send, Tuple tuple) {
+    if (repeats.isNews(send, tuple.values())) {
+      collector.accept(send, tuple);
+    }
   }
 
   @Override
