@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
  * its inputs unless they lie by the wrong key.
  */
 final class Exchanges {
+  static final String ROUTED = "/routed";
+
   private static final int DEPOTS = 0;
   private static final int FIRST = 1;
 
@@ -35,18 +37,24 @@ final class Exchanges {
   private final Map<Delivery, String> tables = new HashMap<>();
   private final List<Outline> outlines = new ArrayList<>();
 
-  private Exchanges(Division division, Namespace names) {
+  private Exchanges(Division division, Namespace names, boolean spread) {
     this.division = division;
     this.feeds = division.feeds();
     this.names = names;
-    this.partitioner = new Partitioner(feeds, names);
+    this.partitioner = new Partitioner(feeds, names, spread);
   }
 
   static List<Outline> lay(Division division, List<String> outputs, Namespace names) {
-    var exchanges = new Exchanges(division, names);
+    List<Outline> spread = lay(new Exchanges(division, names, true), outputs);
+    return GatheredStreams.areAllThatIsSpread(spread.get(DEPOTS), names)
+        ? lay(new Exchanges(division, names, false), outputs)
+        : spread;
+  }
+
+  private static List<Outline> lay(Exchanges exchanges, List<String> outputs) {
     exchanges.partition();
     exchanges.postpone();
-    exchanges.outline(DEPOTS).steps.addAll(division.atDepots());
+    exchanges.outline(DEPOTS).steps.addAll(exchanges.division.atDepots());
     exchanges.outline(FIRST);
     exchanges.units.forEach(exchanges::place);
     for (int i = 0; i < outputs.size(); i++) {
@@ -140,7 +148,7 @@ final class Exchanges {
           String table = relation;
           // The stage has the name already: under another key, or by computing it from ticks.
           if (outline(wanted.stage()).received.contains(relation) || fromTicks(relation)) {
-            table = names.declareLike(relation + "/routed", relation);
+            table = names.declareLike(relation + ROUTED, relation);
             outline(from).steps.add(Steps.copy(table, relation, names));
           }
           send(table, from, route, wanted.stage());

@@ -30,10 +30,13 @@ import java.util.Set;
 final class Partitioner {
   private final Feeds feeds;
   private final Namespace names;
+  private final boolean spread;
   private final Map<String, List<Integer>> keys = new HashMap<>();
   private final Set<String> small = new HashSet<>();
 
-  Partitioner(Feeds feeds, Namespace names) {
+  /** Unless it is to {@code spread}, every key is empty. */
+  Partitioner(Feeds feeds, Namespace names, boolean spread) {
+    this.spread = spread;
     this.feeds = feeds;
     this.names = names;
   }
@@ -106,7 +109,9 @@ final class Partitioner {
     boolean everywhere = strays && steps.stream().anyMatch(Step.Decide.class::isInstance);
     List<Step> anchored = steps.stream().filter(step -> !unanchored(step)).toList();
     Map<String, Integer> pivots =
-        everywhere ? Map.of() : Pivots.find(component, anchored, this::mustCarryKey, names);
+        everywhere || !spread
+            ? Map.of()
+            : Pivots.find(component, anchored, this::mustCarryKey, names);
     var entries = new HashMap<String, Route>();
     var lies = new HashMap<String, List<Integer>>();
     for (String relation : component) {
@@ -225,7 +230,10 @@ final class Partitioner {
   }
 
   /** Symbols, if there are any: a key without its time is likelier to serve the next step too. */
-  private static List<Variable> spreading(Set<Variable> variables) {
+  private List<Variable> spreading(Set<Variable> variables) {
+    if (!spread) {
+      return List.of();
+    }
     List<Variable> symbols = variables.stream().filter(v -> v.type() == Type.SYMBOL).toList();
     return symbols.isEmpty()
         ? variables.stream().filter(variable -> variable.type() != Type.FLOAT).toList()

@@ -42,12 +42,19 @@ final class SendOnce {
     Feeds feeds = Feeds.of(Steps.program(all, names));
     for (Outline sender : outlines) {
       var pass = new SendOnce(outlines, sender, feeds);
-      for (Step step : List.copyOf(sender.steps)) {
-        if (step instanceof Step.Join join && pass.onlySent(join) && !pass.moveToReceivers(join)) {
-          pass.sendTheRest(join);
-        }
+      while (pass.joins().stream()
+          .anyMatch(join -> pass.onlySent(join) && pass.moveToReceivers(join))) {
+        // A step that has moved may have been the last to read another's results here.
       }
+      pass.joins().stream().filter(pass::onlySent).forEach(pass::sendTheRest);
     }
+  }
+
+  private List<Step.Join> joins() {
+    return sender.steps.stream()
+        .filter(Step.Join.class::isInstance)
+        .map(Step.Join.class::cast)
+        .toList();
   }
 
   /** Whether the step's results are sent on and have no other use or source in its stage. */
@@ -59,12 +66,15 @@ final class SendOnce {
         && sender.steps.stream().noneMatch(step -> Steps.inputs(step).contains(relation));
   }
 
-  /** A step that takes each tuple of a sent relation alone can as well run where that arrives. */
+  /**
+   * A join of sent relations can as well run where they arrive, and may give far more than they
+   * have.
+   */
   private boolean moveToReceivers(Step.Join join) {
     List<Literal> changing = join.body().stream().filter(l -> !feeds.fixed(l)).toList();
-    if (changing.size() != 1
-        || !(changing.getFirst() instanceof Atom input)
-        || !travelsWith(join.head(), input)) {
+    if (changing.isEmpty()
+        || !changing.stream()
+            .allMatch(l -> l instanceof Atom input && travelsWith(join.head(), input))) {
       return false;
     }
     for (Send.ByKey send : keyed(join.head().relation())) {

@@ -27,7 +27,7 @@ class LifetimesTest {
 
   @Test
   void aWitnessOutlastsTheCandidatesThatStillWaitAtAnEarlierPoint() {
-    assertThat(lifetime("missing_unless_contained", 2, "scan/parcel,at"))
+    assertThat(lifetime("missing_unless_contained", 1, "scan/parcel,at"))
         .contains("scan at all through at + 24h - 1ms");
   }
 

@@ -47,7 +47,9 @@ class PlacementTest {
 
   @Test
   void aWitnessThatGoesElsewhereTooIsSentInFull() {
-    assertThat(Plans.steps(example("missing_unless_contained"), 0))
+    String both =
+        Analyzed.example("missing_unless_contained").text() + Analyzed.example("reached").text();
+    assertThat(Plans.steps(Plans.plan(both, Plans.SHARDED), 0))
         .contains("join scan/parcel,at(p, u) :- scan(p, _, u, _, _, _, _).");
   }
 
@@ -67,8 +69,29 @@ class PlacementTest {
   void recursionWithoutSuchAColumnIsGathered() {
     assertThat(Plans.sends(example("missing_unless_contained"), 0))
         .contains(
-            "inside(item, container, from, linked) to 2 by []",
-            "packed/item,container,at(item, container, at) to 2 by []");
+            "inside(item, container, from, linked) to 1 by []",
+            "packed/item,container,at(item, container, at) to 1 by []");
+  }
+
+  @Test
+  void aStreamThatIsGatheredWholeIsNotSpreadAsWell() {
+    assertThat(Plans.sends(example("missing_unless_contained"), 0))
+        .allMatch(send -> send.endsWith("to 1 by []"));
+  }
+
+  @Test
+  void aDepotLeavesAJoinToTheShardThatGetsItsInputs() {
+    Plan plan =
+        Plans.plan(
+            """
+            .decl leg(w: time, a: symbol, b: symbol)
+            leg(w, a, b) :- dispatch{depot: a, next: b, at: t}, w = bucket(t, 1d).
+            .decl peer(w: time, a: symbol, b: symbol) .output peer
+            peer(w, a, b) :- leg(w, x, a), leg(w, x, b).
+            peer(w, a, b) :- leg(w, x, a), peer(w, x, y), leg(w, y, b).
+            """,
+            Plans.SHARDED);
+    assertThat(Plans.sends(plan, 0)).containsExactly("leg(w, a, b) to 1 by [w]");
   }
 
   @Test
