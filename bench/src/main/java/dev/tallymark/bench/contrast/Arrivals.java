@@ -1,12 +1,12 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.HashMap;
+import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tallymark.seal.Need;
 import java.util.Set;
-import dev.tallymark.engine.Values;
 
 /** One program's answers, each with the wait of its first copy, in virtual milliseconds. */
 final class Arrivals {
@@ -15,7 +15,8 @@ final class Arrivals {
   private final Map<List<Object>, Arrival> first = new HashMap<>();
 
   void add(byte[] values, Need need, long now) {
-    long due = need.parts().stream().mapToLong(part -> Script.dueFor(part.through())).max().orElse(now);
+    long due =
+        need.parts().stream().mapToLong(part -> Script.dueFor(part.through())).max().orElse(now);
     first.putIfAbsent(Values.decode(values), new Arrival(due, now - due));
   }
 
@@ -26,7 +27,11 @@ final class Arrivals {
   /** Over the answers whose close was due between two moments. */
   long percentile(int percent, long from, long until) {
     long[] waits =
-        first.values().stream().filter(one -> from <= one.due && one.due <= until).mapToLong(Arrival::waited).sorted().toArray();
+        first.values().stream()
+            .filter(one -> from <= one.due && one.due <= until)
+            .mapToLong(Arrival::waited)
+            .sorted()
+            .toArray();
     Invariant.check(waits.length > 0, "the script is long enough to give answers");
     return waits[(int) ((waits.length - 1L) * percent / 100)];
   }

@@ -1,29 +1,30 @@
 package dev.tallymark.bench.contrast;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Collections;
-import java.util.function.Consumer;
-import dev.tallymark.seal.Cut;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.seal.Invariant;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import java.util.Map;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.node.fleet.Site;
-import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.seal.Time;
-import java.util.TreeMap;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
-import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The design that we do not use. It runs the same plan on the same engines and nodes, but there is
@@ -54,7 +55,9 @@ final class BarrierFleet implements Script.Audience {
     this.world = world;
     this.setting = setting;
     Genesis genesis = setting.genesis();
-    plan = Compiler.compile(genesis.schema(), program, new Layout.Fleet(setting.shards())).orElseThrow();
+    plan =
+        Compiler.compile(genesis.schema(), program, new Layout.Fleet(setting.shards()))
+            .orElseThrow();
     for (Site site : genesis.fleet().sites().values()) {
       var own = new Roster(List.of(site.depot()));
       start(site.owner(), own, 0, 1);
@@ -68,30 +71,46 @@ final class BarrierFleet implements Script.Audience {
   Arrivals play() {
     setting.script().schedule(world, this);
     long last = Script.through(setting.script().seconds());
-    Invariant.check(world.runUntil(() -> finished == last, PATIENCE_MILLIS), "the barriers reach the last close");
+    Invariant.check(
+        world.runUntil(() -> finished == last, PATIENCE_MILLIS),
+        "the barriers reach the last close");
     return arrivals;
   }
 
   @Override
   public void upload(Script.Upload upload) {
-    commit(upload.depot(), engine -> {
-      upload.rows().forEach(row -> engine.fact(upload.stream(setting.genesis().schema()), row));
-      drain(engine);
-    });
+    commit(
+        upload.depot(),
+        engine -> {
+          upload.rows().forEach(row -> engine.fact(upload.stream(setting.genesis().schema()), row));
+          drain(engine);
+        });
   }
 
   @Override
   public void close(String depot, long through) {
-    commit(depot, _ -> world.after(HOP_MILLIS, () -> {
-      closed.put(depot, through);
-      startPass();
-    }));
+    commit(
+        depot,
+        _ ->
+            world.after(
+                HOP_MILLIS,
+                () -> {
+                  closed.put(depot, through);
+                  startPass();
+                }));
   }
 
   /** Goes from the owner to the replica and back, as any entry of a depot's log must. */
   private void commit(String depot, Consumer<Engine> then) {
     Site site = requireNonNull(setting.genesis().fleet().sites().get(depot));
-    tell(site.owner(), _ -> tell(site.replica(), _ -> tell(site.owner(), owner -> then.accept(requireNonNull(owner.engines.get(0))))));
+    tell(
+        site.owner(),
+        _ ->
+            tell(
+                site.replica(),
+                _ ->
+                    tell(
+                        site.owner(), owner -> then.accept(requireNonNull(owner.engines.get(0))))));
   }
 
   private void startPass() {
@@ -109,17 +128,21 @@ final class BarrierFleet implements Script.Audience {
     }
     unfinishedNodes = workers.size();
     for (String name : workers.keySet()) {
-      tell(name, worker -> {
-        if (worker.engines.get(stage) instanceof Engine engine) {
-          engine.advance(Cut.level(worker.roster, plan.schema().streams().size(), started));
-          drain(engine);
-        }
-        world.after(HOP_MILLIS, () -> {
-          if (--unfinishedNodes == 0) {
-            startStage(stage + 1);
-          }
-        });
-      });
+      tell(
+          name,
+          worker -> {
+            if (worker.engines.get(stage) instanceof Engine engine) {
+              engine.advance(Cut.level(worker.roster, plan.schema().streams().size(), started));
+              drain(engine);
+            }
+            world.after(
+                HOP_MILLIS,
+                () -> {
+                  if (--unfinishedNodes == 0) {
+                    startStage(stage + 1);
+                  }
+                });
+          });
     }
   }
 
@@ -128,7 +151,8 @@ final class BarrierFleet implements Script.Audience {
     for (int number = firstStage; number < endStage; number++) {
       Stage stage = plan.stages().get(number);
       var setup = new Engine.Setup(plan.schema(), stage, setting.genesis().statics(), 0);
-      engines.put(number, Engines.create(setup, (send, tuple) -> route(stage.sends().get(send), tuple)));
+      engines.put(
+          number, Engines.create(setup, (send, tuple) -> route(stage.sends().get(send), tuple)));
     }
     workers.put(name, new Worker(world.start(name, host -> host), engines, roster));
   }
@@ -137,19 +161,26 @@ final class BarrierFleet implements Script.Audience {
     List<List<String>> shards = setting.genesis().fleet().shards();
     switch (send) {
       case Send.Answer _ -> arrivals.add(tuple.values(), tuple.need(), world.now());
-      case Send.Broadcast(String relation, int stage) -> shards.forEach(twins -> deliver(twins, stage, relation, tuple));
+      case Send.Broadcast(String relation, int stage) ->
+          shards.forEach(twins -> deliver(twins, stage, relation, tuple));
       case Send.ByKey(String relation, int stage, List<Integer> key) ->
-          deliver(shards.get(Values.shardOf(tuple.values(), key, shards.size())), stage, relation, tuple);
+          deliver(
+              shards.get(Values.shardOf(tuple.values(), key, shards.size())),
+              stage,
+              relation,
+              tuple);
     }
   }
 
   private void deliver(List<String> twins, int stage, String relation, Tuple tuple) {
     for (String twin : twins) {
-      tell(twin, worker -> {
-        Engine engine = requireNonNull(worker.engines.get(stage));
-        engine.receive(relation, tuple);
-        drain(engine);
-      });
+      tell(
+          twin,
+          worker -> {
+            Engine engine = requireNonNull(worker.engines.get(stage));
+            engine.receive(relation, tuple);
+            drain(engine);
+          });
     }
   }
 

@@ -1,14 +1,15 @@
 package dev.tallymark.bench.contrast;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.language.core.Functor;
-import java.util.HashMap;
-import java.util.List;
 import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.Optional;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Values for some of a rule's variables, for {@link HashedJoins}. Immutable. */
 record Binding(Map<Variable, Object> values) {
@@ -67,7 +68,9 @@ record Binding(Map<Variable, Object> values) {
       case LESS_OR_EQUAL -> (Long) left <= (Long) right;
       case GREATER -> (Long) left > (Long) right;
       case GREATER_OR_EQUAL -> (Long) left >= (Long) right;
-      default -> throw new UnsupportedOperationException("the naive evaluation lacks " + comparison.operator());
+      default ->
+          throw new UnsupportedOperationException(
+              "the naive evaluation lacks " + comparison.operator());
     };
   }
 
@@ -83,7 +86,8 @@ record Binding(Map<Variable, Object> values) {
           case ADD -> left + right;
           case SUBTRACT -> left - right;
           case BUCKET -> left - Math.floorMod(left, right);
-          default -> throw new UnsupportedOperationException("the naive evaluation lacks " + functor);
+          default ->
+              throw new UnsupportedOperationException("the naive evaluation lacks " + functor);
         };
       }
     };

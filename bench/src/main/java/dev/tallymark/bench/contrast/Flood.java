@@ -1,13 +1,12 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.List;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.node.fleet.Site;
 import dev.tallymark.engine.Values;
-import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Roster;
+import java.util.List;
 
 /**
  * One program's answers on the production nodes, while a recursion shares the depots' lines.
@@ -27,11 +26,14 @@ record Flood(Arrivals watched, long bytes) {
     }
   }
 
-  static Flood run(Setting setting, long bitsPerSecond, Source watched, Source recursion, Neighbor neighbor) {
+  static Flood run(
+      Setting setting, long bitsPerSecond, Source watched, Source recursion, Neighbor neighbor) {
     var world = new World(setting.seed());
     var lines = new Uplinks(world, bitsPerSecond);
     List<String> tallies = setting.genesis().fleet().tallies();
-    var fleet = new RealFleet(world, setting, host -> tallies.contains(host.name()) ? host : lines.behindLine(host));
+    var fleet =
+        new RealFleet(
+            world, setting, host -> tallies.contains(host.name()) ? host : lines.behindLine(host));
     Arrivals arrivals = fleet.deploy(watched);
     switch (neighbor) {
       case NONE -> {}
@@ -43,17 +45,25 @@ record Flood(Arrivals watched, long bytes) {
   }
 
   private static void hashAcrossOwners(World world, Setting setting, Uplinks lines, Source source) {
-    List<String> owners = setting.genesis().fleet().sites().values().stream().map(Site::owner).toList();
+    List<String> owners =
+        setting.genesis().fleet().sites().values().stream().map(Site::owner).toList();
     var joins =
         new HashedJoins(
             Language.check(setting.genesis().schema(), source).orElseThrow(),
             owners.size(),
-            (from, tuple, arrive) -> lines.carry(owners.get(from), Values.encode(tuple).length, () -> world.after(1, arrive)));
+            (from, tuple, arrive) ->
+                lines.carry(
+                    owners.get(from), Values.encode(tuple).length, () -> world.after(1, arrive)));
     var roster = new Roster(setting.depots());
     for (Script.Upload upload : setting.script().uploads()) {
       world.after(
           upload.moment() - world.now(),
-          () -> upload.facts().forEach(fact -> joins.add(roster.indexOf(fact.depot()), fact.stream(), fact.values())));
+          () ->
+              upload
+                  .facts()
+                  .forEach(
+                      fact ->
+                          joins.add(roster.indexOf(fact.depot()), fact.stream(), fact.values())));
     }
   }
 }

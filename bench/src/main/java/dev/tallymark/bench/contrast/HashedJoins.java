@@ -1,21 +1,21 @@
 package dev.tallymark.bench.contrast;
 
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tallymark.language.core.Literal;
 import java.util.Map;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Rule;
 import java.util.Set;
 import java.util.SplittableRandom;
-import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Variables;
-import dev.tallymark.language.core.Term.Variable;
+import java.util.function.BiConsumer;
 
 /**
  * The recursion that we do not use: semi-naive evaluation of the rules as written, with each join
@@ -40,7 +40,22 @@ final class HashedJoins {
   private record Reader(Literal.Atom atom, Inlet inlet) {}
 
   /** A tuple as one node knows it. */
-  private record Held(int node, List<Object> row) {}
+  private record Held(int node, List<Object> row) {
+    // A list's own hash gives thousands of pairs of names like d012 the same value.
+    @Override
+    public int hashCode() {
+      long hash = node;
+      for (Object value : row) {
+        hash = hash * 0x9E3779B97F4A7C15L + value.hashCode();
+      }
+      return Long.hashCode(hash);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Held held && node == held.node && row.equals(held.row);
+    }
+  }
 
   private final int nodes;
   private final Wire wire;
@@ -52,7 +67,9 @@ final class HashedJoins {
   HashedJoins(Program program, int nodes, Wire wire) {
     this.nodes = nodes;
     this.wire = wire;
-    program.rules().stream().filter(rule -> Literals.points(rule.body()).isEmpty()).forEach(this::lay);
+    program.rules().stream()
+        .filter(rule -> Literals.points(rule.body()).isEmpty())
+        .forEach(this::lay);
   }
 
   /** A tuple is at a node, as a fact or because it was derived there. */
@@ -80,7 +97,11 @@ final class HashedJoins {
   private void lay(Rule rule) {
     List<Literal.Atom> atoms = Literals.atoms(rule.body());
     List<Literal.Comparison> later =
-        new ArrayList<>(rule.body().stream().filter(Literal.Comparison.class::isInstance).map(Literal.Comparison.class::cast).toList());
+        new ArrayList<>(
+            rule.body().stream()
+                .filter(Literal.Comparison.class::isInstance)
+                .map(Literal.Comparison.class::cast)
+                .toList());
     Set<Variable> needed = Variables.of(rule.head());
     needed.addAll(Variables.of(later));
     var next = new Inlet(later, (node, binding) -> derive(node, rule.head(), binding));
@@ -122,7 +143,8 @@ final class HashedJoins {
     }
 
     Inlet facing(Side other) {
-      return new Inlet(List.of(), (from, binding) -> send(from, binding.row(key), binding.row(columns), other));
+      return new Inlet(
+          List.of(), (from, binding) -> send(from, binding.row(key), binding.row(columns), other));
     }
 
     private void send(int from, List<Object> keyValues, List<Object> row, Side other) {

@@ -1,32 +1,33 @@
 package dev.tallymark.bench.contrast;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import dev.tallymark.node.fleet.Change;
-import java.util.Collections;
-import java.util.function.Consumer;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.Host;
-import java.util.stream.IntStream;
-import dev.tallymark.seal.Invariant;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import dev.tallymark.node.fleet.Site;
-import dev.tallymark.seal.Time;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** The production nodes in a simulated world, with a client at each depot and subscribers. */
 final class RealFleet implements Script.Audience {
@@ -50,12 +51,17 @@ final class RealFleet implements Script.Audience {
     for (Site site : genesis.fleet().sites().values()) {
       List<Machine<DepotNode>> members =
           site.nodes().stream()
-              .map(name -> world.start(name, host -> new DepotNode(wiring.apply(host), genesis, catalog.at(host))))
+              .map(
+                  name ->
+                      world.start(
+                          name,
+                          host -> new DepotNode(wiring.apply(host), genesis, catalog.at(host))))
               .toList();
       clients.put(site.depot(), new Client(members.getFirst()));
     }
     for (String name : genesis.fleet().tallies()) {
-      tallies.add(world.start(name, host -> new TallyNode(wiring.apply(host), genesis, catalog.at(host))));
+      tallies.add(
+          world.start(name, host -> new TallyNode(wiring.apply(host), genesis, catalog.at(host))));
     }
   }
 
@@ -66,7 +72,9 @@ final class RealFleet implements Script.Audience {
     Deployment deployment = requireNonNull(catalog.fleet().programs().get(program.name()));
     var arrivals = new Arrivals();
     progress.put(program.name(), Time.NEVER);
-    tallies.stream().limit(SUBSCRIBED_NODES).forEach(node -> new Reader(node, deployment, arrivals).read());
+    tallies.stream()
+        .limit(SUBSCRIBED_NODES)
+        .forEach(node -> new Reader(node, deployment, arrivals).read());
     return arrivals;
   }
 
@@ -75,18 +83,25 @@ final class RealFleet implements Script.Audience {
     setting.script().schedule(world, this);
     int last = setting.script().seconds();
     world.run(Script.momentOf(last) - world.now());
-    boolean finished = world.runUntil(() -> Collections.min(progress.values()) >= Script.through(last), PATIENCE_MILLIS);
+    boolean finished =
+        world.runUntil(
+            () -> Collections.min(progress.values()) >= Script.through(last), PATIENCE_MILLIS);
     Invariant.check(finished, "every program reaches the last close");
   }
 
   @Override
   public void upload(Script.Upload upload) {
-    requireNonNull(clients.get(upload.depot())).ask((depot, done) -> depot.append(upload.stream(setting.genesis().schema()), upload.rows(), false, done));
+    requireNonNull(clients.get(upload.depot()))
+        .ask(
+            (depot, done) ->
+                depot.append(
+                    upload.stream(setting.genesis().schema()), upload.rows(), false, done));
   }
 
   @Override
   public void close(String name, long through) {
-    List<Integer> streams = IntStream.range(0, setting.genesis().schema().streams().size()).boxed().toList();
+    List<Integer> streams =
+        IntStream.range(0, setting.genesis().schema().streams().size()).boxed().toList();
     requireNonNull(clients.get(name)).ask((depot, done) -> depot.close(through, streams, done));
   }
 
@@ -119,7 +134,8 @@ final class RealFleet implements Script.Audience {
           }
         }
         case Depot.Overloaded _, Depot.Unavailable _ -> callAfter(RETRY_MILLIS);
-        case Depot.Late _, Depot.Refused _ -> throw new IllegalStateException("the script was refused: " + reply);
+        case Depot.Late _, Depot.Refused _ ->
+            throw new IllegalStateException("the script was refused: " + reply);
       }
     }
   }
@@ -138,13 +154,17 @@ final class RealFleet implements Script.Audience {
     }
 
     void read() {
-      world.after(0, () -> node.call(_ -> {
-        List<Tally.Event> events = subscription.poll(Integer.MAX_VALUE);
-        events.forEach(this::note);
-        if (!events.isEmpty()) {
-          read();
-        }
-      }));
+      world.after(
+          0,
+          () ->
+              node.call(
+                  _ -> {
+                    List<Tally.Event> events = subscription.poll(Integer.MAX_VALUE);
+                    events.forEach(this::note);
+                    if (!events.isEmpty()) {
+                      read();
+                    }
+                  }));
     }
 
     private void note(Tally.Event event) {

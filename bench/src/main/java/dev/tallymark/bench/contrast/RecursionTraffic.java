@@ -1,27 +1,27 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import dev.tallymark.seal.Cut;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import java.util.function.Function;
-import dev.tallymark.node.fleet.Genesis;
-import java.util.HashSet;
-import dev.tallymark.seal.Invariant;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.seal.Roster;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.tallymark.engine.Values;
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Roster;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The tuples that one recursive program sends over a script: on the production nodes, and with its
@@ -30,11 +30,13 @@ import dev.tallymark.language.core.Source;
  * @param inputs the distinct tuples that it reads of the facts
  * @param steps the probes and tuples of one engine that runs all of our plan
  */
-record RecursionTraffic(long inputs, Set<List<Object>> answers, SentTuples ours, long steps, HashedJoins naive) {
+record RecursionTraffic(
+    long inputs, Set<List<Object>> answers, SentTuples ours, long steps, HashedJoins naive) {
   private static final long FUEL = 1_000;
 
   /** {@code input} gives what the program reads of a fact, if anything. */
-  static RecursionTraffic measure(Setting setting, Source program, Function<Fact, Stream<Object>> input) {
+  static RecursionTraffic measure(
+      Setting setting, Source program, Function<Fact, Stream<Object>> input) {
     var world = new World(setting.seed());
     var sent = new SentTuples(setting.genesis().fleet());
     world.network().tap(sent);
@@ -45,7 +47,12 @@ record RecursionTraffic(long inputs, Set<List<Object>> answers, SentTuples ours,
     var alone = new HashSet<List<Object>>();
     long steps = evaluateAlone(setting, program, alone::add);
     Invariant.check(alone.equals(arrivals.rows()), "the fleet answers as one engine does");
-    return new RecursionTraffic(setting.script().facts().flatMap(input).distinct().count(), alone, sent, steps, hashed(setting, program));
+    return new RecursionTraffic(
+        setting.script().facts().flatMap(input).distinct().count(),
+        alone,
+        sent,
+        steps,
+        hashed(setting, program));
   }
 
   /** A dispatch counts only as a leg of its day or half day, however many parcels took it. */
@@ -57,30 +64,47 @@ record RecursionTraffic(long inputs, Set<List<Object>> answers, SentTuples ours,
   }
 
   static Stream<Object> scansAndPackings(Fact fact) {
-    return fact instanceof Fact.Scan || fact instanceof Fact.Packed ? Stream.of(fact) : Stream.empty();
+    return fact instanceof Fact.Scan || fact instanceof Fact.Packed
+        ? Stream.of(fact)
+        : Stream.empty();
   }
 
-  private static HashedJoins hashed(Setting setting, Source source) {
+  static HashedJoins hashed(Setting setting, Source source) {
     var underWay = new ArrayDeque<Runnable>();
     Program program = Language.check(setting.genesis().schema(), source).orElseThrow();
-    var joins = new HashedJoins(program, setting.depots().size(), (_, _, arrive) -> underWay.add(arrive));
+    var joins =
+        new HashedJoins(program, setting.depots().size(), (_, _, arrive) -> underWay.add(arrive));
     var roster = new Roster(setting.depots());
-    setting.script().facts().forEach(fact -> joins.add(roster.indexOf(fact.depot()), fact.stream(), fact.values()));
+    setting
+        .script()
+        .facts()
+        .forEach(fact -> joins.add(roster.indexOf(fact.depot()), fact.stream(), fact.values()));
     while (!underWay.isEmpty()) {
       underWay.remove().run();
     }
     return joins;
   }
 
-  private static long evaluateAlone(Setting setting, Source source, Consumer<List<Object>> answers) {
+  static long evaluateAlone(Setting setting, Source source, Consumer<List<Object>> answers) {
     Genesis genesis = setting.genesis();
     Plan plan = Compiler.compile(genesis.schema(), source, new Layout.OneProcess()).orElseThrow();
     Engine engine =
         Engines.create(
             new Engine.Setup(genesis.schema(), plan.stages().getFirst(), genesis.statics(), 0),
             (_, tuple) -> answers.accept(Values.decode(tuple.values())));
-    setting.script().uploads().forEach(upload -> upload.rows().forEach(row -> engine.fact(upload.stream(setting.genesis().schema()), row)));
-    engine.advance(Cut.level(new Roster(setting.depots()), genesis.schema().streams().size(), Script.through(setting.script().seconds())));
+    setting
+        .script()
+        .uploads()
+        .forEach(
+            upload ->
+                upload
+                    .rows()
+                    .forEach(row -> engine.fact(upload.stream(setting.genesis().schema()), row)));
+    engine.advance(
+        Cut.level(
+            new Roster(setting.depots()),
+            genesis.schema().streams().size(),
+            Script.through(setting.script().seconds())));
     long steps = FUEL;
     while (!engine.run(FUEL)) {
       steps += FUEL;

@@ -1,20 +1,20 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import dev.tallymark.engine.Values;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Geography;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What depots are given, and when, whichever design runs. Each second a depot gets its facts at a
@@ -55,35 +55,51 @@ record Script(Geography geography, List<Upload> uploads, int seconds) {
 
   /** The benchmark's traffic, at so many facts a second. */
   static Script northgate(long seed, int depots, long rate, int seconds) {
-    var traffic = new Traffic(Profile.of(seed, depots, rate).flat().withDisorder(DISORDER).withLateShare(0));
-    return of(traffic.geography(), seconds, second -> {
-      var facts = new ArrayList<Fact>();
-      traffic.until(second * HOUR, upload -> facts.addAll(upload.facts()));
-      return facts;
-    });
+    var traffic =
+        new Traffic(Profile.of(seed, depots, rate).flat().withDisorder(DISORDER).withLateShare(0));
+    return of(
+        traffic.geography(),
+        seconds,
+        second -> {
+          var facts = new ArrayList<Fact>();
+          traffic.until(second * HOUR, upload -> facts.addAll(upload.facts()));
+          return facts;
+        });
   }
 
   /**
-   * Each second of the first day, one row of containers goes each into the next, at random depots.
+   * In each of the first seconds, one row of containers goes each into the next, at random depots.
    * All were scanned just before, and in every other row the outermost is scanned afterwards.
    */
-  static Script nests(long seed, int depots, int depth, int seconds) {
+  static Script nests(long seed, int depots, int depth, int rows, int seconds) {
     Geography geography = new Traffic(Profile.of(seed, depots, 1)).geography();
     var random = new SplittableRandom(seed);
     Supplier<String> anywhere = () -> geography.depots().get(random.nextInt(depots));
-    return of(geography, seconds, second -> {
-      var facts = new ArrayList<Fact>();
-      long start = (second - 1) * HOUR;
-      IntFunction<String> box = i -> "BOX" + second + "-" + i;
-      for (int i = 0; second <= 24 && i < depth; i++) {
-        facts.add(new Fact.Scan(box.apply(i), anywhere.get(), start, "r000", "pickup", 0, "nobody"));
-        facts.add(new Fact.Packed(box.apply(i), box.apply(i + 1), anywhere.get(), start + i));
-      }
-      if (second <= 24 && second % 2 == 0) {
-        facts.add(new Fact.Scan(box.apply(depth), anywhere.get(), start + depth, "r000", "delivered", 0, "nobody"));
-      }
-      return facts;
-    });
+    return of(
+        geography,
+        seconds,
+        second -> {
+          var facts = new ArrayList<Fact>();
+          long start = (second - 1) * HOUR;
+          IntFunction<String> box = i -> "BOX" + second + "-" + i;
+          for (int i = 0; second <= rows && i < depth; i++) {
+            facts.add(
+                new Fact.Scan(box.apply(i), anywhere.get(), start, "r000", "pickup", 0, "nobody"));
+            facts.add(new Fact.Packed(box.apply(i), box.apply(i + 1), anywhere.get(), start + i));
+          }
+          if (second <= rows && second % 2 == 0) {
+            facts.add(
+                new Fact.Scan(
+                    box.apply(depth),
+                    anywhere.get(),
+                    start + depth,
+                    "r000",
+                    "delivered",
+                    0,
+                    "nobody"));
+          }
+          return facts;
+        });
   }
 
   private static Script of(Geography geography, int seconds, IntFunction<List<Fact>> beforeClose) {
@@ -94,7 +110,9 @@ record Script(Geography geography, List<Upload> uploads, int seconds) {
         lanes.computeIfAbsent(fact.depot() + fact.stream(), _ -> new ArrayList<>()).add(fact);
       }
       long last = momentOf(second - 1);
-      lanes.forEach((lane, facts) -> uploads.add(new Upload(last + 1 + Math.floorMod(lane.hashCode(), 750), facts)));
+      lanes.forEach(
+          (lane, facts) ->
+              uploads.add(new Upload(last + 1 + Math.floorMod(lane.hashCode(), 750), facts)));
     }
     uploads.sort(Comparator.comparingLong(Upload::moment));
     return new Script(geography, uploads, seconds);
@@ -119,10 +137,13 @@ record Script(Geography geography, List<Upload> uploads, int seconds) {
 
   /** Open loop: nothing that the audience does can move a moment. */
   void schedule(World world, Audience audience) {
-    uploads.forEach(upload -> world.after(upload.moment - world.now(), () -> audience.upload(upload)));
+    uploads.forEach(
+        upload -> world.after(upload.moment - world.now(), () -> audience.upload(upload)));
     for (int close = 0; close <= seconds; close++) {
       long through = through(close);
-      world.after(momentOf(close) - world.now(), () -> geography.depots().forEach(depot -> audience.close(depot, through)));
+      world.after(
+          momentOf(close) - world.now(),
+          () -> geography.depots().forEach(depot -> audience.close(depot, through)));
     }
   }
 }

@@ -1,14 +1,15 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.function.Consumer;
 import dev.tallymark.node.Envelope;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.seal.In;
-import dev.tallymark.node.link.Item;
-import java.util.List;
-import dev.tallymark.node.link.Route;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Counts the tuples in a fleet's messages, for one twin: those that the first twin of each shard is
@@ -33,9 +34,13 @@ final class SentTuples implements Consumer<Envelope> {
     var in = new In(message.body());
     Route route = Route.read(in);
     if (Forward.read(in) instanceof Forward.Data data) {
-      long tuples = Item.readAll(data.body()).stream().filter(Item.Derived.class::isInstance).count();
+      byte[] items = route.from() == Route.DEPOT ? Squeeze.unpack(data.body()) : data.body();
+      long tuples = Item.readAll(items).stream().filter(Item.Derived.class::isInstance).count();
       boolean from = route.from() == Route.DEPOT || firstTwins.contains(message.from());
-      boolean to = route.to() == Route.ANSWERS ? message.to().equals(subscribed) : firstTwins.contains(message.to());
+      boolean to =
+          route.to() == Route.ANSWERS
+              ? message.to().equals(subscribed)
+              : firstTwins.contains(message.to());
       forOneTwin += from && to ? tuples : 0;
       inAll += tuples;
     }

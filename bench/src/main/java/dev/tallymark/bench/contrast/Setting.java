@@ -1,22 +1,23 @@
 package dev.tallymark.bench.contrast;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Files;
+
+import dev.tallymark.bench.run.Workload;
+import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Genesis;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import dev.tallymark.engine.Values;
-import dev.tallymark.fakes.SmallFleet;
-import dev.tallymark.fakes.World;
-import dev.tallymark.fakes.Machine;
-import dev.tallymark.language.Language;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.bench.run.Workload;
 
 /** What the designs under comparison have in common: the nodes, the static data and the script. */
 record Setting(long seed, Genesis genesis, Script script) {
@@ -27,7 +28,10 @@ record Setting(long seed, Genesis genesis, Script script) {
   static Setting of(Path home, long seed, int shards, Script script) throws IOException {
     String schema = Files.readString(home.resolve("examples/northgate/schema.dl"));
     var statics = new TreeMap<String, List<byte[]>>();
-    script.geography().statics().forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
+    script
+        .geography()
+        .statics()
+        .forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
     return new Setting(
         seed,
         new Genesis(
@@ -41,7 +45,11 @@ record Setting(long seed, Genesis genesis, Script script) {
   /** One of this package's programs, or one that the benchmark knows. */
   static Source program(Path home, String name) throws IOException {
     try (InputStream own = Setting.class.getResourceAsStream(name + ".dl")) {
-      return new Source(name, own == null ? Workload.named(name, home).source() : new String(own.readAllBytes(), UTF_8));
+      return new Source(
+          name,
+          own == null
+              ? Workload.named(name, home).source()
+              : new String(own.readAllBytes(), UTF_8));
     }
   }
 
@@ -53,10 +61,14 @@ record Setting(long seed, Genesis genesis, Script script) {
     return genesis.fleet().shards().size();
   }
 
-  /** Each machine stops for two seconds in every minute of the script, at a phase that its name decides. */
+  /**
+   * Each machine stops for two seconds in every minute of the script, at a phase that its name
+   * decides.
+   */
   void pauseEveryNode(World world) {
     for (Machine<?> machine : world.machines()) {
-      long phase = new SplittableRandom(seed * 31 + machine.name().hashCode()).split().nextLong(MINUTE);
+      long phase =
+          new SplittableRandom(seed * 31 + machine.name().hashCode()).split().nextLong(MINUTE);
       for (long at = Script.START + phase; at < Script.momentOf(script.seconds()); at += MINUTE) {
         world.after(at - world.now(), machine::pause);
         world.after(at + PAUSE - world.now(), machine::resume);

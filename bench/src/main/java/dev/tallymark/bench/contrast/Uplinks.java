@@ -1,11 +1,11 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.HashMap;
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.Host;
-import java.util.Map;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
-import dev.tallymark.fakes.World;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Each depot node's line out of its site: so many bytes a second, first come first served. */
 final class Uplinks {
@@ -49,6 +49,6 @@ final class Uplinks {
             host.network().listen(topic, listener);
           }
         };
-    return new Host(host.name(), host.clock(), host.random(), network, host.disk());
+    return new Host(host.name(), host.clock(), host.random(), network, host.disk(), host.threads());
   }
 }

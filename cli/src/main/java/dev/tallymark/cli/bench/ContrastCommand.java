@@ -1,8 +1,8 @@
 package dev.tallymark.cli.bench;
 
+import dev.tallymark.bench.contrast.Contrasts;
 import java.io.IOException;
 import java.nio.file.Path;
-import dev.tallymark.bench.contrast.Contrasts;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -16,10 +16,14 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = "Runs the fleet beside a global barrier or a naive recursion, in virtual time.")
 public final class ContrastCommand implements Callable<Integer> {
-  @Parameters(description = "`traffic`: tuples that recursions send. `barrier`: waits while nodes pause. `flood`: waits on slow lines.")
+  @Parameters(
+      description =
+          "`traffic`: tuples that recursions send. `barrier`: waits while nodes pause. `flood`: waits on slow lines.")
   private String experiment = "traffic";
 
-  @Option(names = "--depots", description = "How many depots. The naive recursion grows with its cube.")
+  @Option(
+      names = "--depots",
+      description = "How many depots. The naive recursion grows with its cube.")
   private int depots = 100;
 
   @Option(names = "--shards", description = "How many shards, each on two tally nodes.")
@@ -41,7 +45,13 @@ public final class ContrastCommand implements Callable<Integer> {
       return ExitCode.USAGE;
     }
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    var contrasts = new Contrasts(Path.of(System.getProperty("tallymark.home")), seed, depots, shards, System.out::println);
+    var contrasts =
+        new Contrasts(
+            Path.of(System.getProperty("tallymark.home")),
+            seed,
+            depots,
+            shards,
+            System.out::println);
     switch (experiment) {
       case "traffic" -> contrasts.traffic();
       case "barrier" -> contrasts.barrier(seconds);
