@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * held as text, and never keeps the node from its other work for longer than one piece takes.
  */
 final class FactLines {
+  private final PlainFactParser plain;
   private final FactParser parser;
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private final List<byte[]> rows = new ArrayList<>();
@@ -29,6 +30,7 @@ final class FactLines {
   private @Nullable Problem firstProblem;
 
   FactLines(Relation stream, String depot) {
+    plain = new PlainFactParser(stream, depot);
     parser = new FactParser(stream, depot);
   }
 
@@ -70,7 +72,8 @@ final class FactLines {
   private void endLine(ByteBuffer bytes) {
     try {
       if (!isBlank(bytes)) {
-        rows.add(parser.parse(decode(bytes), line));
+        byte[] row = plain.parse(bytes.array(), bytes.position(), bytes.limit());
+        rows.add(row != null ? row : parser.parse(decode(bytes), line));
         lines.add(line);
       }
       line++;
