@@ -10,12 +10,17 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.WALRecoveryMode;
 
-/** How much memory and how many threads RocksDB may use. */
-public record RocksSettings(long memtableBytes, long cacheBytes, int backgroundJobs) {
+/**
+ * How much memory and how many threads RocksDB may use.
+ *
+ * @param busyMemtableBytes takes the place of {@code memtableBytes} while much is being written
+ */
+public record RocksSettings(
+    long memtableBytes, long busyMemtableBytes, long cacheBytes, int backgroundJobs) {
   /** There are more than a thousand of these, and most are quiet. */
-  public static final RocksSettings DEPOT = new RocksSettings(4 << 20, 8 << 20, 2);
+  public static final RocksSettings DEPOT = new RocksSettings(1 << 20, 32 << 20, 8 << 20, 2);
 
-  public static final RocksSettings TALLY = new RocksSettings(32 << 20, 128 << 20, 4);
+  public static final RocksSettings TALLY = new RocksSettings(32 << 20, 32 << 20, 128 << 20, 4);
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -38,6 +43,7 @@ public record RocksSettings(long memtableBytes, long cacheBytes, int backgroundJ
           .setTableFormatConfig(tables)
           .setWriteBufferSize(memtableBytes)
           .setMaxWriteBufferNumber(4)
+          .setArenaBlockSize(memtableBytes / 8)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setMaxBackgroundJobs(backgroundJobs)

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -22,9 +23,14 @@ import org.rocksdb.WriteOptions;
 final class RocksStore implements Store {
   private final Options options;
   private final RocksDB db;
+  private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
 
-  private RocksStore(Options options, RocksDB db) {
+  private final Pace pace = new Pace();
+
+  private RocksStore(Options options, RocksDB db, RocksSettings settings) {
+    this.settings = settings;
+
     this.options = options;
     this.db = db;
   }
@@ -32,7 +38,7 @@ final class RocksStore implements Store {
   static RocksStore open(Path directory, RocksSettings settings) {
     Options options = settings.options();
     try {
-      return new RocksStore(options, RocksDB.open(options, directory.toString()));
+      return new RocksStore(options, RocksDB.open(options, directory.toString()), settings);
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);
@@ -89,9 +95,19 @@ final class RocksStore implements Store {
           }
         }
       }
+      if (pace.changesWith(edits.getDataSize(), System.nanoTime() / 1_000_000)) {
+        resizeMemtable();
+      }
       db.write(unsynced, edits);
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  private void resizeMemtable() throws RocksDBException {
+    long bytes = pace.busy() ? settings.busyMemtableBytes() : settings.memtableBytes();
+    if (settings.busyMemtableBytes() != settings.memtableBytes()) {
+      db.setOptions(MutableColumnFamilyOptions.builder().setWriteBufferSize(bytes).build());
     }
   }
 
