@@ -44,6 +44,7 @@ public final class Feed {
   private final Alarm turn;
   private final Map<Long, Part> parts = new TreeMap<>();
   private final Map<Twin, Outlink> links = new LinkedHashMap<>();
+  private final Unclaimed unclaimed = new Unclaimed(links::size);
 
   /** The version of the catalog that parts and links follow, or none while it does not lead. */
   private OptionalLong following = OptionalLong.empty();
@@ -106,7 +107,7 @@ public final class Feed {
 
   private Part partOf(Planned planned) {
     return planned.plan().stages().getFirst().stateless()
-        ? new StatelessPart(planned, log)
+        ? new StatelessPart(planned, log, unclaimed)
         : new StatefulPart(planned, log, host, depot, turn);
   }
 

@@ -16,21 +16,18 @@ import org.jspecify.annotations.Nullable;
 final class StatelessPart implements Part {
   private static final long MAX_FUEL = 50_000_000;
   private static final double HEAP_SHARE = 0.25;
-  private static final int MAX_REMEMBERED_BYTES = 64 << 10;
 
   private final Planned planned;
   private final CommittedLog log;
+  private final Unclaimed unclaimed;
   private final List<Integer> streams;
   private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
   private final Repeats repeats;
   private Derivation.Collector collector;
   private @Nullable Engine engine;
 
-  // The twins of all shards mostly ask for the same entry, one after the other.
-  private long lastPosition = -1;
-  private Derivation last = Derivation.NOTHING;
-
-  StatelessPart(Planned planned, CommittedLog log) {
+  StatelessPart(Planned planned, CommittedLog log, Unclaimed unclaimed) {
+    this.unclaimed = unclaimed;
     this.planned = planned;
     this.log = log;
     streams = planned.streams();
@@ -44,12 +41,14 @@ final class StatelessPart implements Part {
     if (engine == null) {
       return Optional.empty();
     }
-    if (position == lastPosition) {
-      return Optional.of(last);
-    }
+
     if (!(log.read(position) instanceof Entry.Facts(int stream, var rows))
         || !streams.contains(stream)) {
       return Optional.of(Derivation.NOTHING);
+    }
+    Optional<Derivation> known = unclaimed.claim(planned.id(), position);
+    if (known.isPresent()) {
+      return known;
     }
     repeats.start(position);
     for (byte[] row : rows) {
@@ -64,12 +63,9 @@ final class StatelessPart implements Part {
       }
     }
     leash.rest();
-    boolean small = collector.bytes() <= MAX_REMEMBERED_BYTES;
+    long bytes = collector.bytes();
     Derivation derived = collector.take();
-    if (small) {
-      lastPosition = position;
-      last = derived;
-    }
+    unclaimed.keep(planned.id(), position, derived, bytes);
     return Optional.of(derived);
   }
 
