@@ -28,7 +28,7 @@ final class Intake {
   Decision append(Request.Append call, long now) {
     int stream = call.stream();
     long closed = log.marks().get(stream).through();
-    var seen = new HashSet<ByteBuffer>();
+    var seen = HashSet.<ByteBuffer>newHashSet(call.rows().size());
     var fresh = new ArrayList<byte[]>();
     var freshLate = new ArrayList<byte[]>();
     var lateLines = new ArrayList<Integer>();

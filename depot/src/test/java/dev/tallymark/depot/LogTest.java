@@ -51,6 +51,41 @@ class LogTest {
     }
   }
 
+  /** What the index keeps in memory is filled, dropped and rebuilt along the way. */
+  @Property(tries = 50)
+  void knowsAndCountsItsFactsBetweenClosesAndRestarts(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Disk disk = new World(seed).start("a", Host::disk).node();
+    var log = new Log(disk, Scans.STREAMS);
+    log.rename(1);
+    var clocks = new ArrayList<Long>();
+    long through = -20_000;
+    for (int i = 0; i < 1500; i++) {
+      long clock = through + 1 + random.nextInt(random.nextBoolean() ? 500 : 9000);
+      byte[] row = Scans.scan("P" + i, clock);
+      assertThat(log.index().holds(Scans.SCAN, clock, row)).isFalse();
+      log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(row))));
+      clocks.add(clock);
+      int old = random.nextInt(clocks.size());
+      long then = clocks.get(old);
+      assertThat(log.index().holds(Scans.SCAN, then, Scans.scan("P" + old, then))).isTrue();
+      if (random.nextInt(10) == 0) {
+        long until = through + 1 + random.nextInt(4000);
+        var marks = new ArrayList<>(log.marks());
+        marks.set(Scans.SCAN, log.index().advance(Scans.SCAN, marks.get(Scans.SCAN), until));
+        assertThat(marks.get(Scans.SCAN).count())
+            .isEqualTo(clocks.stream().filter(t -> t <= until).count());
+        log.append(List.of(new Entry.Close(marks)));
+        if (random.nextInt(5) == 0) {
+          log.truncate(log.length() - 1);
+        } else {
+          through = until;
+        }
+      }
+      log = random.nextInt(600) == 0 ? new Log(disk, Scans.STREAMS) : log;
+    }
+  }
+
   @Test
   void countsMoreFactsOfOneMomentThanOneScanReturns() {
     var log = new Log(new World(0).start("a", Host::disk).node(), Scans.STREAMS);

@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
@@ -23,7 +25,7 @@ import java.util.function.ToLongFunction;
  * close reads few keys however much it covers.
  */
 public final class FactIndex {
-  private static final int HASH_BYTES = 10;
+  private static final int HASH_BYTES = Long.BYTES + Short.BYTES;
   private static final int PREFIX_BYTES = 2 + Short.BYTES + Long.BYTES;
   private static final int SCAN_ITEMS = 4096;
   private static final long SECOND = 1000;
@@ -47,6 +49,9 @@ public final class FactIndex {
   /** No fact of the stream has a later clock. Facts mostly come in order, so this saves reads. */
   private final long[] newest;
 
+  private final OpenSeconds[] open;
+  private LatestFacts latest;
+
   FactIndex(Disk disk, Streams streams, LongSupplier salt) {
     this.disk = disk;
     this.streams = streams;
@@ -54,10 +59,17 @@ public final class FactIndex {
     totals = new long[streams.count()];
     newest = new long[streams.count()];
     Arrays.fill(newest, Time.NEVER);
+    latest = new LatestFacts(newest);
+    open = new OpenSeconds[streams.count()];
+    Arrays.setAll(open, _ -> new OpenSeconds(Long.MIN_VALUE));
   }
 
   public boolean holds(int stream, long clock, byte[] row) {
-    return clock <= newest[stream] && disk.get(key(Kind.FACT, stream, clock, row)) != null;
+    if (clock > newest[stream]) {
+      return false;
+    }
+    byte[] key = key(Kind.FACT, stream, clock, row);
+    return latest.mayHold(stream, clock, hashIn(key)) && disk.get(key) != null;
   }
 
   public boolean keptLate(int stream, long clock, byte[] row) {
@@ -76,13 +88,18 @@ public final class FactIndex {
         first >= end
             ? facts(stream, after, through)
             : facts(stream, after, first * SECOND)
-                + sum(Kind.SECOND, stream, first, end, count -> new In(count).natural())
+                + seconds(stream, first, end)
                 + facts(stream, end * SECOND, through);
     return new Mark(through, last.count() + more);
   }
 
   void add(List<Entry> entries, Batch batch) {
     change(entries, 1, batch);
+    if (!entries.isEmpty() && entries.getLast() instanceof Entry.Close(List<Mark> marks)) {
+      for (int stream = 0; stream < open.length; stream++) {
+        open[stream].forgetThrough(Math.floorDiv(marks.get(stream).through(), SECOND));
+      }
+    }
   }
 
   void remove(Entry entry, Batch batch) {
@@ -99,20 +116,24 @@ public final class FactIndex {
     for (int stream = 0; stream < totals.length; stream++) {
       totals[stream] = in.natural();
       newest[stream] = in.signed();
+      open[stream].forgetThrough(Math.ceilDiv(newest[stream], SECOND));
     }
+    latest = new LatestFacts(newest);
   }
 
   private void change(List<Entry> entries, int sign, Batch batch) {
-    record Second(int stream, long second) {}
-    var seconds = new LinkedHashMap<Second, Long>();
+    var seconds = new TreeMap<Integer, Map<Long, Long>>();
     for (Entry entry : entries) {
       if (entry instanceof Entry.Facts(int stream, List<byte[]> rows)) {
         totals[stream] += (long) sign * rows.size();
+        Map<Long, Long> changes = seconds.computeIfAbsent(stream, _ -> new LinkedHashMap<>());
         for (byte[] row : rows) {
           long clock = streams.clock(stream, row);
           newest[stream] = Math.max(newest[stream], clock);
-          seconds.merge(new Second(stream, Math.ceilDiv(clock, SECOND)), (long) sign, Long::sum);
-          edit(batch, sign, key(Kind.FACT, stream, clock, row));
+          changes.merge(Math.ceilDiv(clock, SECOND), (long) sign, Long::sum);
+          byte[] key = key(Kind.FACT, stream, clock, row);
+          edit(batch, sign, key);
+          latest.add(hashIn(key));
           if (Streams.isCompanion(stream)) {
             byte[] late = streams.unstamped(stream, row);
             int origin = stream - 1;
@@ -122,12 +143,19 @@ public final class FactIndex {
       }
     }
     seconds.forEach(
-        (at, change) -> {
-          byte[] key = prefix(Kind.SECOND, at.stream(), at.second(), 0).array();
-          byte[] before = disk.get(key);
-          long count = change + (before == null ? 0 : new In(before).natural());
-          batch.put(key, new Out().natural(count).toBytes());
-        });
+        (stream, changes) -> changes.forEach((second, by) -> recount(stream, second, by, batch)));
+  }
+
+  private void recount(int stream, long second, long change, Batch batch) {
+    byte[] key = prefix(Kind.SECOND, stream, second, 0).array();
+    long count;
+    if (open[stream].knowsAllAfter(second - 1)) {
+      count = open[stream].add(second, change);
+    } else {
+      byte[] before = disk.get(key);
+      count = change + (before == null ? 0 : new In(before).natural());
+    }
+    batch.put(key, new Out().natural(count).toBytes());
   }
 
   private static void edit(Batch batch, int sign, byte[] key) {
@@ -139,7 +167,17 @@ public final class FactIndex {
   }
 
   private long facts(int stream, long after, long through) {
-    return sum(Kind.FACT, stream, after, through, _ -> 1);
+    long before = Math.floorDiv(after, SECOND);
+    boolean none =
+        open[stream].knowsAllAfter(before)
+            && open[stream].between(before, Math.ceilDiv(through, SECOND)) == 0;
+    return none ? 0 : sum(Kind.FACT, stream, after, through, _ -> 1);
+  }
+
+  private long seconds(int stream, long after, long through) {
+    return open[stream].knowsAllAfter(after)
+        ? open[stream].between(after, through)
+        : sum(Kind.SECOND, stream, after, through, count -> new In(count).natural());
   }
 
   private long sum(Kind kind, int stream, long after, long through, ToLongFunction<byte[]> term) {
@@ -162,8 +200,15 @@ public final class FactIndex {
   }
 
   private byte[] key(Kind kind, int stream, long clock, byte[] row) {
-    byte[] hash = hasher.hash(salt.getAsLong(), row);
-    return prefix(kind, stream, clock, HASH_BYTES).put(hash, 0, HASH_BYTES).array();
+    Hasher.Hash hash = hasher.hash(salt.getAsLong(), row);
+    return prefix(kind, stream, clock, HASH_BYTES)
+        .putLong(hash.first())
+        .putShort((short) hash.second())
+        .array();
+  }
+
+  private static long hashIn(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
   }
 
   private static ByteBuffer prefix(Kind kind, int stream, long time, int more) {

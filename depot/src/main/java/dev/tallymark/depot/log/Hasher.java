@@ -1,29 +1,80 @@
 package dev.tallymark.depot.log;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.nio.ByteOrder;
 
-/** SHA-256 of a salt and some bytes. */
+/**
+ * SipHash-2-4 with 128 bits of output. It is written out because the JDK has none, and its SHA-256
+ * is fast only under the optimizing compiler, which depots go without.
+ */
 final class Hasher {
-  private final ByteBuffer saltBytes = ByteBuffer.allocate(Long.BYTES);
-  private final MessageDigest sha;
+  record Hash(long first, long second) {}
 
-  Hasher() {
-    try {
-      sha = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform has SHA-256", e);
-    }
-  }
+  private long v0;
+  private long v1;
+  private long v2;
+  private long v3;
 
-  byte[] hash(long salt, byte[] bytes) {
-    sha.update(saltBytes.putLong(0, salt).array());
-    return sha.digest(bytes);
+  Hash hash(long salt, byte[] bytes) {
+    return hash(salt, 0, bytes);
   }
 
   /** The digest of a history after one more entry. */
   long chain(long digest, byte[] entry) {
-    return ByteBuffer.wrap(hash(digest, entry)).getLong();
+    return hash(digest, 1, entry).first();
+  }
+
+  Hash hash(long key0, long key1, byte[] bytes) {
+    v0 = key0 ^ 0x736f6d6570736575L;
+    v1 = key1 ^ 0x646f72616e646f6dL ^ 0xee;
+    v2 = key0 ^ 0x6c7967656e657261L;
+    v3 = key1 ^ 0x7465646279746573L;
+    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int at = 0;
+    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+      absorb(words.getLong(at));
+    }
+    long last = (long) bytes.length << 56;
+    for (int shift = 0; at < bytes.length; at++, shift += Byte.SIZE) {
+      last |= (bytes[at] & 0xffL) << shift;
+    }
+    absorb(last);
+    v2 ^= 0xee;
+    long first = squeeze();
+    v1 ^= 0xdd;
+    return new Hash(first, squeeze());
+  }
+
+  private void absorb(long word) {
+    v3 ^= word;
+    rounds(2);
+    v0 ^= word;
+  }
+
+  private long squeeze() {
+    rounds(4);
+    return v0 ^ v1 ^ v2 ^ v3;
+  }
+
+  private void rounds(int count) {
+    long a = v0;
+    long b = v1;
+    long c = v2;
+    long d = v3;
+    for (int round = 0; round < count; round++) {
+      a += b;
+      c += d;
+      b = Long.rotateLeft(b, 13) ^ a;
+      d = Long.rotateLeft(d, 16) ^ c;
+      a = Long.rotateLeft(a, 32) + d;
+      c += b;
+      b = Long.rotateLeft(b, 17) ^ c;
+      d = Long.rotateLeft(d, 21) ^ a;
+      c = Long.rotateLeft(c, 32);
+    }
+    v0 = a;
+    v1 = b;
+    v2 = c;
+    v3 = d;
   }
 }

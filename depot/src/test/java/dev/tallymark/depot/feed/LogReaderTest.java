@@ -80,7 +80,9 @@ class LogReaderTest {
   private static Part part(long id) {
     String source = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
     return new StatelessPart(
-        Planned.of(new Deployment(id, "p" + id, source, 0), GENESIS), new Ticking(), new Unclaimed(() -> 1));
+        Planned.of(new Deployment(id, "p" + id, source, 0), GENESIS),
+        new Ticking(),
+        new Unclaimed(() -> 1));
   }
 
   /** For each time from 1 on, a fact and then a close. */
