@@ -43,7 +43,10 @@ record Brokers(String addresses, List<Cluster.Node> nodes) {
                       + (id == 0 ? ",CONTROLLER://" + controller : ""),
                   controller,
                   processes.directory().resolve(name),
-                  fsync ? 1 : Long.MAX_VALUE));
+                  fsync ? 1 : Long.MAX_VALUE,
+                  // Each of these threads syncs one partition at a time.
+                  fsync ? 16 : 1,
+                  fsync ? 32 : 8));
       StorageTool.execute(
           new String[] {"format", "--cluster-id=" + cluster, "--config=" + file},
           new PrintStream(OutputStream.nullOutputStream()));

@@ -73,6 +73,9 @@ final class FlinkCommand implements Callable<Integer> {
       description = "The regional count tracks its own depots' closes, by hand.")
   private boolean closesAsData;
 
+  @Option(names = "--checkpoint-seconds", description = "Between checkpoints.")
+  private int checkpointSeconds = 10;
+
   @Option(
       names = "--heartbeat-timeout-ms",
       description = "After this silence a TaskManager is given up.")
@@ -84,7 +87,8 @@ final class FlinkCommand implements Callable<Integer> {
   private boolean fsync;
 
   @Option(names = "--jvm", split = ",", description = "The TaskManagers' options.")
-  private List<String> jvm = List.of("-XX:+UseG1GC");
+  private List<String> jvm =
+      List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch");
 
   @Override
   public Integer call() throws Exception {
@@ -104,13 +108,13 @@ final class FlinkCommand implements Callable<Integer> {
     boolean right = false;
     try (var processes = new Processes(directory)) {
       List<String> options =
-          Stream.concat(Stream.of("-Xms4g", "-Xmx4g", "-XX:ParallelGCThreads=4"), jvm.stream())
+          Stream.concat(Stream.of("-Xms8g", "-Xmx8g", "-XX:ParallelGCThreads=4"), jvm.stream())
               .toList();
       var session = new Session(processes, parallelism, heartbeatTimeout, options);
       var run =
           new FlinkRun(
               settings,
-              new Tuning(parallelism, bufferMillis, eagerTimers, closesAsData),
+              new Tuning(parallelism, bufferMillis, eagerTimers, closesAsData, checkpointSeconds),
               Brokers.start(processes, fsync),
               session);
       Report report =

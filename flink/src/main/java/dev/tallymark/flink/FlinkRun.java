@@ -15,6 +15,7 @@ import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.flink.job.Job;
 import dev.tallymark.flink.job.Tuning;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
+import org.apache.flink.core.execution.JobClient;
 import org.apache.kafka.clients.producer.Producer;
 
 /** The benchmark's run, against Kafka and Flink. In its report the brokers stand for the depots. */
@@ -46,16 +48,28 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
     Future<Report.Cost> evaluation;
     try (var ledger = new Ledger(records);
         var subscriber = new Subscriber(ledger);
+        var unread = new Ledger(Files.createDirectory(records.resolve("rehearsal")));
+        var understudy = new Subscriber(unread);
         var beside = Executors.newCachedThreadPool()) {
       brokers.createTopics(depots.size());
+      session.awaitWorkers(1);
       session.submit(
           new Job(brokers.addresses(), traffic.geography(), subscriber.port(), tuning),
           settings.programs());
+      session.startSpare();
       List<Producer<byte[], byte[]>> producers =
           depots.parallelStream().map(_ -> DepotProducer.connect(brokers)).toList();
       int sinks = tuning.parallelism() * settings.programs().size();
       Patience.until("the sinks", () -> subscriber.sinksThrough(Long.MIN_VALUE) == sinks);
-      session.awaitSpare();
+      session.awaitWorkers(2);
+      // A spare that has never run the job would spend the failover loading classes.
+      Optional<JobClient> rehearsal =
+          settings.incidents().isEmpty()
+              ? Optional.empty()
+              : Optional.of(
+                  session.submit(
+                      new Job(brokers.addresses(), traffic.geography(), understudy.port(), tuning),
+                      settings.programs()));
       traffic.peek();
 
       var timetable = new Timetable(settings);
@@ -67,6 +81,8 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
               new Pauses(settings.pauses(), settings.seed(), cluster),
               ledger,
               new Totals());
+      rehearsal.ifPresent(
+          job -> beside.submit(() -> cancel(job, timetable.measuredFrom() - Timetable.SECOND)));
       ingest = beside.submit(() -> meter(brokers.nodes(), timetable));
       evaluation = beside.submit(() -> meter(session.nodes(), timetable));
       List<Future<Incident>> incidents = run.play(traffic, uplinks(run, depots, producers), beside);
@@ -120,12 +136,18 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
     return uplinks;
   }
 
+  private static JobClient cancel(JobClient job, long moment) throws InterruptedException {
+    Timetable.sleepUntil(moment);
+    job.cancel().join();
+    return job;
+  }
+
   /** Over the same seconds as for our nodes. */
   private static Report.Cost meter(List<Cluster.Node> nodes, Timetable timetable)
       throws InterruptedException, IOException {
-    Timetable.sleepUntil(timetable.measuredFrom());
+    Timetable.sleepUntil(timetable.meteredFrom());
     Processes.Usage first = Processes.usage(nodes);
-    Timetable.sleepUntil(timetable.measuredUntil() - 2 * Timetable.SECOND);
+    Timetable.sleepUntil(timetable.measuredUntil());
     return Processes.cost(first, Processes.usage(nodes));
   }
 }

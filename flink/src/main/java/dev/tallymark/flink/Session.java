@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.GlobalConfiguration;
+import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.runtime.entrypoint.StandaloneSessionClusterEntrypoint;
 import org.apache.flink.runtime.taskexecutor.TaskManagerRunner;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -63,20 +64,26 @@ final class Session {
     return Stream.concat(workers.stream(), Stream.of(manager)).toList();
   }
 
-  /** The spare starts only once the job is placed, so that it is known who runs it. */
-  void submit(Job job, List<String> programs) throws Exception {
-    Patience.until("a TaskManager", () -> overview().path("taskmanagers").asInt(0) == 1);
+  /** Returns when the job has taken every free slot. */
+  JobClient submit(Job job, List<String> programs) throws Exception {
+
     Configuration configuration = GlobalConfiguration.loadConfiguration(directory.toString());
     var flink =
         StreamExecutionEnvironment.createRemoteEnvironment("127.0.0.1", restPort, configuration);
     job.define(flink, programs);
-    flink.executeAsync("northgate");
+    JobClient client = flink.executeAsync("northgate");
     Patience.until("the job's slots", () -> overview().path("slots-available").asInt(-1) == 0);
+    return client;
+  }
+
+  /** Only once the job is placed, so that it is known who runs it. */
+  void startSpare() throws IOException {
     Processes.start(workers.getLast());
   }
 
-  void awaitSpare() throws InterruptedException {
-    Patience.until("the spare", () -> overview().path("taskmanagers").asInt(0) == 2);
+  void awaitWorkers(int count) throws InterruptedException {
+    Patience.until(
+        count + " TaskManagers", () -> overview().path("taskmanagers").asInt(0) == count);
   }
 
   private JsonNode overview() throws IOException {

@@ -29,6 +29,18 @@ record Table(Path directory) {
       List.of(
           millis(Scenario.STEADY, "alert p50 ms", MISSING + "all/p50_ms"),
           millis(Scenario.STEADY, "alert p99 ms", MISSING + "all/p99_ms"),
+          new Row(
+              Scenario.STEADY,
+              "alert p50 ms, Kafka syncing",
+              "%.1f",
+              Side.FLINK_SYNCING,
+              at(MISSING + "all/p50_ms")),
+          new Row(
+              Scenario.STEADY,
+              "alert p99 ms, Kafka syncing",
+              "%.1f",
+              Side.FLINK_SYNCING,
+              at(MISSING + "all/p99_ms")),
           millis(Scenario.STEADY, "regional p50 ms", REGIONAL + "all/p50_ms"),
           millis(Scenario.STEADY, "regional p99 ms", REGIONAL + "all/p99_ms"),
           millis(Scenario.STEADY, "ack p99 ms", "/ingest/ack/p99_ms"),

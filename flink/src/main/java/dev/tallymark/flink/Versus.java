@@ -30,7 +30,12 @@ public final class Versus implements Callable<Integer> {
   private long rate = 11_112;
 
   @Option(names = "--peak-rate", description = "Facts a second in the scenario `peak`.")
-  private long peakRate = 400_000;
+  private long peakRate = 300_000;
+
+  @Option(
+      names = "--peak-depots",
+      description = "Depots in `peak`: few, so that each is as busy as a hub.")
+  private int peakDepots = 20;
 
   @Option(names = "--rounds", description = "How often each scenario is run on each side.")
   private int rounds = 3;
@@ -75,7 +80,7 @@ public final class Versus implements Callable<Integer> {
         new ArrayList<>(scenario.command(side, Path.of(System.getProperty("tallymark.home"))));
     command.addAll(
         List.of(
-            "--depots=" + depots,
+            "--depots=" + (scenario == Scenario.PEAK ? peakDepots : depots),
             "--rate=" + (scenario == Scenario.PEAK ? peakRate : rate),
             "--seed=" + seed,
             "--json=" + report));

@@ -15,7 +15,7 @@ rest.bind-address: 127.0.0.1
 taskmanager.cpu.cores: 4
 taskmanager.memory.framework.heap.size: 128m
 taskmanager.memory.framework.off-heap.size: 128m
-taskmanager.memory.task.heap.size: 3968m
+taskmanager.memory.task.heap.size: 8064m
 taskmanager.memory.task.off-heap.size: 128m
 taskmanager.memory.network.min: 64m
 taskmanager.memory.network.max: 64m
@@ -30,7 +30,6 @@ pipeline.generic-types: false
 # Watermarks are sent with each close, not by a timer.
 pipeline.auto-watermark-interval: 0 ms
 state.backend.type: hashmap
-execution.checkpointing.interval: 10 s
 # The sink is at least once, but the counts must be exact.
 execution.checkpointing.mode: EXACTLY_ONCE
 

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** One run, against a fleet that is up, has a manual clock, and has never been given a fact. */
 public final class Bench {
   private static final int DEPOT_CONNECTIONS = 8;
-  private static final long METER_LEAD = 7 * Timetable.SECOND / 2;
+
   static final long DRAIN = 120 * Timetable.SECOND;
 
   private final Settings settings;
@@ -59,7 +59,7 @@ public final class Bench {
       var timetable = new Timetable(settings);
       run = new Run(settings, cluster, timetable, pauses, ledger, totals);
       // A reading costs each node more than a close does, so neither falls in the measured time.
-      first = beside.submit(() -> meter(control, timetable.measuredFrom() - METER_LEAD));
+      first = beside.submit(() -> meter(control, timetable.meteredFrom()));
       last = beside.submit(() -> meter(control, timetable.measuredUntil()));
       Map<String, Gateway> gateways = gateways(run);
       var uplinks = new LinkedHashMap<String, Uplink>(gateways);

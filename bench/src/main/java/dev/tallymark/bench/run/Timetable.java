@@ -40,6 +40,11 @@ public final class Timetable {
     return second(settings.warmupSeconds());
   }
 
+  /** Costs are counted from here to {@link #measuredUntil}. */
+  public long meteredFrom() {
+    return measuredFrom() - 7 * SECOND / 2;
+  }
+
   /** No scanner makes an upload after this. */
   public long measuredUntil() {
     return second(settings.warmupSeconds() + settings.seconds());

@@ -29,6 +29,7 @@ public record Job(String brokers, Geography geography, int subscriberPort, Tunin
 
   public void define(StreamExecutionEnvironment flink, List<String> programs) {
     flink.setParallelism(tuning.parallelism()).setBufferTimeout(tuning.bufferMillis());
+    flink.enableCheckpointing(1000L * tuning.checkpointSeconds());
     KafkaSource<byte[]> source =
         KafkaSource.<byte[]>builder()
             .setBootstrapServers(brokers)

@@ -7,4 +7,8 @@ package dev.tallymark.flink.job;
  * @param closesAsData whether the regional count keeps each depot's close itself
  */
 public record Tuning(
-    int parallelism, int bufferMillis, boolean eagerTimers, boolean closesAsData) {}
+    int parallelism,
+    int bufferMillis,
+    boolean eagerTimers,
+    boolean closesAsData,
+    int checkpointSeconds) {}
