@@ -43,7 +43,7 @@ record Table(Path directory) {
               at(MISSING + "all/p99_ms")),
           millis(Scenario.STEADY, "regional p50 ms", REGIONAL + "all/p50_ms"),
           millis(Scenario.STEADY, "regional p99 ms", REGIONAL + "all/p99_ms"),
-          millis(Scenario.STEADY, "ack p99 ms", "/ingest/ack/p99_ms"),
+          millis(Scenario.STEADY, "close acked p99 ms", "/ingest/close/p99_ms"),
           cores("evaluating cores", "/tally_nodes/cores/total"),
           cores("ingest cores", "/depot_nodes/cores/total"),
           millis(Scenario.DEPOT_PAUSES, "alert p99 ms", MISSING + "all/p99_ms"),
