@@ -80,6 +80,39 @@ final class Functors {
     };
   }
 
+  /**
+   * Needs are derived over the integers, so a time that wrapped around could make an answer final
+   * too soon. Here it has no value instead.
+   */
+  Check exact() {
+    if (type != Type.NUMBER && type != Type.TIME) {
+      return wrapping();
+    }
+    return switch (call.functor()) {
+      case NEGATE -> r -> r[a] == Long.MIN_VALUE ? machine.noValue() : put(r, -r[a]);
+      case ADD -> r -> unlessWrapped(r, r[a] + r[b], Saturating.add(r[a], r[b]));
+      case SUBTRACT -> r -> unlessWrapped(r, r[a] - r[b], Saturating.subtract(r[a], r[b]));
+      case MULTIPLY ->
+          r ->
+              Math.multiplyHigh(r[a], r[b]) == (r[a] * r[b]) >> 63
+                  ? put(r, r[a] * r[b])
+                  : machine.noValue();
+      case BUCKET ->
+          r -> {
+            if (r[b] <= 0) {
+              return machine.noValue();
+            }
+            long past = Math.floorMod(r[a], r[b]);
+            return unlessWrapped(r, r[a] - past, Saturating.subtract(r[a], past));
+          };
+      default -> wrapping();
+    };
+  }
+
+  private boolean unlessWrapped(long[] registers, long wrapped, long saturated) {
+    return wrapped == saturated ? put(registers, wrapped) : machine.noValue();
+  }
+
   /** A time that has reached for ever stays there, so that a wait is never too short. */
   Check saturating() {
     if (type != Type.NUMBER && type != Type.TIME) {

@@ -3,6 +3,7 @@ package dev.tallymark.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -18,6 +19,13 @@ public final class Scope {
   private static final class Frame {
     private long[] registers = new long[8];
     private int used;
+  }
+
+  /** What becomes of signed arithmetic that leaves 64 bits: of a number, a time, and a wait. */
+  private enum Overflow {
+    WRAPS,
+    HAS_NO_VALUE,
+    SATURATES
   }
 
   private final Machine machine;
@@ -79,29 +87,44 @@ public final class Scope {
 
   /** The register that holds the term's value once the checks that this appends have held. */
   public int compile(Term term, List<Check> checks) {
-    return compile(term, checks, false);
+    return compile(term, checks, Overflow.WRAPS);
   }
 
   /** The same for the time of a wait, whose arithmetic stops at the ends of time. */
   public int compileTime(Term term, List<Check> checks) {
-    return compile(term, checks, true);
+    return compile(term, checks, Overflow.SATURATES);
   }
 
-  private int compile(Term term, List<Check> checks, boolean saturating) {
+  private int compile(Term term, List<Check> checks, Overflow around) {
     return switch (term) {
       case Variable variable -> register(variable.name());
       case Term.Symbol(var text) -> constant(machine.symbols().constant(text));
       case Term.Numeric(long bits, Type type) ->
           constant(type == Type.FLOAT ? Values.bits(Double.longBitsToDouble(bits)) : bits);
       case Term.Call call -> {
+        Overflow overflow =
+            around == Overflow.WRAPS && sumsTimes(call) ? Overflow.HAS_NO_VALUE : around;
         int[] arguments =
-            call.arguments().stream().mapToInt(a -> compile(a, checks, saturating)).toArray();
+            call.arguments().stream().mapToInt(a -> compile(a, checks, overflow)).toArray();
         int result = fresh();
         var functors = new Functors(machine, call, arguments, result);
-        checks.add(saturating ? functors.saturating() : functors.wrapping());
+        checks.add(
+            switch (overflow) {
+              case WRAPS -> functors.wrapping();
+              case HAS_NO_VALUE -> functors.exact();
+              case SATURATES -> functors.saturating();
+            });
         yield result;
       }
     };
+  }
+
+  /** A product of a time is left to wrap, as a hash of it must. */
+  private static boolean sumsTimes(Term term) {
+    return term.type() == Type.TIME
+        || (term instanceof Term.Call(var functor, var arguments, _)
+            && (functor == Functor.ADD || functor == Functor.SUBTRACT || functor == Functor.NEGATE)
+            && arguments.stream().anyMatch(Scope::sumsTimes));
   }
 
   private int constant(long value) {
