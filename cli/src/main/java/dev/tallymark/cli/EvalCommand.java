@@ -69,7 +69,7 @@ final class EvalCommand implements Callable<Integer> {
   @Option(
       names = {"-D", "--output-dir"},
       paramLabel = "DIR",
-      description = "Where REL.csv is written. Default: here.")
+      description = "Where REL.csv is written, or - for standard output. Default: here.")
   private Path answers = Path.of(".");
 
   @Parameters(paramLabel = "P.dl", description = "The program.")

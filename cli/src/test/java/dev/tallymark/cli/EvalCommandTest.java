@@ -43,6 +43,17 @@ class EvalCommandTest {
   }
 
   @Test
+  void aStreamOrAStaticRelationCanBeAnOutput() throws IOException {
+    write("packed.facts", "P1\tB1\td007\t5\nP2\tB1\td007\t9\n");
+    write("region.facts", "d007\tnorth\n");
+    String program = write("copy.dl", ".output packed, region").toString();
+    String schema = NORTHGATE.resolve("schema.dl").toString();
+    assertThat(eval(program, "--schema", schema, "--since", "6")).isZero();
+    assertThat(answers("packed")).containsExactly("P2\tB1\td007\t9");
+    assertThat(answers("region")).containsExactly("d007\tnorth");
+  }
+
+  @Test
   void badInputIsPlacedAndLeavesNoOutput() throws IOException {
     write("scan.facts", "P1\td\t1\tr\tout\t5\tann\nP2\td\tnoon\tr\tout\t5\tann\n");
     assertThat(northgate("missing")).isOne();

@@ -15,8 +15,14 @@ public final class Diagnostics {
 
   /** The line on which the span starts, from 1. */
   public static int line(Span span) {
-    return 1
-        + (int) span.source().text().chars().limit(span.start()).filter(c -> c == '\n').count();
+    String text = span.source().text();
+    int line = 1;
+    for (int at = text.indexOf('\n');
+        at >= 0 && at < span.start();
+        at = text.indexOf('\n', at + 1)) {
+      line++;
+    }
+    return line;
   }
 
   /** The column at which the span starts, from 1, in code points. */

@@ -26,11 +26,15 @@ final class PlanReports {
 
   private final Plan plan;
   private final boolean fleet;
+  private final Whereabouts whereabouts;
+  private final Buckets buckets;
   private final List<Map<String, String>> homes = new ArrayList<>();
 
   PlanReports(Plan plan) {
     this.plan = plan;
     this.fleet = plan.stages().size() > 1;
+    this.whereabouts = new Whereabouts(plan);
+    this.buckets = Buckets.of(plan);
     for (int stage = 0; stage < plan.stages().size(); stage++) {
       homes.add(homes(stage));
     }
@@ -39,7 +43,7 @@ final class PlanReports {
   /** Where the rules that one written rule became run. */
   List<String> runs(List<Rule> rules) {
     return fleet
-        ? rules.stream().flatMap(rule -> Whereabouts.of(plan, rule).stream()).distinct().toList()
+        ? rules.stream().flatMap(rule -> whereabouts.of(rule).stream()).distinct().toList()
         : List.of(IN_ONE_PROCESS);
   }
 
@@ -75,13 +79,16 @@ final class PlanReports {
     return state;
   }
 
-  private static Kept kept(Table table, String where, List<Wait> waits) {
+  private Kept kept(Table table, String where, List<Wait> waits) {
+    var row =
+        new Literal.Atom(
+            table.relation().name(), List.copyOf(table.row()), table.relation().span());
     boolean forEver = waits.stream().anyMatch(wait -> wait.through().isEmpty());
     return new Kept(
         table.relation().name(),
         columns(table),
         where,
-        forEver ? "for ever" : until(waits),
+        forEver ? "for ever" : until(waits, row),
         forEver);
   }
 
@@ -90,12 +97,14 @@ final class PlanReports {
         "pending " + decide.candidate().relation(),
         decide.candidate().arguments().stream().map(Words::term).toList(),
         homes.get(stage).getOrDefault(decide.head().relation(), EVERY_SHARD),
-        until(decide.need()) + (decide.cancelsAtOnce() ? ", or a fact refutes it" : ""),
+        until(decide.need(), decide.candidate())
+            + (decide.cancelsAtOnce() ? ", or a fact refutes it" : ""),
         false);
   }
 
-  private static String until(List<Wait> waits) {
-    return Waits.essential(waits).stream()
+  private String until(List<Wait> waits, Literal.Atom row) {
+    return Waits.essential(waits.stream().map(wait -> buckets.plain(wait, List.of(row))).toList())
+        .stream()
         .map(Words::sentence)
         .distinct()
         .collect(Collectors.joining(", and ", "until ", ""));

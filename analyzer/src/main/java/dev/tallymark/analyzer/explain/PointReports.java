@@ -1,7 +1,6 @@
 package dev.tallymark.analyzer.explain;
 
 import dev.tallymark.analyzer.Analysis;
-import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.explain.Explanation.Need;
 import dev.tallymark.analyzer.explain.Explanation.Subgoal;
 import dev.tallymark.analyzer.ir.Literals;
@@ -95,7 +94,9 @@ final class PointReports {
         Coordination.of(wait).word(),
         Words.depots(wait),
         Words.through(
-            wait.through().stream().map(time -> plain(written.apply(time), rule)).toList()),
+            wait.through().stream()
+                .map(time -> new Buckets(needs).plain(written.apply(time), rule.body()))
+                .toList()),
         "%s on line %d".formatted(Words.quote(source), Diagnostics.line(source)));
   }
 
@@ -110,24 +111,5 @@ final class PointReports {
       }
     }
     return Substitution.of(arguments);
-  }
-
-  /** Writes {@code w} for {@code bucket(w, 1h)} where the rule shows that to be the same. */
-  private Term plain(Term time, Rule rule) {
-    Linear plain = Linear.of(time);
-    for (var part : Linear.of(time).parts().entrySet()) {
-      if (part.getKey() instanceof Linear.Floor(var inner, var width)) {
-        Linear bucket = inner.floor(width);
-        // The inside may be a multiple of the width, or just short of one, as `w - 1` is.
-        for (long gap : new long[] {0, Math.floorMod(inner.constant(), width)}) {
-          Linear exact = inner.plus(-gap);
-          if (analysis.needs().proves(rule.body(), exact.toTerm(), exact.floor(width).toTerm())) {
-            plain = plain.plus(exact.minus(bucket).times(part.getValue()));
-            break;
-          }
-        }
-      }
-    }
-    return plain.toTerm();
   }
 }

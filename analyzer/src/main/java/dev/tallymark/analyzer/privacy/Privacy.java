@@ -5,10 +5,13 @@ import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +25,7 @@ public final class Privacy {
     Program program = draft.program(names);
     var columns = new PrivateColumns(program);
     var refusals = new LinkedHashSet<Diagnostic>();
+    refusals.addAll(revealedStreams(names.directives(), program));
     program.rules().forEach(rule -> refusals.addAll(PrivateUses.check(rule, columns, program)));
     if (!refusals.isEmpty()) {
       return Result.refused(List.copyOf(refusals));
@@ -35,6 +39,21 @@ public final class Privacy {
     }
     Draft lifted = LiftPrivateTests.apply(draft, columns, homes);
     return ConfinePrivateValues.apply(lifted, columns, lifted.homes(needs, names), names);
+  }
+
+  /** A stream that is itself an output has no rule to check. */
+  private static List<Diagnostic> revealedStreams(List<Directive> directives, Program program) {
+    var refusals = new ArrayList<Diagnostic>();
+    for (Directive directive : directives) {
+      String name = directive.relation();
+      for (Column column : program.relation(name).columns()) {
+        if (column.role() == Column.Role.PRIVATE) {
+          refusals.add(
+              Refusals.output(name + "." + column.name(), name, column.name(), directive.span()));
+        }
+      }
+    }
+    return refusals;
   }
 
   /** A relation with a private column exists only at depots, so they must run all its rules. */

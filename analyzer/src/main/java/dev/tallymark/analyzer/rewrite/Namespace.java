@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
@@ -34,6 +35,10 @@ public final class Namespace {
 
   public Relation relation(String name) {
     return requireNonNull(relations.get(name), name);
+  }
+
+  public List<Directive> directives() {
+    return source.directives();
   }
 
   public boolean isStream(String name) {
@@ -116,7 +121,8 @@ public final class Namespace {
   private String columnName(Variable variable, List<Literal> body) {
     for (Atom atom : Literals.atoms(body)) {
       int column = atom.arguments().indexOf(variable);
-      if (column >= 0) {
+      // A tick's column has a name that nobody wrote.
+      if (column >= 0 && !(relation(atom.relation()).kind() instanceof Relation.Tick)) {
         return relation(atom.relation()).columns().get(column).name();
       }
     }

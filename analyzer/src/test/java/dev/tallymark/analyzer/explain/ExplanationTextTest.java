@@ -43,6 +43,16 @@ class ExplanationTextTest {
   }
 
   @Test
+  void aWindowIsSpokenOfAsItWasWritten() {
+    Explanation cutOff = explain("cut_off");
+    assertThat(cutOff.rules().getLast().runs()).containsExactly("on a shard, by w");
+    assertThat(cutOff.state())
+        .extracting(Explanation.Kept::until)
+        .contains("until every depot has closed dispatch through day + 24h - 1ms")
+        .noneMatch(until -> until.contains("bucket"));
+  }
+
+  @Test
   void warnsOfStateThatIsKeptForEver() {
     assertThat(explain("reached").warnings())
         .singleElement()

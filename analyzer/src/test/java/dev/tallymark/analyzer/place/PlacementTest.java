@@ -99,7 +99,7 @@ class PlacementTest {
     Plan plan = example("no_deliveries");
     assertThat(Plans.sends(plan, 0)).containsExactly("scan/name,w(name, w) to 2 by [name]");
     assertThat(Plans.sends(plan, 1))
-        .containsExactly("no_deliveries/candidates/routed(name, at) to 2 by [name]");
+        .containsExactly("no_deliveries/candidates/routed(name, w) to 2 by [name]");
   }
 
   @Test
@@ -137,7 +137,7 @@ class PlacementTest {
   void saysWhereARuleRuns() {
     List<Rule> rules = Analyzed.program(Analyzed.example("missing").text()).rules();
     Plan plan = Plans.plan(Analyzed.example("missing").text(), Plans.SHARDED);
-    assertThat(Whereabouts.of(plan, rules.getFirst()))
+    assertThat(new Whereabouts(plan).of(rules.getFirst()))
         .containsExactly("at each depot", "on a shard, by parcel");
   }
 }

@@ -27,6 +27,7 @@ final class Answers implements Engine.Sink, Closeable {
   private record Output(Directive directive, AnswerFile file) {}
 
   private final Path directory;
+  private final boolean allToConsole;
   private final List<Directive> directives;
   private final List<Send> sends;
   private final List<Output> outputs = new ArrayList<>();
@@ -35,7 +36,9 @@ final class Answers implements Engine.Sink, Closeable {
   private final List<Relation> relations;
 
   Answers(Plan plan, List<Directive> directives, Path directory) {
-    this.directory = directory;
+    // As for Soufflé, the directory "-" is the console.
+    allToConsole = directory.toString().equals("-");
+    this.directory = allToConsole ? Path.of(System.getProperty("java.io.tmpdir")) : directory;
     this.directives = directives;
     relations = plan.outputs();
     sends = plan.stages().getFirst().sends();
@@ -50,10 +53,10 @@ final class Answers implements Engine.Sink, Closeable {
     for (Directive directive : directives) {
       if (directive.kind() == Directive.Kind.OUTPUT) {
         Path target = directory.resolve(directive.filename()).toAbsolutePath();
-        if (!directive.toStandardOutput() && Files.isDirectory(target)) {
+        if (!toConsole(directive) && Files.isDirectory(target)) {
           throw new FactFiles.Malformed(target + ": is a directory");
         }
-        Path beside = directive.toStandardOutput() ? directory : requireNonNull(target.getParent());
+        Path beside = toConsole(directive) ? directory : requireNonNull(target.getParent());
         var file = new AnswerFile(beside, relations.get(position(directive)), directive);
         outputs.add(new Output(directive, file));
         sendsOf(directive).forEach(send -> filesBySend.get(send).add(file));
@@ -80,7 +83,7 @@ final class Answers implements Engine.Sink, Closeable {
     for (Output output : outputs) {
       Directive directive = output.directive;
       AnswerFile file = output.file;
-      if (directive.toStandardOutput()) {
+      if (toConsole(directive)) {
         console.write(("---------------\n" + directive.relation() + "\n" + RULE).getBytes(UTF_8));
         file.copyTo(console);
         console.write(RULE.getBytes(UTF_8));
@@ -102,6 +105,10 @@ final class Answers implements Engine.Sink, Closeable {
     for (Output output : outputs) {
       output.file.close();
     }
+  }
+
+  private boolean toConsole(Directive directive) {
+    return allToConsole || directive.toStandardOutput();
   }
 
   private int position(Directive directive) {

@@ -5,6 +5,7 @@ import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
@@ -35,14 +36,18 @@ public final class Declarations {
 
   private long columnsInAll;
 
-  Declarations(Tree tree, Findings findings) {
+  Declarations(Tree tree, Schema schema, Findings findings) {
     this.findings = findings;
-    this.sorts = new Sorts(tree, findings);
+    this.sorts = new Sorts(tree, schema.types(), findings);
+  }
+
+  Map<String, Type> types() {
+    return sorts.primitives();
   }
 
   /** A program's own, after the schema's. */
   public static Declarations ofProgram(Schema schema, Tree tree, Findings findings) {
-    var declarations = new Declarations(tree, findings);
+    var declarations = new Declarations(tree, schema, findings);
     Stream.concat(schema.streams().stream(), schema.statics().stream())
         .forEach(r -> declarations.signatures.put(r.name(), Signature.of(r)));
     Set<String> inputs =

@@ -27,7 +27,8 @@ public final class Directives {
           .find(io.relation())
           .ifPresent(
               signature -> {
-                if (signature.isState() || signature.isFromSchema()) {
+                boolean input = io.kind() == Directive.Kind.INPUT;
+                if (signature.isState() || (signature.isFromSchema() && input)) {
                   findings.add(misplaced(io, signature));
                 } else {
                   directives.add(new Directive(io.kind(), signature.name(), options, io.span()));
@@ -56,23 +57,9 @@ public final class Directives {
                       + signature.outline()
                       + " @ t`");
     }
-    if (input) {
-      return Diagnostic.warning(
-              "ignored", name + " is an input already", span, "declared by the schema")
-          .help("remove this directive");
-    }
-    String column = signature.columnNames().stream().findFirst().orElse("column");
-    return Diagnostic.error(
-            "misplaced",
-            name + " is the schema's, and cannot be an output",
-            span,
-            "not derived by this program")
-        .help(
-            "output a relation with the columns that you need: `seen(x) :- "
-                + signature.name()
-                + "{"
-                + column
-                + ": x}.`");
+    return Diagnostic.warning(
+            "ignored", name + " is an input already", span, "declared by the schema")
+        .help("remove this directive");
   }
 
   private static Map<String, String> options(Statement.Io io, Findings findings) {

@@ -28,7 +28,7 @@ public final class Schemas {
   }
 
   private Schema schema(Tree tree) {
-    var declarations = new Declarations(tree, findings);
+    var declarations = new Declarations(tree, Schema.EMPTY, findings);
     var streams = new ArrayList<Relation>();
     var statics = new ArrayList<Relation>();
     for (Statement statement : tree.statements()) {
@@ -67,7 +67,7 @@ public final class Schemas {
       }
       withCompanions.addAll(List.of(stream, late));
     }
-    return new Schema(List.copyOf(withCompanions), List.copyOf(statics));
+    return new Schema(List.copyOf(withCompanions), List.copyOf(statics), declarations.types());
   }
 
   private Relation checked(Relation stream, Statement.Declaration declaration) {

@@ -10,6 +10,7 @@ import dev.tallymark.language.text.Findings;
 import dev.tallymark.language.text.Limits;
 import dev.tallymark.language.text.Spelling;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,7 +29,10 @@ public final class Sorts {
 
   private final Set<String> resolving = new HashSet<>();
 
-  Sorts(Tree tree, Findings findings) {
+  /**
+   * @param inherited the schema's types. They stand for their primitives, unless declared anew.
+   */
+  Sorts(Tree tree, Map<String, Type> inherited, Findings findings) {
     this.findings = findings;
     for (Type type : Type.values()) {
       resolved.put(Sort.nameOf(type), Optional.of(Sort.primitive(type)));
@@ -41,7 +45,24 @@ public final class Sorts {
         declare(union.name(), statement, names);
       }
     }
+    inherited.forEach(
+        (name, type) -> {
+          if (!declared.containsKey(name)) {
+            resolved.put(name, Optional.of(Sort.primitive(type)));
+          }
+        });
     names.forEach(this::find);
+  }
+
+  /** The primitive behind each declared type. */
+  Map<String, Type> primitives() {
+    var primitives = new LinkedHashMap<String, Type>();
+    for (String name : declared.keySet()) {
+      resolved
+          .getOrDefault(name, Optional.empty())
+          .ifPresent(sort -> primitives.put(name, sort.primitive()));
+    }
+    return Collections.unmodifiableMap(primitives);
   }
 
   private void declare(Name name, Statement statement, List<Name> names) {
