@@ -8,13 +8,16 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * An aggregate that is only compared so that more input cannot undo it.
  *
- * @param tests all of them must hold; there is at least one
+ * @param tests all that reads the result, if each is a plain comparison with a limit; else none
  */
 public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
 
@@ -29,26 +32,52 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
 
   /** The threshold that an aggregate of this rule's own body is, going by the rule alone. */
   public static Optional<Threshold> of(Literal.Aggregate aggregate, Rule rule) {
+    if (aggregate.fold() == Literal.Fold.SUM || aggregate.fold() == Literal.Fold.MEAN) {
+      return Optional.empty();
+    }
     Term.Variable result = aggregate.result();
-    if (Variables.of(rule.head()).contains(result)) {
+    var moving = new HashMap<Term.Variable, Trend>();
+    moving.put(result, aggregate.fold() == Literal.Fold.MIN ? Trend.FALLS : Trend.RISES);
+    var uses = new ArrayList<>(rule.body());
+    uses.remove(aggregate);
+    while (uses.removeIf(literal -> defines(literal, moving))) {
+      // A name for `result - 1` moves with the result, and may be compared in its place.
+    }
+    uses.removeIf(literal -> Collections.disjoint(Variables.of(literal), moving.keySet()));
+    // A count that nothing reads, as in one branch of a `;`, is there from the start.
+    if (!Collections.disjoint(Variables.of(rule.head()), moving.keySet())
+        || (uses.isEmpty() && aggregate.fold() != Literal.Fold.COUNT)) {
       return Optional.empty();
     }
     var tests = new ArrayList<Test>();
-    for (Literal literal : rule.body()) {
-      if (!literal.equals(aggregate) && Variables.of(literal).contains(result)) {
-        Optional<Test> test =
-            test(literal, result)
-                .map(t -> nonZero(aggregate, t))
-                .filter(t -> lasts(aggregate.fold(), t));
-        if (test.isEmpty()) {
-          return Optional.empty();
-        }
-        tests.add(test.get());
+    for (Literal use : uses) {
+      Optional<Test> test =
+          test(use, result)
+              .filter(t -> Collections.disjoint(Variables.of(t.limit()), moving.keySet()))
+              .map(t -> nonZero(aggregate, t))
+              .filter(t -> lasts(aggregate.fold(), t));
+      test.ifPresent(tests::add);
+      if (test.isEmpty() && !(use instanceof Literal.Comparison c && Trend.lasts(c, moving))) {
+        return Optional.empty();
       }
     }
-    return tests.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Threshold(aggregate, List.copyOf(tests)));
+    boolean plain = moving.size() == 1 && tests.size() == uses.size();
+    return Optional.of(new Threshold(aggregate, plain ? List.copyOf(tests) : List.of()));
+  }
+
+  /** Whether the literal names a value that moves one way, which is then noted. */
+  private static boolean defines(Literal literal, Map<Term.Variable, Trend> moving) {
+    return literal instanceof Literal.Comparison(var operator, var left, var right, _)
+        && operator == Operator.EQUAL
+        && (defines(left, right, moving) || defines(right, left, moving));
+  }
+
+  private static boolean defines(Term name, Term value, Map<Term.Variable, Trend> moving) {
+    Trend trend = Trend.of(value, moving);
+    return name instanceof Term.Variable variable
+        && !Variables.of(value).contains(variable)
+        && (trend == Trend.RISES || trend == Trend.FALLS)
+        && moving.putIfAbsent(variable, trend) == null;
   }
 
   private static Optional<Test> test(Literal literal, Term.Variable result) {

@@ -62,14 +62,14 @@ final class UnboundedNeeds {
             .orElseThrow()
             .source();
     boolean tick = program.relation(source.relation()).kind() instanceof Relation.Tick;
-    String what = tick ? "tick" : "`" + source.relation() + "` fact";
+    String what = tick ? "tick" : "fact of `" + source.relation() + "`";
     Diagnostic diagnostic =
         Diagnostic.error(
                 "unbounded-need",
                 "this %s could never be final"
                     .formatted(point instanceof Literal.Negation ? "negation" : "aggregate"),
                 point.span(),
-                "a " + what + " of any later time could still change it")
+                "a " + what + " from any later time could still change it")
             .note(
                 "depots close a stream through a time, so an answer can wait only for facts whose clock has an upper bound");
     if (!source.span().equals(Span.NOWHERE)) {
@@ -80,7 +80,25 @@ final class UnboundedNeeds {
           diagnostic.note(
               "a threshold streams only if it is beneath no other negation or aggregate");
     }
-    return diagnostic.help(help(rule, point, source));
+    return diagnostic.help(lookUpOutside(point).orElseGet(() -> help(rule, point, source)));
+  }
+
+  /** A limit from a table bounds a clock only once the rule has chosen the table's row. */
+  private Optional<String> lookUpOutside(Literal.Point point) {
+    return point.body().stream()
+        .filter(literal -> literal instanceof Literal.Atom && needs.timeless(literal))
+        .filter(
+            table -> {
+              var known = new LinkedHashSet<>(point.outer());
+              known.addAll(Variables.of(table));
+              return needs.settle(point.body(), known).stream()
+                  .noneMatch(wait -> wait.through().isEmpty());
+            })
+        .findFirst()
+        .map(
+            table ->
+                "move `%s` out of the braces: a limit that is bound outside can be waited for"
+                    .formatted(table.span().text()));
   }
 
   private String help(Rule rule, Literal.Point point, Literal.Atom source) {

@@ -100,7 +100,7 @@ class AnalyzerTest {
              --> test.dl:2:42
               |
             2 | missing(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u }.
-              |                                          ^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^ a `scan` fact of any later time could still change it
+              |                                          ^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^^ a fact of `scan` from any later time could still change it
               |                                             ---------------------- nothing bounds this clock from above
               = note: depots close a stream through a time, so an answer can wait only for facts whose clock has an upper bound
               = help: say how far ahead to look: `!{ scan{parcel: p, at: u}, u <= t + 24h, t < u }`

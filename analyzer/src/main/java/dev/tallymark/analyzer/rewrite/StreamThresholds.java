@@ -103,7 +103,7 @@ public final class StreamThresholds {
       }
       least = Math.max(least, test.operator() == Literal.Operator.GREATER ? limit + 1 : limit);
     }
-    return OptionalLong.of(least);
+    return threshold.tests().isEmpty() ? OptionalLong.empty() : OptionalLong.of(least);
   }
 
   private void replace(Clause clause, List<Literal> old, List<Literal> with) {
