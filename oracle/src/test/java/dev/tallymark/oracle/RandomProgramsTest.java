@@ -1,6 +1,12 @@
 package dev.tallymark.oracle;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.random.RandomCases;
 import org.junit.jupiter.api.Test;
 
@@ -9,6 +15,17 @@ class RandomProgramsTest {
   @Test
   void inOneProcess() {
     Campaign.run(1_000, RandomCases::of, _ -> new Layout.OneProcess());
+  }
+
+  @Test
+  void whateverCanBePlannedCanBeExplained() {
+    Schema schema = Language.schema(new Source("schema.dl", RandomCases.SCHEMA)).orElseThrow();
+    var layout = new Layout.Fleet(2);
+    for (long seed = 0; seed < Integer.getInteger("tallymark.cases", 300); seed++) {
+      var source = new Source("program.dl", RandomCases.of(seed).program());
+      assertThat(Compiler.explain(schema, source, layout).value().isPresent())
+          .isEqualTo(Compiler.compile(schema, source, layout).value().isPresent());
+    }
   }
 
   @Test
