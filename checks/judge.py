@@ -1,0 +1,161 @@
+"""Holds a record against the promises. It reads the record and the hand-written models, and nothing else."""
+import bisect
+from collections import Counter, defaultdict
+
+from model import ALL, COLUMNS, FOREVER, RELATION, Model, clock
+
+
+def acknowledged(posts):
+    """The facts that the replies say are stored, with the late ones apart."""
+    facts = defaultdict(set)
+    for post in posts:
+        if post["status"] == 200:
+            late = set(post["reply"].get("late", ()))
+            for line, fact in enumerate(post["facts"]):
+                facts[post["stream"] + "_late" * (line in late)].add(fact)
+    return facts
+
+
+class Judge:
+    def __init__(self, record):
+        self.r, self.checked, self.broken, self.models = record, Counter(), defaultdict(list), {}
+        self.acked = acknowledged(record["posts"])
+        self.facts = {s: self.acked[s] for s in COLUMNS if s != "scan_late"}
+        self.facts["scan_late"] = {f for a in record["audits"] if a["stream"] == "scan_late" for f in a["facts"]}
+        self.closes = defaultdict(lambda: ([0], [-1]))
+        for close in record["closes"]:
+            for stream in close["streams"] or COLUMNS:
+                times, throughs = self.closes[close["depot"], stream]
+                times.append(close["sent"])
+                throughs.append(max(throughs[-1], close["through"]))
+
+    def hold(self, promise, kept, detail):
+        self.checked[promise] += 1
+        if not kept:
+            self.broken[promise].append(detail() if callable(detail) else detail)
+
+    def verdict(self):
+        for promise, kept, detail in self.r["probes"]:
+            self.hold(promise, kept, detail)
+        self.replies()
+        self.audits()
+        for subscription in self.r["subscriptions"]:
+            self.subscription(subscription)
+        self.evidence()
+        return self
+
+    def could_have_closed(self, depot, stream, when):
+        times, throughs = self.closes[depot, stream]
+        by_itself = when - self.r["allowance"] if self.r["wall"] else -1
+        return max(throughs[bisect.bisect_right(times, when) - 1], by_itself, self.r["joined"].get(depot, -1))
+
+    def spell_out(self, needs):
+        """{(depot, stream): through}, without the depots that joined later than that."""
+        cut = {}
+        for stream, through, depots in needs:
+            for depot in self.r["depots"] if depots == ALL else depots:
+                if through > self.r["joined"].get(depot, -FOREVER):
+                    cut[depot, stream] = max(through, cut.get((depot, stream), through))
+        return cut
+
+    def replies(self):
+        held = set()
+        for close in self.r["closes"]:
+            if close["got"]:
+                self.hold("replies", close["status"] == 200, lambda: f"a close got {close}")
+        for p in self.r["posts"]:
+            depot, stream, late = p["depot"], p["stream"], p["reply"].get("late", [])
+            where = f"{depot} {stream} got {p['status']} {p['reply']} for {p['facts'][:3]}"
+            self.hold("replies", p["reply"].get("acked") == len(p["facts"]) if p["status"] == 200
+                      else p["status"] == 409 and late and not p["keep"], where)
+            closed, new = self.could_have_closed(depot, stream, p["got"]), [(stream, f) not in held for f in p["facts"]]
+            due = [i for i, f in enumerate(p["facts"]) if new[i] and clock(stream, f) <= closed]
+            self.hold("lateness", set(late) <= set(due) if self.r["wall"] else late == due, f"late are {due}, but {where}")
+            if p["status"] == 200:
+                held |= {(stream, f) for i, f in enumerate(p["facts"]) if i not in late}
+                for lone, start, end in self.r["one_disk"]:
+                    if lone == depot and any(new) and not late:
+                        self.hold("two-disks", not start < p["sent"] < p["got"] < end, "with one disk, " + where)
+
+    def audits(self):
+        for a in self.r["audits"]:
+            stream, where = a["stream"], f"{a['stream']} at {a['node']}"
+            found = [f[:-1] for f in a["facts"]] if stream == "scan_late" else a["facts"]
+            before = acknowledged(p for p in self.r["posts"] if p["depot"] == a["depot"] and p["got"] < a["sent"]
+                                  and stream.startswith(p["stream"]))[stream]
+            lost, extra = before - set(found), set(found) - self.acked[stream]
+            self.hold("durable", not lost, lambda: f"{where} lacks {len(lost)}, such as {min(lost)}")
+            self.hold("once", len(found) == len(set(found)), f"{where} holds a fact twice")
+            if self.r["end"]:
+                self.hold("once", not extra, lambda: f"{where} holds {len(extra)} never acknowledged, such as {min(extra)}")
+        for fact in self.facts["scan_late"]:
+            self.hold("lateness", fact[-1] > fact[2], f"{fact} is recorded at or before its own time")
+
+    def model(self, name):
+        if name not in self.models:
+            entry = self.r["programs"][name]
+            self.models[name] = Model(self.facts, self.r["named"], self.r["hour"], entry["since"],
+                                      self.r["horizon"]).answers(entry["program"])
+        return self.models[name]
+
+    def subscription(self, s):
+        entry, model = self.r["programs"][s["name"]], self.model(s["name"])
+        due = sorted(((min(max([last] + [n[1] for n in needs]) for last, needs in ways), row)
+                      for row, ways in model.items()), reverse=True)
+        have, here, progress, node = set(), set(), -FOREVER, None
+        for kind, when, data in s["events"]:
+            where = f"{s['name']} ({entry['program']} since {entry['since']}) at {node}, {(when - self.r['began']) / 1000:.1f} s"
+            if kind == "open":
+                (node, status), here, progress = data, set(), -FOREVER
+                self.hold("resume", status in (200, 503, 429) or entry["removed"] and when > entry["removed"],
+                          f"{where}: subscribing at {node} got {status}")
+            elif kind == "progress":
+                self.hold("progress", data["through"] >= progress, f"{where}: {data} after {progress}")
+                progress = data["through"]
+                while due and due[-1][0] <= progress:
+                    row = due.pop()[1]
+                    self.hold("complete", row in have, f"{where}: progress {progress} came without {row}")
+            else:
+                row = tuple(data["row"].values())
+                self.hold("no-repeat", row not in here, f"{where}: {row} came twice")
+                here.add(row)
+                have.add(row)
+                right = row in model and data["relation"] == RELATION.get(entry["program"], entry["program"])
+                if self.r["end"]:  # A run that was cut short does not know all of the facts.
+                    self.hold("right", right, f"{where}: {row} is not in the model")
+                if right:
+                    self.answer(f"{where}: {row}", when, data, model[row])
+        if self.r["end"] and not entry["removed"]:
+            lacking = [row for time, row in due if time <= self.r["end"] and row not in have]
+            self.hold("complete", not lacking, lambda: f"{s['name']} never got {len(lacking)}, such as {lacking[0]}")
+
+    def answer(self, where, when, data, ways):
+        seal, cuts = data["seal"], [self.spell_out(needs) for _, needs in ways]
+        label = self.spell_out((n["stream"], n["through"], n["depots"]) for n in seal["needs"])
+        closed = lambda cut: all(self.could_have_closed(*key, when) >= t for key, t in cut.items())
+        self.hold("not-early", any(map(closed, cuts)) and closed(label), lambda: f"{where} came before {cuts[0]} was closed")
+        # A need that names a depot which is not in the roster yet is a need of every depot.
+        stranger = any(d != ALL and set(d) & set(self.r["joined"]) for _, needs in ways for _, _, d in needs)
+        fits = label in cuts or stranger and any(all(label.get(k, -1) >= t for k, t in c.items()) for c in cuts)
+        self.hold("labeled", data["final"] is True and fits and (seal["id"] is None) == (not seal["needs"]),
+                  lambda: f"{where} needs {ways[0][1]}, but has {seal}")
+
+    def evidence(self):
+        clocks = defaultdict(list)
+        for stream, facts in self.facts.items():
+            for fact in facts:
+                clocks[fact[COLUMNS[stream].index("depot")], stream].append(clock(stream, fact))
+        for times in clocks.values():
+            times.sort()
+        for e in self.r["evidence"]:
+            where = f"{e['seal']} at {e['node']}"
+            self.hold("evidence", e["status"] in (0, 200, 503), f"{where} got {e['status']}")
+            if e["status"] == 200:
+                marks = {(m["depot"], m["stream"]): m for m in e["marks"]}
+                need = self.spell_out((n["stream"], n["through"], n["depots"]) for n in e["seal"]["needs"])
+                self.hold("evidence", len(marks) == len(e["marks"]) and
+                          all(k in marks and marks[k]["through"] >= t for k, t in need.items()), f"{where} has only {e['marks']}")
+                for key, m in marks.items():
+                    count = bisect.bisect_right(clocks[key], m["through"])
+                    self.hold("evidence", m["count"] == count and m["through"] <= self.could_have_closed(*key, e["got"]),
+                              f"{where} has {m}; the count is {count}")
