@@ -1,5 +1,6 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -49,7 +50,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         patch(base.sites(), SITE, Forms::readSite),
         base.tallies(),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
-        patch(base.programs(), PROGRAM, Forms::readProgram),
+        patch(base.programs(), PROGRAM, Deployment::read),
         patch(base.tokens(), TOKEN, Forms::readGrant));
   }
 
@@ -94,7 +95,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static SortedMap<String, byte[]> differences(Fleet before, Fleet after) {
     var items = new TreeMap<String, byte[]>();
     compare(before.sites(), after.sites(), SITE, Forms::writeSite, items);
-    compare(before.programs(), after.programs(), PROGRAM, Forms::writeProgram, items);
+    compare(before.programs(), after.programs(), PROGRAM, Deployment::write, items);
     compare(before.tokens(), after.tokens(), TOKEN, Forms::writeGrant, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));

@@ -2,7 +2,6 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
@@ -39,14 +38,6 @@ final class Forms {
         readOptional(in));
   }
 
-  static void writeProgram(Deployment program, Out out) {
-    out.natural(program.id()).text(program.name()).text(program.source()).signed(program.since());
-  }
-
-  static Deployment readProgram(In in) {
-    return new Deployment(in.natural(), in.text(), in.text(), in.signed());
-  }
-
   static void writeGrant(Grant grant, Out out) {
     switch (grant) {
       case Grant.Admin _ -> out.octet(0);
@@ -77,6 +68,7 @@ final class Forms {
       case Change.AddProgram c ->
           out.octet(0).text(c.name()).text(c.source()).signed(c.since()).flag(c.exactSince());
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
+      case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -100,6 +92,7 @@ final class Forms {
       case 4 -> new Change.AddSite(in.text(), readNames(in), in.text());
       case 5 -> new Change.Admit(in.text(), in.signed());
       case 6 -> new Change.ReplaceTwin((int) in.signed(), in.text(), in.text());
+      case 7 -> new Change.ResumeProgram(in.natural(), in.index());
       default -> throw new In.Malformed("not a change");
     };
   }

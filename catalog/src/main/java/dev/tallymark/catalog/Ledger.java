@@ -74,7 +74,7 @@ final class Ledger {
       switch (change) {
         case Change.RemoveProgram(long id) ->
             before.programs().values().stream()
-                .filter(program -> program.id() == id)
+                .filter(program -> program.origin() == id)
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
         case Change.ReplaceTwin _ -> Proposal.subject(change).ifPresent(this::undone);
         default -> {}

@@ -17,6 +17,7 @@ record Proposal(long id, long basis, Change change) {
       case Change.AddProgram add -> Optional.of(programSubject(add.name()));
       case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
       case Change.RemoveProgram _,
+          Change.ResumeProgram _,
           Change.CreateLog _,
           Change.ChangePair _,
           Change.AddSite _,

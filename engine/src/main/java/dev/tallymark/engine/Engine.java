@@ -62,6 +62,9 @@ public interface Engine {
   /** Writes all state, so that an equal engine can be made. Only when nothing is left to do. */
   void save(OutputStream out) throws IOException;
 
+  /** The fuel that its runs have used. */
+  long work();
+
   /** About how much memory the state takes. */
   long stateBytes();
 

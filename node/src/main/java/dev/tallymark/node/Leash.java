@@ -1,6 +1,9 @@
 package dev.tallymark.node;
 
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Runaway;
+import dev.tallymark.node.fleet.Quotas;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one program's engine a slice at a time, and stops it for good if it runs away, so that it
- * cannot take the node and the other programs with it. A stopped program is never sealed further.
+ * Runs one program's engines a slice at a time, and stops it if it runs away, so that it cannot
+ * take the node and the other programs with it. A stopped program is never sealed further.
+ *
+ * <p>A runaway is told from a busy program by proportion: each input earns work and output, and
+ * only what it uses beyond that counts against its quotas.
  */
 public final class Leash {
   private static final Logger LOG = LoggerFactory.getLogger(Leash.class);
@@ -17,18 +23,87 @@ public final class Leash {
   /** Well under a millisecond, which is how long one program can keep another waiting. */
   private static final long SLICE = 8_000;
 
-  private final long maxFuel;
-  private final long maxBytes;
-  private long fuelSinceRest;
-  private @Nullable String stopped;
+  private static final long WORK_PER_INPUT = 50_000;
+  private static final long WORK_PER_MILLI = 1_000;
+  private static final long OUTPUT_PER_INPUT = 1_024;
+  private static final long OUTPUT_PER_MILLI = 64;
+  private static final long STATE_PER_INPUT = 512;
 
-  /**
-   * @param maxFuel how much it may work without once coming to rest
-   * @param heapShare how much of the heap its state may take
-   */
-  public Leash(long maxFuel, double heapShare) {
-    this.maxFuel = maxFuel;
-    maxBytes = (long) (heapShare * Runtime.getRuntime().maxMemory());
+  /** One close may make it work through all that it keeps, and send all that. */
+  private static final long WORK_SAVED_PER_BYTE = 16;
+
+  private static final long OUTPUT_SAVED_PER_BYTE = 2;
+
+  private static final long STRAIN_MILLIS = 5_000;
+  private static final long STRAIN_WORK = 100_000_000;
+  private static final long FLOOD_BYTES = 256 << 10;
+  private static final int TUPLE_OVERHEAD_BYTES = 16;
+  private static final int MAX_TUPLE_BYTES = Network.MAX_BODY_BYTES / 2;
+
+  private final Kennel kennel;
+  private final long maxWork;
+  private final long maxOutput;
+  private final Clock clock;
+  private final Runnable wake;
+  private final Debt workDebt = new Debt(WORK_PER_INPUT, WORK_PER_MILLI);
+  private final Debt outputDebt = new Debt(OUTPUT_PER_INPUT, OUTPUT_PER_MILLI);
+  private long work;
+  private long explainedBytes;
+  private long stateBytes;
+  private long outputSinceRest;
+  private boolean resting = true;
+
+  /** When it last came to rest, or left it. */
+  private long since;
+
+  private volatile @Nullable String stopped;
+
+  Leash(Kennel kennel, Quotas quotas, int multiple, Clock clock, Runnable wake) {
+    this.kennel = kennel;
+    this.clock = clock;
+    this.wake = wake;
+    maxWork = quotas.work() * multiple;
+    maxOutput = quotas.outputBytes() * multiple;
+    since = clock.steadyMillis();
+  }
+
+  /** Empty, and the program stopped, if no engine can be made for it. */
+  public Optional<Engine> create(Engine.Setup setup, Engine.Sink sink) {
+    try {
+      return Optional.of(Engines.create(setup, sink));
+    } catch (RuntimeException e) {
+      failed(e);
+      return Optional.empty();
+    }
+  }
+
+  /** What an engine of the program must send through. */
+  public Engine.Sink metered(Engine.Sink sink) {
+    return (send, tuple) -> {
+      if (tuple.values().length > MAX_TUPLE_BYTES) {
+        throw new Runaway(
+            "a tuple of more than " + (MAX_TUPLE_BYTES >> 20) + " MiB cannot be sent");
+      }
+      outputDebt.spend(tuple.values().length + TUPLE_OVERHEAD_BYTES);
+      outputSinceRest += tuple.values().length + TUPLE_OVERHEAD_BYTES;
+      sink.accept(send, tuple);
+    };
+  }
+
+  /** The program has been given facts or tuples. */
+  public void fed(long inputs) {
+    stir();
+    workDebt.earn(inputs);
+    outputDebt.earn(inputs);
+    explainedBytes += inputs * STATE_PER_INPUT;
+  }
+
+  /** It starts from a checkpoint, with the savings that so much state allows. */
+  public void restored(long bytes) {
+    stateBytes = bytes;
+    fed(bytes / Long.BYTES);
+    explainedBytes = bytes;
+    rest();
   }
 
   /** Whether the engine has done all that it was given. Never true once it is stopped. */
@@ -36,49 +111,107 @@ public final class Leash {
     if (stopped != null) {
       return false;
     }
+    stir();
+    long before = engine.work();
     boolean done;
     try {
       done = engine.run(SLICE);
     } catch (RuntimeException e) {
-      // Only the class and the place: a message might quote a private value (I1).
-      LOG.warn(
-          "an evaluation failed with {} at {}",
-          e.getClass(),
-          Arrays.stream(e.getStackTrace()).limit(8).toList());
-      stop("its evaluation went past a limit of the engine (" + e.getClass().getSimpleName() + ")");
+      failed(e);
       return false;
     }
-    fuelSinceRest += done ? 0 : SLICE;
-    if (fuelSinceRest > maxFuel) {
+    work += engine.work() - before;
+    workDebt.spend(engine.work() - before);
+
+    if (workDebt.owed() > maxWork) {
       stop(
           "it worked for "
-              + maxFuel
-              + " steps without finishing; look for a recursion that never ends, or a cross product");
+              + maxWork
+              + " steps more than its input accounts for; look for a recursion that never ends, a"
+              + " huge range, or atoms that share no variable");
+    } else if (outputDebt.owed() > maxOutput) {
+      stop(
+          "it derived "
+              + (maxOutput >> 10)
+              + " KiB more than its input accounts for; look for atoms that share no variable, a"
+              + " recursion that never ends, a huge range, or a short tick with an early `since`");
     }
-    checkMemory(engine.stateBytes());
     return done && stopped == null;
+  }
+
+  /** Says how much memory it has now. That may stop it, or another. */
+  public void weigh(long bytes) {
+    stateBytes = bytes;
+    kennel.weigh(this, bytes, bytes - explainedBytes);
   }
 
   /** The program has nothing left to do. */
   public void rest() {
-    fuelSinceRest = 0;
-  }
-
-  public void checkMemory(long bytes) {
-    if (bytes > maxBytes) {
-      stop(
-          "it needs more than "
-              + (maxBytes >> 20)
-              + " MiB; explain shows what it keeps, and for how long");
+    if (!resting) {
+      resting = true;
+      since = clock.steadyMillis();
+      outputSinceRest = 0;
     }
   }
 
+  /** Whether it may be running away. Neither health nor a checkpoint waits for such a program. */
+  public boolean strains() {
+    return workDebt.owed() > STRAIN_WORK
+        || outputDebt.owed() > maxOutput / 8
+        || (!resting && clock.steadyMillis() - since > STRAIN_MILLIS);
+  }
+
+  /** Whether it sends so much that it should wait for the receivers, and let the others by. */
+  public boolean floods() {
+    return Math.max(outputSinceRest, outputDebt.owed()) > FLOOD_BYTES;
+  }
+
+  /** Steps of the engine since this node started the program. */
+  public long work() {
+    return work;
+  }
+
+  /** From any thread. The first reason stays. */
   public void stop(String reason) {
-    stopped = stopped == null ? reason : stopped;
+    if (stopped == null) {
+      stopped = reason;
+      wake.run();
+    }
+  }
+
+  /** Its state has been dropped. */
+  public void release() {
+    kennel.release(this);
   }
 
   /** Why it was stopped, in words for its author. */
   public Optional<String> stopped() {
     return Optional.ofNullable(stopped);
+  }
+
+  private void stir() {
+    if (resting) {
+      resting = false;
+      long now = clock.steadyMillis();
+      workDebt.idle(now - since, stateBytes * WORK_SAVED_PER_BYTE);
+      outputDebt.idle(now - since, stateBytes * OUTPUT_SAVED_PER_BYTE);
+      since = now;
+    }
+  }
+
+  private void failed(RuntimeException e) {
+    if (e instanceof Runaway) {
+      stop("it passed a bound of the engine: " + e.getMessage());
+      return;
+    }
+    // Only the class and the place: a message might quote a private value (I1).
+    LOG.warn(
+        "an evaluation failed with {} at {}",
+        e.getClass(),
+        Arrays.stream(e.getStackTrace()).limit(8).toList());
+    stop(
+        "the engine failed on it ("
+            + e.getClass().getSimpleName()
+            + "); the node's log says where");
   }
 }

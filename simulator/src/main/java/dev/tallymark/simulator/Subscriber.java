@@ -149,6 +149,9 @@ final class Subscriber {
             judge.cameAfter(progress, row);
           }
         }
+        case Tally.Status status ->
+            Violation.check(
+                status.suspended().isEmpty(), "no ordinary program is suspended", status);
         case Tally.Progress(long through, _) -> {
           Violation.check(
               through >= told, "progress never goes back on one connection", through, told);

@@ -5,6 +5,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.tally.twin.Twin;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,18 +14,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Asks a twin of each shard who holds a program back, and answers such questions. */
+/** Asks a twin of each shard about a program, and answers such questions. No seal carries this. */
 final class Inquiries {
   /** Asks a twin on this node, which replies only if it is there and knows the program. */
   interface Twins {
-    void ask(int shard, long program, Consumer<List<Tally.Waiting>> reply);
+    void ask(int shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply);
+  }
+
+  private enum Kind {
+    WAITING,
+    METERS
   }
 
   private record Inquiry(
-      long program,
-      Map<Integer, List<Tally.Waiting>> byShard,
-      Consumer<Optional<List<Tally.Waiting>>> done) {}
+      Kind kind, long program, Map<Integer, In> byShard, Consumer<Optional<Collection<In>>> done) {}
 
   private static final long RETRY_MILLIS = 250;
   private static final int TRIES = 12;
@@ -45,9 +50,22 @@ final class Inquiries {
     host.network().listen(Topic.WAITING, this::receive);
   }
 
-  void start(long program, Consumer<Optional<List<Tally.Waiting>>> done) {
+  void waiting(long program, Consumer<Optional<List<Tally.Waiting>>> done) {
+    start(Kind.WAITING, program, replies -> done.accept(replies.map(Inquiries::merge)));
+  }
+
+  void meters(long program, Consumer<Optional<Meters>> done) {
+    start(
+        Kind.METERS,
+        program,
+        replies ->
+            done.accept(
+                replies.flatMap(all -> all.stream().map(Meters::read).reduce(Meters::plus))));
+  }
+
+  private void start(Kind kind, long program, Consumer<Optional<Collection<In>>> done) {
     long name = host.random().nextLong();
-    open.put(name, new Inquiry(program, new TreeMap<>(), done));
+    open.put(name, new Inquiry(kind, program, new TreeMap<>(), done));
     ask(name, TRIES);
   }
 
@@ -63,7 +81,13 @@ final class Inquiries {
     List<List<String>> shards = catalog.current().shards();
     for (int shard = 0; shard < shards.size(); shard++) {
       byte[] question =
-          new Out().fixed(name).natural(shard).flag(true).natural(inquiry.program).toBytes();
+          new Out()
+              .fixed(name)
+              .natural(shard)
+              .flag(true)
+              .flag(inquiry.kind == Kind.METERS)
+              .natural(inquiry.program)
+              .toBytes();
       if (!inquiry.byShard.containsKey(shard)) {
         shards.get(shard).forEach(node -> host.network().send(node, Topic.WAITING, question));
       }
@@ -76,31 +100,45 @@ final class Inquiries {
     long name = in.fixed();
     int shard = in.index();
     if (in.flag()) {
+      boolean meters = in.flag();
+      long program = in.natural();
       twins.ask(
           shard,
-          in.natural(),
-          waiting -> {
-            var reply = new Out().fixed(name).natural(shard).flag(false);
-            reply.list(
-                waiting,
-                (w, out) ->
-                    out.text(w.depot()).text(w.stream()).signed(w.through()).signed(w.needed()));
-            host.network().send(from, Topic.WAITING, reply.toBytes());
-          });
+          twin ->
+              meters
+                  ? twin.meters(program).map(Meters::encode)
+                  : twin.waiting(program).map(Inquiries::encode),
+          reply ->
+              host.network()
+                  .send(
+                      from,
+                      Topic.WAITING,
+                      new Out().fixed(name).natural(shard).flag(false).raw(reply).toBytes()));
     } else if (open.get(name) instanceof Inquiry inquiry) {
-      inquiry.byShard.putIfAbsent(
-          shard, in.list(_ -> new Tally.Waiting(in.text(), in.text(), in.signed(), in.signed())));
+      inquiry.byShard.putIfAbsent(shard, in);
       if (inquiry.byShard.size() == catalog.current().shards().size()) {
         open.remove(name);
-        inquiry.done.accept(Optional.of(merge(inquiry.byShard.values())));
+        inquiry.done.accept(Optional.of(inquiry.byShard.values()));
       }
     }
   }
 
-  private static List<Tally.Waiting> merge(Collection<List<Tally.Waiting>> shards) {
+  private static byte[] encode(List<Tally.Waiting> waiting) {
+    return new Out()
+        .list(
+            waiting,
+            (w, out) -> out.text(w.depot()).text(w.stream()).signed(w.through()).signed(w.needed()))
+        .toBytes();
+  }
+
+  private static List<Tally.Waiting> merge(Collection<In> shards) {
     var merged = new HashMap<List<String>, Tally.Waiting>();
     shards.stream()
-        .flatMap(List::stream)
+        .flatMap(
+            in ->
+                in
+                    .list(_ -> new Tally.Waiting(in.text(), in.text(), in.signed(), in.signed()))
+                    .stream())
         .forEach(
             one ->
                 merged.merge(

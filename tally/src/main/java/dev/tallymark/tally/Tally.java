@@ -22,6 +22,15 @@ public interface Tally {
 
   record Progress(long through, String cursor) implements Event {}
 
+  /** The program has been suspended for this reason, or, with none, resumed. */
+  record Status(Optional<String> suspended, String cursor) implements Event {}
+
+  /** A twin that has stopped evaluating a program. While its twin goes on, so do the answers. */
+  record Stop(int shard, String node, String reason) {}
+
+  /** {@code meters} is empty if some shard could not be asked. */
+  record Usage(long answers, List<Stop> stops, Optional<Meters> meters) {}
+
   /**
    * A place in a program's answers. It holds no backlog: a slow subscriber reads the disk later.
    */
@@ -66,7 +75,10 @@ public interface Tally {
 
   Evidence evidence(String seal);
 
-  /** Why this node has stopped evaluating the program, if it has. */
+  /** Calls back once. */
+  void usage(Deployment program, Consumer<Usage> done);
+
+  /** Why the program's answers have stopped, if they have. */
   Optional<String> suspended(Deployment program);
 
   Health health();

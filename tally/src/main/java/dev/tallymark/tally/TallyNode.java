@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
@@ -9,10 +10,12 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.twin.Twin;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +23,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A tally node: the twins that the catalog places on it, and a copy of all answers. */
@@ -37,10 +41,11 @@ public final class TallyNode implements Tally {
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
     this.host = host;
     this.genesis = genesis;
-    answers = new Answers(host, genesis, catalog.current(), this::planOf);
+    var kennel = new Kennel(genesis.quotas());
+    answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =
         IntStream.range(0, genesis.fleet().shards().size())
-            .mapToObj(shard -> new ShardThread(host, shard, genesis, this::planOf))
+            .mapToObj(shard -> new ShardThread(host, shard, genesis, this::planOf, kennel))
             .toList();
     inquiries = new Inquiries(host, catalog, this::askTwin);
     new Understudy(host, catalog, answers);
@@ -58,7 +63,14 @@ public final class TallyNode implements Tally {
 
   @Override
   public void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done) {
-    inquiries.start(program.id(), done);
+    inquiries.waiting(program.id(), done);
+  }
+
+  @Override
+  public void usage(Deployment program, Consumer<Usage> done) {
+    long id = program.id();
+    inquiries.meters(
+        id, meters -> done.accept(new Usage(answers.count(id), answers.stops(id), meters)));
   }
 
   @Override
@@ -83,18 +95,24 @@ public final class TallyNode implements Tally {
   }
 
   private void follow(Fleet fleet) {
-    plans.keySet().removeIf(fleet::hasRemoved);
+    plans.keySet().removeIf(fleet.removed()::test);
     answers.follow(fleet);
     shards.forEach(shard -> shard.follow(fleet));
   }
 
-  private void askTwin(int shard, long program, Consumer<List<Waiting>> reply) {
+  private void suspendHere(Suspended one) {
+    shards.forEach(shard -> shard.hand(twin -> twin.suspend(one.program(), one.reason())));
+  }
+
+  private void askTwin(
+      int shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply) {
     shards
         .get(shard)
         .hand(
             twin ->
-                twin.waiting(program)
-                    .ifPresent(waiting -> host.clock().after(0, () -> reply.accept(waiting))));
+                question
+                    .apply(twin)
+                    .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
   }
 
   private Planned planOf(Deployment program) {

@@ -23,6 +23,7 @@ import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What a fleet is founded with. A fleet that exists takes them again only if they agree. */
@@ -77,6 +78,8 @@ final class FleetOptions {
       description = "How far behind the wall clock depots close (default: 5s).")
   private @Nullable String allowance;
 
+  @Mixin private QuotaOptions quotas = new QuotaOptions();
+
   Blueprint blueprint(boolean proxy, List<String> hosts, List<String> tallyHosts) {
     if (depots == null || schema == null) {
       throw new BadConfig("A new fleet needs --schema FILE and --depots N.");
@@ -112,6 +115,7 @@ final class FleetOptions {
       }
     }
     FleetDir.write(dir.schemaFile(), contentOf(schema));
+    quotas.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
     FleetConfig config = blueprint.place(tokens, nextPort);
     FleetDir.writeJson(dir.tokensFile(), tokens);
@@ -143,6 +147,8 @@ final class FleetOptions {
             Arrays.equals(contentOf(kept), contentOf(statics.resolve(kept.getFileName()))));
       }
     }
+    // No answer depends on them, so these alone may change.
+    quotas.write(dir);
   }
 
   static void agree(FleetDir dir, String option, boolean agrees) {

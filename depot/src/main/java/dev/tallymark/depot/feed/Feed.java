@@ -3,13 +3,10 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Order;
@@ -23,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,25 +33,25 @@ public final class Feed {
   private record Twin(int shard, String node) {}
 
   private final Host host;
-  private final Genesis genesis;
+
   private final Catalog catalog;
   private final String depot;
   private final CommittedLog log;
   private final Alarm turn;
-  private final Map<Long, Part> parts = new TreeMap<>();
+  private final Parts parts;
   private final Map<Twin, Outlink> links = new LinkedHashMap<>();
-  private final Unclaimed unclaimed = new Unclaimed(links::size);
 
   /** The version of the catalog that parts and links follow, or none while it does not lead. */
   private OptionalLong following = OptionalLong.empty();
 
   public Feed(Host host, Genesis genesis, Catalog catalog, String depot, CommittedLog log) {
     this.host = host;
-    this.genesis = genesis;
+
     this.catalog = catalog;
     this.depot = depot;
     this.log = log;
     turn = new Alarm(host.clock(), this::turn);
+    parts = new Parts(host, genesis, depot, log, () -> turn.within(0));
     host.network().listen(Topic.FLOW_REPLY, this::receive);
     catalog.watch(_ -> turn.within(0));
     log.watch(this::logChanged);
@@ -66,7 +62,7 @@ public final class Feed {
     if (!log.leads()) {
       links.values().forEach(Outlink::stop);
       links.clear();
-      parts.clear();
+      parts.drop(_ -> true);
       following = OptionalLong.empty();
     }
     turn.within(0);
@@ -86,29 +82,11 @@ public final class Feed {
     Fleet fleet = catalog.current();
     if (!following.equals(OptionalLong.of(fleet.version()))) {
       following = OptionalLong.of(fleet.version());
-      followPrograms(fleet);
+      parts.follow(fleet);
       followTwins(fleet);
     }
-    for (Part part : parts.values()) {
-      if (part.work()) {
-        turn.within(0);
-      }
-    }
+    parts.work();
     links.values().forEach(Outlink::fill);
-  }
-
-  private void followPrograms(Fleet fleet) {
-    parts.keySet().removeIf(fleet::hasRemoved);
-    Space.dropRemoved(host.disk(), Space.FEED.key().toBytes(), fleet::hasRemoved);
-    for (Deployment program : fleet.programs().values()) {
-      parts.computeIfAbsent(program.id(), _ -> partOf(Planned.of(program, genesis)));
-    }
-  }
-
-  private Part partOf(Planned planned) {
-    return planned.plan().stages().getFirst().stateless()
-        ? new StatelessPart(planned, log, unclaimed)
-        : new StatefulPart(planned, log, host, depot, turn);
   }
 
   private void followTwins(Fleet fleet) {
@@ -141,7 +119,8 @@ public final class Feed {
             depot);
         return Optional.empty();
       }
-      return Optional.of(new LogReader(log, parts, twin.shard, order, () -> turn.within(0)));
+      return Optional.of(
+          new LogReader(log, parts.running(), twin.shard, order, () -> turn.within(0)));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReader implements Outlink.Cursor {
   private static final int ENTRIES_A_TURN = 512;
+
+  /** Counts an entry once for each program that is at it. */
+  private static final int VISITS_A_TURN = 8_192;
 
   /** Programs further than this behind the log are a backfill, which gives way to the others. */
   private static final int BACKFILL_ENTRIES = 64;
@@ -61,14 +65,16 @@ final class LogReader implements Outlink.Cursor {
     var packer = new Packer(body -> flow.send(Squeeze.pack(body), now));
     Pace pace = Pace.decode(flow.terms());
     int entries = 0;
+    int visits = 0;
     Long position = programsAt.lowerKey(log.length());
-    while (position != null && entries < ENTRIES_A_TURN) {
+    while (position != null && entries < ENTRIES_A_TURN && visits < VISITS_A_TURN) {
       boolean room =
           isBackfill(position) && position < programsAt.lastKey()
               ? flow.hasRoomToSpare()
               : flow.hasRoom();
       if (room && step(position, flow, pace, packer)) {
         entries++;
+        visits += programsAt.getOrDefault(position + 1, List.of()).size();
         position = programsAt.lowerKey(Math.min(position + 2, log.length()));
       } else {
         position = programsAt.lowerKey(position);
@@ -76,7 +82,7 @@ final class LogReader implements Outlink.Cursor {
     }
     packer.flush();
     seal(flow, now);
-    if (entries == ENTRIES_A_TURN) {
+    if (entries == ENTRIES_A_TURN || visits >= VISITS_A_TURN) {
       again.run();
     }
   }
@@ -116,10 +122,14 @@ final class LogReader implements Outlink.Cursor {
   private void seal(Outflow flow, long now) {
     var holding = new ArrayList<DepotClaim.Holding>();
     var suspended = new ArrayList<Suspended>();
+    var undefined = new ArrayList<DepotClaim.Undefined>();
     for (long program : programs) {
       if (parts.get(program) instanceof Part part) {
         holding.addAll(part.holding());
-        part.suspended().ifPresent(reason -> suspended.add(new Suspended(program, reason)));
+        part.leash().stopped().ifPresent(reason -> suspended.add(new Suspended(program, reason)));
+        if (part.undefinedResults() > 0) {
+          undefined.add(new DepotClaim.Undefined(program, part.undefinedResults()));
+        }
       }
     }
     boolean current = runningBefore(log.length()).isEmpty();
@@ -131,7 +141,7 @@ final class LogReader implements Outlink.Cursor {
         || !backfilling.equals(sealed.backfilling())
         || !holding.equals(sealed.holding())
         || !suspended.equals(sealed.suspended())) {
-      sealed = new DepotClaim(coverage(), current, backfilling, holding, suspended);
+      sealed = new DepotClaim(coverage(), current, backfilling, holding, suspended, undefined);
       sealedAt = now;
       moved = false;
       passedPromise = false;
@@ -142,9 +152,13 @@ final class LogReader implements Outlink.Cursor {
   private List<Long> runningBefore(long position) {
     return programsAt.headMap(position).values().stream()
         .flatMap(List::stream)
-        .filter(program -> parts.get(program) instanceof Part part && part.suspended().isEmpty())
+        .filter(program -> parts.get(program) instanceof Part part && isAwaited(part.leash()))
         .sorted()
         .toList();
+  }
+
+  private static boolean isAwaited(Leash leash) {
+    return leash.stopped().isEmpty() && !leash.strains();
   }
 
   private Coverage coverage() {

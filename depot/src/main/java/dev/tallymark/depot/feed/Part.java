@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.link.DepotClaim;
 import java.util.List;
 import java.util.Optional;
@@ -13,10 +14,12 @@ sealed interface Part permits StatelessPart, StatefulPart {
   /** What is first derived at this position. Empty if that is not known yet, or never will be. */
   Optional<Derivation> at(long position);
 
-  /** Works towards the end of the log for a while, and says whether there is more to do. */
-  boolean work();
+  /** Works for a while. If there is more to do, it asks its berth to wake it again. */
+  void work();
 
   List<DepotClaim.Holding> holding();
 
-  Optional<String> suspended();
+  long undefinedResults();
+
+  Leash leash();
 }

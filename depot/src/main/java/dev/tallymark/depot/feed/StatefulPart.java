@@ -31,8 +31,18 @@ import org.jspecify.annotations.Nullable;
  * disk, by position. Neither that nor its checkpoint is replicated: the log gives both again.
  */
 final class StatefulPart implements Part {
-  private static final long MAX_FUEL = 200_000_000;
-  private static final double HEAP_SHARE = 0.25;
+  private static final long WORK_A_TURN = 32_000;
+
+  /**
+   * Saving and restoring hold up the thread that acknowledges facts. Replaying the log does not.
+   */
+  private static final long MAX_SAVED_BYTES = 64 << 20;
+
+  /**
+   * The same goes for what follows from the static relations, which a restore works out at once.
+   */
+  private static final long MAX_SAVED_STATIC_WORK = 5_000_000;
+
   private static final int ENTRIES_A_TURN = 64;
   private static final long CHECKPOINT_MILLIS = 30_000;
 
@@ -46,10 +56,11 @@ final class StatefulPart implements Part {
   private final Planned planned;
   private final CommittedLog log;
   private final Host host;
-  private final Alarm turn;
+  private final Alarm saving;
   private final Roster roster;
   private final Blob checkpoint;
-  private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
+  private final Berth berth;
+  private final Leash leash;
   private final Derivation.Collector collector;
   private @Nullable Engine engine;
   private Cut cut;
@@ -58,6 +69,8 @@ final class StatefulPart implements Part {
   private long position;
 
   private boolean withinEntry;
+  private boolean started;
+  private boolean slowToRestore;
 
   /** Nothing was derived from here on, so the disk need not be asked. */
   private long quietFrom;
@@ -65,25 +78,30 @@ final class StatefulPart implements Part {
   private long savedAt;
   private long saveAt = NOT_DUE;
 
-  /** {@code turn} leads to another call of {@link #work}. */
-  StatefulPart(Planned planned, CommittedLog log, Host host, String depot, Alarm turn) {
-    this.turn = turn;
+  StatefulPart(Planned planned, CommittedLog log, Host host, String depot, Berth berth) {
+    this.berth = berth;
+    leash = berth.leash();
+saving = new Alarm(host.clock(), berth::wake);
     this.planned = planned;
     this.log = log;
     this.host = host;
     roster = new Roster(List.of(depot));
     collector = new Derivation.Collector(planned);
     checkpoint = new Blob(host.disk(), keyOf(planned.id()).octet(0).toBytes());
-    Saved saved =
-        checkpoint
-            .read(this::restore)
-            .orElseGet(() -> new Saved(0, Engines.create(planned.setup(0), collector)));
-    position = saved.position;
+    Optional<Saved> saved = checkpoint.read(this::restore);
+    position = saved.map(Saved::position).orElse(0L);
     quietFrom = position;
     savedAt = host.clock().steadyMillis();
     cut = cutOf(log.prefix(position).marks());
-    engine = saved.engine;
-    engine.advance(cut);
+    saved.ifPresent(one -> leash.restored(one.engine.stateBytes()));
+    engine =
+        saved
+            .map(Saved::engine)
+            .or(() -> leash.create(planned.setup(0), leash.metered(collector)))
+            .orElse(null);
+    if (engine != null) {
+      engine.advance(cut);
+    }
   }
 
   /** Starts every key of one program. */
@@ -101,26 +119,35 @@ final class StatefulPart implements Part {
   }
 
   @Override
-  public boolean work() {
-    if (engine != null && !withinEntry) {
-      saveIfDue(engine);
-    }
-    for (int i = 0; engine != null && i < ENTRIES_A_TURN && position < log.length(); i++) {
-      if (!withinEntry) {
+  public void work() {
+    if (engine != null && !withinEntry) { saveIfDue(engine); }
+
+long until = leash.work() + WORK_A_TURN;
+    for (int i = 0;
+        engine != null && hasWork() && i < ENTRIES_A_TURN && leash.work() < until;
+        i++) {
+      if (started && !withinEntry) {
         give(log.read(position), engine);
+        withinEntry = true;
       }
-      withinEntry = !leash.run(engine);
-      leash.checkMemory(collector.bytes());
-      if (leash.stopped().isPresent()) {
-        engine = null;
-        collector.take();
-      } else if (withinEntry) {
-        return true;
-      } else {
+      boolean done = leash.run(engine);
+      leash.weigh(engine.stateBytes() + collector.bytes());
+      if (done && started) {
+        withinEntry = false;
         finishEntry(engine);
+      } else if (done) {
+        started = true;
+        slowToRestore = leash.work() > MAX_SAVED_STATIC_WORK;
       }
     }
-    return engine != null && position < log.length();
+
+    if (leash.stopped().isPresent()) {
+      engine = null;
+      collector.take();
+      leash.release();
+    } else if (hasWork()) {
+      berth.wake();
+    }
   }
 
   @Override
@@ -133,13 +160,25 @@ final class StatefulPart implements Part {
   }
 
   @Override
-  public Optional<String> suspended() {
-    return leash.stopped();
+  public long undefinedResults() {
+    return engine == null ? 0 : engine.undefinedResults();
+  }
+
+  @Override
+  public Leash leash() {
+    return leash;
+  }
+
+  private boolean hasWork() {
+    return leash.stopped().isEmpty() && position < log.length();
   }
 
   private void give(Entry entry, Engine engine) {
     switch (entry) {
-      case Entry.Facts(int stream, var rows) -> rows.forEach(row -> engine.fact(stream, row));
+      case Entry.Facts(int stream, var rows) -> {
+        leash.fed(rows.size());
+        rows.forEach(row -> engine.fact(stream, row));
+      }
       case Entry.Close(var marks) -> {
         cut = cutOf(marks);
         engine.advance(cut);
@@ -157,7 +196,7 @@ final class StatefulPart implements Part {
     }
     position++;
     long now = host.clock().steadyMillis();
-    if (saveAt == NOT_DUE && now - savedAt >= CHECKPOINT_MILLIS) {
+    if (saveAt == NOT_DUE && now - savedAt >= CHECKPOINT_MILLIS && !slowToRestore && engine.stateBytes() <= MAX_SAVED_BYTES) {
       saveAt = log.read(position - 1) instanceof Entry.Close ? now + AFTER_CLOSE_MILLIS : now;
     }
     saveIfDue(engine);
@@ -165,7 +204,7 @@ final class StatefulPart implements Part {
 
   private void saveIfDue(Engine engine) {
     if (host.clock().steadyMillis() < saveAt) {
-      turn.by(saveAt);
+      saving.by(saveAt);
     } else {
       saveAt = NOT_DUE;
       byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
@@ -180,7 +219,8 @@ final class StatefulPart implements Part {
     Invariant.check(
         saved <= log.length() && log.prefix(saved).digest() == place.fixed(),
         "what was committed stays in the log");
-    return new Saved(saved, Engines.restore(planned.setup(0), collector, sections.next()));
+    return new Saved(
+        saved, Engines.restore(planned.setup(0), leash.metered(collector), sections.next()));
   }
 
   private Cut cutOf(List<Mark> marks) {

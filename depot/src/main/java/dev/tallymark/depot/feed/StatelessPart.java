@@ -3,7 +3,6 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Planned;
@@ -12,28 +11,50 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Filters and projections. It keeps nothing: a slow receiver makes it read the log again (I6). */
+/**
+ * Filters and projections. It keeps nothing: a slow receiver makes it read the log again (I6). An
+ * entry is mostly evaluated at once, when it is asked for. One that takes long is left to {@link
+ * #work}, because this is the thread that acknowledges facts.
+ */
 final class StatelessPart implements Part {
-  private static final long MAX_FUEL = 50_000_000;
-  private static final double HEAP_SHARE = 0.25;
+  private static final long WORK_A_TURN = 32_000;
+  private static final int MAX_REMEMBERED_BYTES = 64 << 10;
+  private static final long NONE = -1;
 
-  private final Planned planned;
+  private record Known(long position, Derivation derived, long bytes) {
+    static final Known NOTHING = new Known(NONE, Derivation.NOTHING, 0);
+  }
+
   private final CommittedLog log;
-  private final Unclaimed unclaimed;
+  private final Berth berth;
+  private final Leash leash;
   private final List<Integer> streams;
-  private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
-  private final Repeats repeats;
-  private Derivation.Collector collector;
+private final Repeats repeats;
+  private final Derivation.Collector collector;
   private @Nullable Engine engine;
+  private long underWay = NONE;
+  private long turn = NONE;
+  private long workBeforeTurn;
 
-  StatelessPart(Planned planned, CommittedLog log, Unclaimed unclaimed) {
-    this.unclaimed = unclaimed;
-    this.planned = planned;
+  // The twins of all shards mostly ask for the same entry, one after the other.
+  private Known last = Known.NOTHING;
+
+  /** Kept apart, so that a twin elsewhere in the log cannot displace it before it is fetched. */
+  private Known lastSlow = Known.NOTHING;
+
+  // An entry that is read again is not counted again.
+  private long undefined;
+  private long undefinedBefore;
+  private long countedThrough = NONE;
+
+  StatelessPart(Planned planned, CommittedLog log, Berth berth) {
     this.log = log;
+    this.berth = berth;
+    leash = berth.leash();
     streams = planned.streams();
-    repeats = new Repeats(planned.plan().stages().getFirst());
+repeats = new Repeats(planned.plan().stages().getFirst());
     collector = new Derivation.Collector(planned);
-    engine = Engines.create(planned.setup(0), this::collect);
+    engine = leash.create(planned.setup(0), leash.metered(this::collect)).orElse(null);
   }
 
   @Override
@@ -41,43 +62,40 @@ final class StatelessPart implements Part {
     if (engine == null) {
       return Optional.empty();
     }
-
+    if (position == last.position || position == lastSlow.position) {
+      return Optional.of(position == last.position ? last.derived : lastSlow.derived);
+    }
     if (!(log.read(position) instanceof Entry.Facts(int stream, var rows))
         || !streams.contains(stream)) {
       return Optional.of(Derivation.NOTHING);
     }
-    Optional<Derivation> known = unclaimed.claim(planned.id(), position);
-    if (known.isPresent()) {
-      return known;
+    if (underWay != NONE || !hasTime()) {
+      berth.wake();
+      return Optional.empty();
     }
+
     repeats.start(position);
-    for (byte[] row : rows) {
+for (byte[] row : rows) {
       engine.fact(stream, row);
     }
-    while (!leash.run(engine)) {
-      leash.checkMemory(collector.bytes());
-      if (leash.stopped().isPresent()) {
-        engine = null;
-        collector = new Derivation.Collector(planned);
-        return Optional.empty();
-      }
-    }
-    leash.rest();
-    long bytes = collector.bytes();
-    Derivation derived = collector.take();
-    unclaimed.keep(planned.id(), position, derived, bytes);
-    return Optional.of(derived);
-  }
-
-  private void collect(int send, Tuple tuple) {
-    if (repeats.isNews(send, tuple.values())) {
-      collector.accept(send, tuple);
-    }
+    leash.fed(rows.size());
+    underWay = position;
+    Optional<Known> known = evaluate(engine);
+    known.filter(one -> one.bytes <= MAX_REMEMBERED_BYTES).ifPresent(one -> last = one);
+    return known.map(Known::derived);
   }
 
   @Override
-  public boolean work() {
-    return false;
+  public void work() {
+    if (leash.stopped().isPresent()) {
+      engine = null;
+      collector.take();
+      last = Known.NOTHING;
+      lastSlow = Known.NOTHING;
+      leash.release();
+    } else if (engine != null && underWay != NONE) {
+      evaluate(engine).ifPresent(known -> lastSlow = known);
+    }
   }
 
   @Override
@@ -86,7 +104,45 @@ final class StatelessPart implements Part {
   }
 
   @Override
-  public Optional<String> suspended() {
-    return leash.stopped();
+  public long undefinedResults() {
+    return undefined;
+  }
+
+  @Override
+  public Leash leash() {
+    return leash;
+  }
+
+  private Optional<Known> evaluate(Engine engine) {
+    boolean done = false;
+    while (!done && hasTime() && leash.stopped().isEmpty()) {
+      done = leash.run(engine);
+    }
+    leash.weigh(engine.stateBytes() + collector.bytes() + lastSlow.bytes);
+    if (!done) {
+      berth.wake();
+      return Optional.empty();
+    }
+
+    leash.rest();
+    undefined += underWay > countedThrough ? engine.undefinedResults() - undefinedBefore : 0;
+    undefinedBefore = engine.undefinedResults();
+    countedThrough = Math.max(countedThrough, underWay);
+    long bytes = collector.bytes();
+    var known = new Known(underWay, collector.take(), bytes);
+    underWay = NONE;
+    return Optional.of(known);
+  }
+
+  private void collect(int send, Tuple tuple) {
+if (repeats.isNews(send, tuple.values())) { collector.accept(send, tuple); }
+}
+
+private boolean hasTime() {
+    if (turn != berth.turn()) {
+      turn = berth.turn();
+      workBeforeTurn = leash.work();
+    }
+    return leash.work() - workBeforeTurn < WORK_A_TURN;
   }
 }

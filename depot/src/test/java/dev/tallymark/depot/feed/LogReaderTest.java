@@ -6,12 +6,18 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Kennel;
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
@@ -79,10 +85,10 @@ class LogReaderTest {
 
   private static Part part(long id) {
     String source = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
-    return new StatelessPart(
-        Planned.of(new Deployment(id, "p" + id, source, 0), GENESIS),
-        new Ticking(),
-        new Unclaimed(() -> 1));
+    var program = new Deployment(id, "p" + id, source, 0);
+    Clock clock = new World(1).start("d", Host::clock).node();
+    Leash leash = new Kennel(Quotas.DEFAULT).leash(program, clock, () -> {});
+    return new StatelessPart(Planned.of(program, GENESIS), new Ticking(), new Still(leash));
   }
 
   /** For each time from 1 on, a fact and then a close. */
@@ -116,5 +122,15 @@ class LogReaderTest {
     private static List<Mark> marks(long time) {
       return List.of(new Mark(time, time), new Mark(time, 0));
     }
+  }
+
+  private record Still(Leash leash) implements Berth {
+    @Override
+    public long turn() {
+      return 0;
+    }
+
+    @Override
+    public void wake() {}
   }
 }

@@ -37,7 +37,7 @@ final class Comparisons {
     return switch (type) {
       case NUMBER, TIME -> greater ? Math::max : Math::min;
       case UNSIGNED -> (x, y) -> Long.compareUnsigned(x, y) > 0 == greater ? x : y;
-      case SYMBOL -> (x, y) -> machine.symbols().compare(x, y) > 0 == greater ? x : y;
+      case SYMBOL -> (x, y) -> machine.compare(x, y) > 0 == greater ? x : y;
       case FLOAT ->
           (x, y) -> Values.bits(greater ? Math.max(real(x), real(y)) : Math.min(real(x), real(y)));
     };
@@ -48,7 +48,7 @@ final class Comparisons {
       case NUMBER, TIME -> r -> r[a] < r[b];
       case UNSIGNED -> r -> Long.compareUnsigned(r[a], r[b]) < 0;
       case FLOAT -> r -> real(r[a]) < real(r[b]);
-      case SYMBOL -> r -> machine.symbols().compare(r[a], r[b]) < 0;
+      case SYMBOL -> r -> machine.compare(r[a], r[b]) < 0;
     };
   }
 
@@ -57,7 +57,7 @@ final class Comparisons {
       case NUMBER, TIME -> r -> r[a] <= r[b];
       case UNSIGNED -> r -> Long.compareUnsigned(r[a], r[b]) <= 0;
       case FLOAT -> r -> real(r[a]) <= real(r[b]);
-      case SYMBOL -> r -> machine.symbols().compare(r[a], r[b]) <= 0;
+      case SYMBOL -> r -> machine.compare(r[a], r[b]) <= 0;
     };
   }
 

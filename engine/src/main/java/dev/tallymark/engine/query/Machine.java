@@ -17,6 +17,7 @@ public final class Machine {
   private final Symbols symbols = new Symbols();
   private final List<Map<?, ?>> memos = new ArrayList<>();
   private long fuel;
+  private long granted;
   private long undefined;
 
   public Symbols symbols() {
@@ -24,7 +25,19 @@ public final class Machine {
   }
 
   public void refuel(long amount) {
+    granted += amount - fuel;
     fuel = amount;
+  }
+
+  /** All that has been spent. */
+  public long spent() {
+    return granted - fuel;
+  }
+
+  /** The order of two symbols, which costs by their length. */
+  int compare(long left, long right) {
+    spend((symbols.length(left) + symbols.length(right)) / Texts.BYTES_PER_FUEL);
+    return symbols.compare(left, right);
   }
 
   public long fuel() {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class StageEngine implements Engine {
   private static final int BATCH = 256;
   private static final int INPUT_BYTES = 48;
+  private static final int SENT_BYTES_PER_FUEL = 64;
 
   private sealed interface Input {}
 
@@ -129,6 +130,7 @@ public final class StageEngine implements Engine {
         row -> {
           if (!muted) {
             var tuple = new Tuple(codec.encode(store, row), store.stamp(row), store.need(row));
+            machine.spend(tuple.values().length / SENT_BYTES_PER_FUEL);
             for (int send : own) {
               sink.accept(send, tuple);
             }
@@ -336,7 +338,8 @@ public final class StageEngine implements Engine {
   // The fixed relations are computed again. They have been sent, and have fed the others already.
   private void restore(InputStream saved) throws IOException {
     muted = true;
-    machine.refuel(Long.MAX_VALUE);
+    // They came to an end before, or there would be no checkpoint.
+    machine.refuel(Long.MAX_VALUE / 2);
     circuit.agenda.drain(circuit.fixedTasks);
     circuit.agenda.cancelAll();
     muted = false;
@@ -356,6 +359,11 @@ public final class StageEngine implements Engine {
 
   private static @Nullable Cut readCut(In in) {
     return in.flag() ? Cut.read(in) : null;
+  }
+
+  @Override
+  public long work() {
+    return machine.spent();
   }
 
   @Override

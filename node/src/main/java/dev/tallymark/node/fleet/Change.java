@@ -10,7 +10,11 @@ public sealed interface Change {
    */
   record AddProgram(String name, String source, long since, boolean exactSince) implements Change {}
 
+  /** {@code id} is its origin, so that a resumption meanwhile does not save it. */
   record RemoveProgram(long id) implements Change {}
+
+  /** Evaluates it afresh under a new id. Nothing happens if it no longer has this one. */
+  record ResumeProgram(long id, int quotas) implements Change {}
 
   /** Refused if the depot has had another log. */
   record CreateLog(String depot, long log) implements Change {}

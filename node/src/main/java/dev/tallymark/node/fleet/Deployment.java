@@ -1,9 +1,28 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
 /**
  * A running program.
  *
- * @param id the version of the catalog that added it. So a node can tell a program that is gone
- *     from one that it has not heard of yet.
+ * @param id the version of the catalog that added it, or last resumed it. So a node can tell a
+ *     program that is gone from one that it has not heard of yet.
+ * @param origin its first id. Its answers are kept under this, so they outlast a resumption, which
+ *     to depots and twins is one program removed and another added.
+ * @param quotas how many times the fleet's quotas of work and output it may use
  */
-public record Deployment(long id, String name, String source, long since) {}
+public record Deployment(long id, String name, String source, long since, long origin, int quotas) {
+  public Deployment(long id, String name, String source, long since) {
+    this(id, name, source, since, id, 1);
+  }
+
+  public void write(Out out) {
+    out.natural(id).text(name).text(source).signed(since).natural(origin).natural(quotas);
+  }
+
+  public static Deployment read(In in) {
+    return new Deployment(
+        in.natural(), in.text(), in.text(), in.signed(), in.natural(), in.index());
+  }
+}

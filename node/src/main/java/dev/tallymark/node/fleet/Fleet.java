@@ -1,7 +1,11 @@
 package dev.tallymark.node.fleet;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /**
  * One version of the catalog: what a prefix of its changes makes of the {@link Genesis}.
@@ -19,8 +23,18 @@ public record Fleet(
     List<List<String>> shards,
     SortedMap<String, Deployment> programs,
     SortedMap<String, Grant> tokens) {
-  /** Whether the program with this id is gone, rather than running or not yet heard of. */
-  public boolean hasRemoved(long program) {
-    return program <= version && programs.values().stream().noneMatch(one -> one.id() == program);
+  /** Tests whether the program with an id is gone, rather than running or not yet heard of. */
+  public LongPredicate removed() {
+    return gone(Deployment::id);
+  }
+
+  /** The same for an origin, which a resumed program keeps. */
+  public LongPredicate removedOrigins() {
+    return gone(Deployment::origin);
+  }
+
+  private LongPredicate gone(Function<Deployment, Long> name) {
+    Set<Long> held = programs.values().stream().map(name).collect(Collectors.toSet());
+    return program -> program <= version && !held.contains(program);
   }
 }

@@ -19,6 +19,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     return switch (change) {
       case Change.AddProgram add -> addProgram(fleet, add);
       case Change.RemoveProgram(long id) -> removeProgram(fleet, id);
+      case Change.ResumeProgram resume -> resumeProgram(fleet, resume);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -44,9 +45,26 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition removeProgram(Fleet fleet, long id) {
     var programs = new TreeMap<>(fleet.programs());
-    return programs.values().removeIf(program -> program.id() == id)
+    return programs.values().removeIf(program -> program.origin() == id)
         ? withPrograms(fleet, Collections.unmodifiableSortedMap(programs))
         : unchanged(fleet, true);
+  }
+
+  private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume) {
+    for (Deployment held : fleet.programs().values()) {
+      if (held.id() == resume.id()) {
+        var program =
+            new Deployment(
+                fleet.version() + 1,
+                held.name(),
+                held.source(),
+                held.since(),
+                held.origin(),
+                resume.quotas());
+        return withPrograms(fleet, with(fleet.programs(), held.name(), program));
+      }
+    }
+    return unchanged(fleet, true);
   }
 
   private static Transition createLog(Fleet fleet, Change.CreateLog create) {

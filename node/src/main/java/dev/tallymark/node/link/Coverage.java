@@ -2,8 +2,10 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * How much of a depot's log a twin has the consequences of, program by program. Most programs share
@@ -20,17 +22,38 @@ public record Coverage(Reach usual, SortedMap<Long, Reach> exceptions) {
     return exceptions.getOrDefault(program, usual);
   }
 
+  /** Whether none of so many programs has gone back. It looks only at the exceptions. */
+  public boolean follows(Coverage earlier, int programs) {
+    List<Long> unusual =
+        Stream.concat(exceptions.keySet().stream(), earlier.exceptions.keySet().stream())
+            .distinct()
+            .toList();
+    return (unusual.size() >= programs || usual.position() >= earlier.usual.position())
+        && unusual.stream().allMatch(one -> of(one).position() >= earlier.of(one).position());
+  }
+
   public void write(Out out) {
     usual.write(out);
-    out.list(
-        exceptions.entrySet(),
-        (exception, o) -> exception.getValue().write(o.natural(exception.getKey())));
+    // Programs that came together travel together, and their reach is written once.
+    out.natural(exceptions.size());
+    Reach previous = usual;
+    for (var exception : exceptions.entrySet()) {
+      boolean differs = !exception.getValue().equals(previous);
+      previous = exception.getValue();
+      out.natural(exception.getKey()).flag(differs);
+      if (differs) {
+        previous.write(out);
+      }
+    }
   }
 
   public static Coverage read(In in) {
     var coverage = new Coverage(Reach.read(in), new TreeMap<>());
+    Reach reach = coverage.usual;
     for (int left = in.index(); left > 0; left--) {
-      coverage.exceptions.put(in.natural(), Reach.read(in));
+      long program = in.natural();
+      reach = in.flag() ? Reach.read(in) : reach;
+      coverage.exceptions.put(program, reach);
     }
     return coverage;
   }

@@ -11,13 +11,16 @@ import java.util.List;
  * @param backfilling the programs that it runs and that are far behind the end of its log
  * @param holding what candidates that are pending at the depot itself wait for
  * @param suspended why the depot has stopped evaluating some programs
+ * @param undefined how often a functor had no value, for the few programs where one had none
  */
 public record DepotClaim(
     Coverage coverage,
     boolean current,
     List<Long> backfilling,
     List<Holding> holding,
-    List<Suspended> suspended) {
+    List<Suspended> suspended,
+    List<Undefined> undefined) {
+  public record Undefined(long program, long count) {}
 
   public record Holding(long program, int stream, long needed) {}
 
@@ -28,6 +31,7 @@ public record DepotClaim(
         .list(backfilling, (program, o) -> o.natural(program))
         .list(holding, (h, o) -> o.natural(h.program).natural(h.stream).signed(h.needed))
         .list(suspended, Suspended::write)
+        .list(undefined, (u, o) -> o.natural(u.program).natural(u.count))
         .toBytes();
   }
 
@@ -38,6 +42,7 @@ public record DepotClaim(
         in.flag(),
         in.list(In::natural),
         in.list(_ -> new Holding(in.natural(), in.index(), in.signed())),
-        in.list(Suspended::read));
+        in.list(Suspended::read),
+        in.list(_ -> new Undefined(in.natural(), in.natural())));
   }
 }

@@ -3,6 +3,7 @@ package dev.tallymark.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,6 +26,14 @@ public record FleetDir(Path root) {
 
   public Path schemaFile() {
     return root.resolve("config/schema.dl");
+  }
+
+  public Path quotasFile() {
+    return root.resolve("config/quotas.json");
+  }
+
+  public Quotas quotas() throws IOException {
+    return Files.exists(quotasFile()) ? read(quotasFile(), Quotas.class) : Quotas.DEFAULT;
   }
 
   public Path statics() {

@@ -21,7 +21,11 @@ public final class Inputs {
   public static Genesis genesis(FleetDir dir, FleetConfig config) throws IOException {
     Schema schema = schema(dir.schemaFile());
     return new Genesis(
-        schema, statics(schema, dir.statics()), config.closeAllowanceMillis(), config.founding());
+        schema,
+        statics(schema, dir.statics()),
+        config.closeAllowanceMillis(),
+        config.founding(),
+        dir.quotas());
   }
 
   public static Schema schema(Path file) throws IOException {

@@ -23,6 +23,7 @@ public final class Api {
   private static final String PROGRAM = PROGRAMS + "/:name";
   private static final String ANSWERS = PROGRAM + "/answers";
   private static final String WAITING = PROGRAM + "/waiting";
+  private static final String RESUME = PROGRAM + "/resume";
   private static final String SEAL = "/v1/seals/:id";
 
   // Three of the largest bodies at once, and small ones beside them.
@@ -45,6 +46,7 @@ public final class Api {
         .forEach(path -> routes.add("GET", path, elsewhere));
     routes.add("PUT", PROGRAM, elsewhere);
     routes.add("DELETE", PROGRAM, elsewhere);
+    routes.add("POST", RESUME, elsewhere);
     return routes;
   }
 
@@ -62,6 +64,10 @@ public final class Api {
     routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
     routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
     routes.add("DELETE", PROGRAM, gate.forAnalysts(programs::delete));
+    Consumer<Exchange> resume = gate.forAnalysts(programs::resume);
+    Consumer<Exchange> raise = gate.forAdmin(programs::resume);
+    routes.add(
+        "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));

@@ -14,7 +14,7 @@ final class Events {
   static String text(Schema schema, List<Tally.Event> events) {
     var text = new JsonText();
     for (Tally.Event event : events) {
-      text.raw(event instanceof Tally.Answer ? "event: answer\n" : "event: progress\n");
+      text.raw("event: ").raw(nameOf(event)).raw("\n");
       if (!event.cursor().isEmpty()) {
         text.raw("id: ").raw(event.cursor()).raw("\n");
       }
@@ -22,11 +22,21 @@ final class Events {
       switch (event) {
         case Tally.Answer answer -> answer(text, schema, answer);
         case Tally.Progress progress -> json.writeNumberProperty("through", progress.through());
+        case Tally.Status status ->
+            status.suspended().ifPresent(reason -> json.writeStringProperty("reason", reason));
       }
       json.writeEndObject();
       text.raw("\n\n");
     }
     return text.finish();
+  }
+
+  private static String nameOf(Tally.Event event) {
+    return switch (event) {
+      case Tally.Answer _ -> "answer";
+      case Tally.Progress _ -> "progress";
+      case Tally.Status status -> status.suspended().isPresent() ? "suspended" : "resumed";
+    };
   }
 
   private static void answer(JsonText text, Schema schema, Tally.Answer answer) {

@@ -26,6 +26,7 @@ final class ProgramCalls {
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
 
+  private static final Pattern MULTIPLE = Pattern.compile("[1-9]\\d{0,3}");
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
   private final boolean wallClock;
@@ -140,13 +141,51 @@ final class ProgramCalls {
     Session<Tally> session = serving(exchange, supervisor);
     find(
         session,
-        program -> {
-          ObjectNode body = summary(session, program).put("source", program.source());
-          examine(
-              exchange,
-              program.name(),
-              program.source(),
-              analysis -> exchange.reply(200, body.setAll(analysis)));
+        program ->
+            session.<Tally.Usage>await(
+                (machines, done) -> machines.role().usage(program, done),
+                usage -> {
+                  ObjectNode body = summary(session, program).put("source", program.source());
+                  body.put("quotas", program.quotas()).setAll(UsageJson.of(usage));
+                  examine(
+                      exchange,
+                      program.name(),
+                      program.source(),
+                      analysis -> exchange.reply(200, body.setAll(analysis)));
+                }));
+  }
+
+  /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
+  void resume(Exchange exchange) {
+    Optional<Integer> quotas = exchange.query("quotas").map(ProgramCalls::multiple);
+    Session<Tally> session = serving(exchange, supervisor);
+    find(
+        session,
+        program ->
+            session.<Tally.Usage>await(
+                (machines, done) -> machines.role().usage(program, done),
+                usage -> {
+                  var change =
+                      new Change.ResumeProgram(program.id(), quotas.orElse(program.quotas()));
+                  ObjectNode body = summary(session, program);
+                  if (usage.stops().isEmpty()
+                      && !body.has("suspended")
+                      && change.quotas() == program.quotas()) {
+                    exchange.reply(200, body);
+                  } else {
+                    resume(session, change, body.without("suspended"));
+                  }
+                }));
+  }
+
+  private static void resume(Session<Tally> session, Change.ResumeProgram change, ObjectNode body) {
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(change, done),
+        outcome -> {
+          if (outcome == Catalog.Outcome.UNKNOWN) {
+            throw Problem.noQuorum();
+          }
+          session.exchange().reply(200, body);
         });
   }
 
@@ -157,7 +196,7 @@ final class ProgramCalls {
         program ->
             session.<Catalog.Outcome>await(
                 (machines, done) ->
-                    machines.catalog().propose(new Change.RemoveProgram(program.id()), done),
+                    machines.catalog().propose(new Change.RemoveProgram(program.origin()), done),
                 outcome -> {
                   if (outcome == Catalog.Outcome.UNKNOWN) {
                     throw Problem.noQuorum();
@@ -200,6 +239,13 @@ final class ProgramCalls {
       throw new Problem(400, "`since` must be " + Times.FORMS + ", within 2^53 ms of 1970.");
     }
     return since.getAsLong();
+  }
+
+  private static int multiple(String text) {
+    if (!MULTIPLE.matcher(text).matches()) {
+      throw new Problem(400, "`quotas` is a multiple of the fleet's quotas, from 1 to 9999.");
+    }
+    return Integer.parseInt(text);
   }
 
   private static String decode(byte[] bytes) {

@@ -122,6 +122,11 @@ class ApiTest {
     }
 
     @Override
+    public void usage(Deployment program, Consumer<Usage> done) {
+      done.accept(new Usage(0, List.of(), Optional.empty()));
+    }
+
+    @Override
     public Optional<String> suspended(Deployment program) {
       return Optional.empty();
     }

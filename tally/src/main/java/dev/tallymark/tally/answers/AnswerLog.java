@@ -17,7 +17,10 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One program's answers at one node: each once, in the order in which they came. */
 final class AnswerLog {
@@ -31,21 +34,25 @@ final class AnswerLog {
   private static final int BY_IDENTITY = 2;
 
   private final Disk disk;
-  private final Planned planned;
+  private final long origin;
+  private final Supplier<Planned> plan;
   private final long name;
   private final long[] progressByShard;
   private final Set<Runnable> sleepers = new LinkedHashSet<>();
   private long length;
   private boolean removed;
+  private @Nullable Planned planned;
+  private Optional<String> suspended = Optional.empty();
 
   /** A power cut may have shortened the log, so each start of the node gives it a new name. */
-  AnswerLog(Disk disk, Planned planned, long name) {
+  AnswerLog(Disk disk, long origin, Supplier<Planned> plan, int shards, long name) {
     this.disk = disk;
-    this.planned = planned;
+    this.origin = origin;
+    this.plan = plan;
     this.name = name;
     length =
         disk.get(keyOf(LENGTH).toBytes()) instanceof byte[] stored ? new In(stored).natural() : 0;
-    progressByShard = new long[planned.genesis().fleet().shards().size()];
+    progressByShard = new long[shards];
     Arrays.fill(progressByShard, Time.NEVER);
   }
 
@@ -55,7 +62,7 @@ final class AnswerLog {
   }
 
   long program() {
-    return planned.id();
+    return origin;
   }
 
   long name() {
@@ -80,7 +87,7 @@ final class AnswerLog {
     var batch = new Batch();
     var added = new HashSet<ByteBuffer>();
     for (Item.Derived answer : answers) {
-      int output = ((Send.Answer) planned.send(answer.stage(), answer.send())).output();
+      int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       byte[] identity = keyOf(BY_IDENTITY).natural(output).raw(answer.tuple().values()).toBytes();
       if (disk.get(identity) == null && added.add(ByteBuffer.wrap(identity))) {
         Invariant.check(
@@ -106,6 +113,15 @@ final class AnswerLog {
     }
   }
 
+  Optional<String> suspended() {
+    return suspended;
+  }
+
+  void setSuspended(Optional<String> reason) {
+    suspended = reason;
+    wake();
+  }
+
   void remove() {
     removed = true;
     wake();
@@ -114,7 +130,7 @@ final class AnswerLog {
   List<Stored> read(long from, long to, int max) {
     return disk.scan(keyAt(from), keyAt(to), max, BYTES_A_READ).stream()
         .map(item -> new In(item.value()))
-        .map(in -> new Stored(planned.plan().outputs().get(in.index()), Tuple.read(in)))
+        .map(in -> new Stored(planned().plan().outputs().get(in.index()), Tuple.read(in)))
         .toList();
   }
 
@@ -127,6 +143,14 @@ final class AnswerLog {
     sleepers.remove(sleeper);
   }
 
+  /** A twin's thread has mostly compiled it by the time that it is needed. */
+  private Planned planned() {
+    if (planned == null) {
+      planned = plan.get();
+    }
+    return planned;
+  }
+
   private void wake() {
     List<Runnable> woken = List.copyOf(sleepers);
     sleepers.clear();
@@ -134,7 +158,7 @@ final class AnswerLog {
   }
 
   private Out keyOf(int kind) {
-    return prefix().fixed(planned.id()).octet(kind);
+    return prefix().fixed(origin).octet(kind);
   }
 
   private byte[] keyAt(long position) {

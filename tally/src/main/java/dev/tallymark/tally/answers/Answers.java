@@ -1,5 +1,7 @@
 package dev.tallymark.tally.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -38,8 +41,12 @@ public final class Answers {
   private final Function<Deployment, Planned> plans;
   private final Inbox inbox;
   private final EvidenceStore evidence;
+
+  /** By the id that each program has now. */
   private final Map<Long, AnswerLog> logs = new TreeMap<>();
-  private final Map<Integer, List<Suspended>> suspendedByShard = new TreeMap<>();
+
+  private final Suspensions suspensions = new Suspensions();
+  private final Consumer<Suspended> whenSuspended;
 
   /** For each shard, the newest version of the catalog under which a twin had caught up. */
   private final long[] currentAt;
@@ -47,7 +54,13 @@ public final class Answers {
   private Fleet fleet;
   private boolean placesMoved;
 
-  public Answers(Host host, Genesis genesis, Fleet fleet, Function<Deployment, Planned> plans) {
+  public Answers(
+      Host host,
+      Genesis genesis,
+      Fleet fleet,
+      Function<Deployment, Planned> plans,
+      Consumer<Suspended> whenSuspended) {
+    this.whenSuspended = whenSuspended;
     this.host = host;
     this.plans = plans;
     this.fleet = fleet;
@@ -56,17 +69,32 @@ public final class Answers {
     Arrays.fill(currentAt, -1);
     inbox = new Inbox(host, Route.ANSWERS, new FromTwins());
     Optional.ofNullable(host.disk().get(PLACES)).map(In::new).ifPresent(inbox::restore);
+    Space.dropRemoved(host.disk(), AnswerLog.prefix().toBytes(), fleet.removedOrigins());
     follow(fleet);
   }
 
   public void follow(Fleet newer) {
     fleet = newer;
+    var before = new TreeMap<Long, AnswerLog>();
     logs.values().stream()
-        .filter(log -> fleet.hasRemoved(log.program()))
-        .forEach(AnswerLog::remove);
-    logs.values().removeIf(AnswerLog::isRemoved);
-    Space.dropRemoved(host.disk(), AnswerLog.prefix().toBytes(), fleet::hasRemoved);
-    fleet.programs().values().forEach(this::logOf);
+        .filter(log -> log.program() <= fleet.version())
+        .forEach(log -> before.put(log.program(), log));
+    logs.keySet().removeIf(fleet.removed()::test);
+    for (Deployment program : fleet.programs().values()) {
+      AnswerLog log = before.remove(program.origin());
+      if (log == null) {
+        logs.put(program.id(), open(program));
+      } else if (logs.put(program.id(), log) == null) {
+        log.setSuspended(Optional.empty());
+      }
+    }
+    for (AnswerLog log : before.values()) {
+      log.remove();
+      host.disk()
+          .write(new Batch().deletePrefix(AnswerLog.prefix().fixed(log.program()).toBytes()));
+    }
+
+    noteSuspensions();
     inbox.listenTo(fleet.shards());
   }
 
@@ -89,11 +117,15 @@ public final class Answers {
   }
 
   public Optional<String> suspended(long program) {
-    return suspendedByShard.values().stream()
-        .flatMap(List::stream)
-        .filter(one -> one.program() == program)
-        .map(Suspended::reason)
-        .findFirst();
+    return Optional.ofNullable(logs.get(program)).flatMap(AnswerLog::suspended);
+  }
+
+  public List<Tally.Stop> stops(long program) {
+    return suspensions.of(program, fleet.shards());
+  }
+
+  public long count(long program) {
+    return logs.get(program) instanceof AnswerLog log ? log.length() : 0;
   }
 
   /** A shard of which no twin has caught up with this version of the catalog, if there is one. */
@@ -108,16 +140,37 @@ public final class Answers {
   }
 
   private AnswerLog logOf(Deployment program) {
-    if (logs.get(program.id()) instanceof AnswerLog log) {
-      return log;
+    Deployment current = fleet.programs().get(program.name());
+    if (current != null && current.origin() == program.origin()) {
+      return requireNonNull(logs.get(current.id()));
     }
-    var log = new AnswerLog(host.disk(), plans.apply(program), host.random().nextLong());
-    if (fleet.hasRemoved(program.id())) {
+
+    AnswerLog log = open(program);
+    if (program.origin() <= fleet.version()) {
       log.remove();
     } else {
       logs.put(program.id(), log);
     }
     return log;
+  }
+
+  private AnswerLog open(Deployment program) {
+    return new AnswerLog(
+        host.disk(),
+        program.origin(),
+        () -> plans.apply(program),
+        currentAt.length,
+        host.random().nextLong());
+  }
+
+  /** A program stays suspended, with its first reason, until it is resumed under another id. */
+  private void noteSuspensions() {
+    for (Suspended one : suspensions.complete(fleet.shards())) {
+      if (logs.get(one.program()) instanceof AnswerLog log && log.suspended().isEmpty()) {
+        log.setSuspended(Optional.of(one.reason()));
+        whenSuspended.accept(one);
+      }
+    }
   }
 
   private final class FromTwins implements Inbox.Receiver {
@@ -146,7 +199,7 @@ public final class Answers {
     }
 
     @Override
-    public void sealed(int shard, In statement) {
+    public void sealed(int shard, String node, In statement) {
       Report report = Report.read(statement);
       if (placesMoved) {
         placesMoved = false;
@@ -159,7 +212,9 @@ public final class Answers {
           log.progressed(shard, progress.through());
         }
       }
-      suspendedByShard.put(shard, report.suspended());
+      if (suspensions.reported(shard, node, report.suspended())) {
+        noteSuspensions();
+      }
       if (report.current()) {
         currentAt[shard] = Math.max(currentAt[shard], report.version());
       }

@@ -44,7 +44,7 @@ final class EvidenceStore {
   }
 
   Tally.Evidence of(SealId seal, Fleet fleet) {
-    if (fleet.hasRemoved(seal.program())) {
+    if (fleet.removedOrigins().test(seal.program())) {
       return new Tally.Gone();
     }
     if (seal.program() > fleet.version()) {

@@ -25,6 +25,7 @@ final class Subscriber implements Tally.Subscription {
   private long through;
   private long told = Time.NEVER;
   private @Nullable Goal goal;
+  private Optional<String> suspended = Optional.empty();
 
   Subscriber(AnswerLog log, Optional<Bookmark> resumed, Alarm wake) {
     this.log = log;
@@ -63,6 +64,11 @@ final class Subscriber implements Tally.Subscription {
       through = told;
       events.add(new Tally.Progress(through, cursor()));
     }
+    if (goal == null && !suspended.equals(log.suspended())) {
+      suspended = log.suspended();
+      events.add(new Tally.Status(suspended, cursor()));
+    }
+
     if (position < log.length() || log.progress() > next.through) {
       wake.within(0);
     } else {

@@ -20,7 +20,7 @@ public final class Inbox {
     boolean take(List<Item> items);
 
     /** One twin's statement is now true here. Two twins' statements are never merged (I3). */
-    void sealed(int shard, In statement);
+    void sealed(int shard, String node, In statement);
 
     boolean hasRoom();
   }
@@ -82,6 +82,11 @@ public final class Inbox {
     }
   }
 
+  /** Before it listens: it will ask for everything again. */
+  public void rewind() {
+    places.clear();
+  }
+
   private final class From implements Inlink.Receiver {
     private final Twin twin;
 
@@ -108,7 +113,7 @@ public final class Inbox {
     public void sealed(byte[] claim) {
       var in = new In(claim);
       places.put(twin, Place.read(in));
-      receiver.sealed(twin.shard, in);
+      receiver.sealed(twin.shard, twin.node, in);
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class Outbox {
   private static final int BODIES_A_READ = 16;
   private static final int BYTES_A_READ = 128 << 10;
 
+  /** A receiver that has read nothing for this long is down, and nobody waits for it. */
+  private static final long READING_MILLIS = 1_000;
+
   /** What is true of the first {@code length} bodies. Each has a new serial. */
   private record Statement(long serial, long length, byte[] text) {}
 
@@ -38,7 +42,9 @@ public final class Outbox {
   private final Lives lives;
   private final Packer packer = new Packer(this::append);
   private final Map<String, Outlink> links = new LinkedHashMap<>();
+  private final Map<String, Reader> readers = new HashMap<>();
   private long length;
+
   private @Nullable Statement statement;
 
   /** {@code length} is what the twin's checkpoint has; whatever lies beyond is written over. */
@@ -78,13 +84,19 @@ public final class Outbox {
     }
   }
 
+  /** Whether a receiver is reading, and has yet to reach the end. */
+  public boolean isCrowded() {
+    return readers.values().stream().anyMatch(Reader::isBusy);
+  }
+
   public long length() {
     packer.flush();
     return length;
   }
 
   public void serve(List<String> receivers) {
-    Link.keepOnly(links, receivers, node -> new Outlink(host, node, route, new Source()));
+    Link.keepOnly(links, receivers, node -> new Outlink(host, node, route, new Source(node)));
+    readers.keySet().retainAll(receivers);
   }
 
   public void receive(String from, Reply reply) {
@@ -110,11 +122,19 @@ public final class Outbox {
   }
 
   private final class Source implements Outlink.Sender {
+    private final String node;
+
+    Source(String node) {
+      this.node = node;
+    }
+
     @Override
     public Optional<Outlink.Cursor> open(byte[] have) {
       long position = lives.resume(Place.read(new In(have)));
       Invariant.check(position <= length, "nobody has more of an outbox than was written");
-      return Optional.of(new Reader(position));
+      var reader = new Reader(position);
+      readers.put(node, reader);
+      return Optional.of(reader);
     }
 
     @Override
@@ -126,6 +146,7 @@ public final class Outbox {
   private final class Reader implements Outlink.Cursor {
     private long position;
     private long sealed;
+    private long busyUntil = Long.MIN_VALUE;
 
     // Kept until it is reached, or a reader that is always a little behind would never seal.
     private @Nullable Statement goal;
@@ -141,9 +162,14 @@ public final class Outbox {
         for (byte[] body : read()) {
           flow.send(body, now);
           position++;
+          busyUntil = now + READING_MILLIS;
         }
         sealIfReached(flow, now);
       }
+    }
+
+    boolean isBusy() {
+      return position < length && host.clock().steadyMillis() < busyUntil;
     }
 
     private List<byte[]> read() {

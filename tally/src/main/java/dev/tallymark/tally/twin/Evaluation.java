@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Finished;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One program on one twin: an engine for each of the plan's stages after the depots'. */
 final class Evaluation {
@@ -29,19 +31,23 @@ final class Evaluation {
     void accept(Planned planned, Item.Derived item);
   }
 
-  private static final long MAX_FUEL = 4_000_000_000L;
-  private static final double HEAP_SHARE = 0.4;
-
   private final Planned planned;
   private final List<Integer> streams;
-  private final Leash leash = new Leash(MAX_FUEL, HEAP_SHARE);
+  private final Leash leash;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
   private long backlog;
   private boolean rested;
+  private boolean resting;
+  private long received;
+  private long bytesFromDepots;
+  private @Nullable Cut fromDepots;
+  private boolean finishedMore = true;
 
   /** {@code saved} has a section for each stage, or is empty for a new program. */
-  Evaluation(Planned planned, Outlet outlet, Iterator<InputStream> saved) throws IOException {
+  Evaluation(Planned planned, Leash leash, Outlet outlet, Iterator<InputStream> saved)
+      throws IOException {
     this.planned = planned;
+    this.leash = leash;
     streams =
         planned.streams().isEmpty()
             ? IntStream.range(0, planned.genesis().schema().streams().size()).boxed().toList()
@@ -50,13 +56,17 @@ final class Evaluation {
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
       Engine.Sink sink =
-          (send, tuple) ->
-              outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple));
-      Engine engine =
+          leash.metered(
+              (send, tuple) ->
+                  outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple)));
+      Optional<Engine> engine =
           restoring
-              ? Engines.restore(planned.setup(stage), sink, saved.next())
-              : Engines.create(planned.setup(stage), sink);
-      stages.put(stage, new TallyStage(planned, stage, engine));
+              ? Optional.of(Engines.restore(planned.setup(stage), sink, saved.next()))
+              : leash.create(planned.setup(stage), sink);
+      engine.ifPresent(made -> stages.put(stage, new TallyStage(planned, stage, made)));
+    }
+    if (restoring) {
+      leash.restored(stateBytes());
     }
   }
 
@@ -70,33 +80,47 @@ final class Evaluation {
         .engine()
         .receive(send.relation(), item.tuple());
     backlog++;
+    received++;
+    bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
+    leash.fed(1);
   }
 
   void sealed(int shard, Finished finished) {
     stages.values().forEach(stage -> stage.sealed(shard, finished));
   }
 
-  void sealed(Cut fromDepots) {
-    stages.values().forEach(stage -> stage.sealed(fromDepots));
+  /** Says whether the cut is news. */
+  @SuppressWarnings("ReferenceEquality") // A new object is the news; comparing would cost as much.
+  boolean sealed(Cut cut) {
+    if (cut == fromDepots) {
+      return false;
+    }
+    fromDepots = cut;
+    stages.values().forEach(stage -> stage.sealed(cut));
+    return true;
   }
 
   /** Works for a while, and says whether it has come to rest. */
   boolean work() {
     boolean done = true;
     for (TallyStage stage : stages.values()) {
+      Optional<Cut> before = stage.engine().finished();
       done &= stage.work(leash);
+      finishedMore |= stage.hasFinishedSince(before);
     }
+    leash.weigh(stateBytes());
     if (done) {
       leash.rest();
       backlog = 0;
     }
     rested |= done;
+    resting = done;
     return done;
   }
 
   /** Whether it has been at rest since this was last asked. */
   boolean hasRested() {
-    boolean since = rested;
+    boolean since = rested || (resting && backlog == 0);
     rested = false;
     return since;
   }
@@ -110,8 +134,22 @@ final class Evaluation {
     return backlog;
   }
 
-  Optional<String> runaway() {
-    return leash.stopped();
+  Leash leash() {
+    return leash;
+  }
+
+  /** Whether a stage has finished a cut since this was last asked. */
+  boolean hasFinishedMore() {
+    boolean since = finishedMore;
+    finishedMore = false;
+    return since;
+  }
+
+  Meters meters() {
+    long undefined =
+        stages.values().stream().mapToLong(stage -> stage.engine().undefinedResults()).sum();
+    return new Meters(
+        leash.work(), stateBytes(), received, bytesFromDepots, undefined, 0, Time.FOR_EVER);
   }
 
   /** The cuts that later stages wait for. */

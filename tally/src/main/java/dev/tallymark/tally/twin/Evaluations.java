@@ -1,24 +1,37 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Blob;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Kennel;
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Finished;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +44,28 @@ final class Evaluations {
   private final Evaluation.Outlet outlet;
   private final TreeMap<Long, Evaluation> running = new TreeMap<>();
   private final TreeMap<Long, Suspended> suspended = new TreeMap<>();
-  private long version;
+  private final Map<Long, Meters> lastMeters = new HashMap<>();
 
-  Evaluations(Function<Deployment, Planned> plans, Evaluation.Outlet outlet) {
+  /** Those that may have something to do. A turn visits no others. */
+  private final Set<Long> awake = new TreeSet<>();
+
+  private final Kennel kennel;
+  private final Clock clock;
+  private final Runnable again;
+  private long version;
+  private boolean changed = true;
+
+  /** {@code again} asks for a turn. */
+  Evaluations(
+      Function<Deployment, Planned> plans,
+      Kennel kennel,
+      Clock clock,
+      Runnable again,
+      Evaluation.Outlet outlet) {
     this.plans = plans;
+    this.kennel = kennel;
+    this.clock = clock;
+    this.again = again;
     this.outlet = outlet;
   }
 
@@ -64,8 +95,11 @@ final class Evaluations {
       return;
     }
     version = fleet.version();
-    running.keySet().removeIf(fleet::hasRemoved);
-    suspended.keySet().removeIf(fleet::hasRemoved);
+    changed = true;
+    LongPredicate removed = fleet.removed();
+    ids().stream().filter(removed::test).forEach(this::drop);
+    suspended.keySet().removeIf(removed::test);
+    lastMeters.keySet().removeIf(removed::test);
     for (Deployment program : fleet.programs().values()) {
       if (!running.containsKey(program.id()) && !suspended.containsKey(program.id())) {
         try {
@@ -87,66 +121,150 @@ final class Evaluations {
       if (item instanceof Item.Derived derived
           && running.get(derived.program()) instanceof Evaluation evaluation) {
         evaluation.take(derived);
+        awake.add(derived.program());
       }
     }
     return true;
   }
 
   void sealed(int shard, List<Finished> stages) {
-    stages.forEach(
-        stage -> get(stage.program()).ifPresent(evaluation -> evaluation.sealed(shard, stage)));
-  }
-
-  /** Gives each program a slice, and says whether all are at rest. */
-  boolean work() {
-    boolean done = true;
-    for (var each = running.values().iterator(); each.hasNext(); ) {
-      Evaluation evaluation = each.next();
-      done &= evaluation.work();
-      if (evaluation.runaway().isPresent()) {
-        Deployment program = evaluation.program();
-        LOG.warn("suspended {}: {}", program.name(), evaluation.runaway().get());
-        suspended.put(program.id(), new Suspended(program.id(), evaluation.runaway().get()));
-        each.remove();
+    for (Finished stage : stages) {
+      if (running.get(stage.program()) instanceof Evaluation evaluation) {
+        evaluation.sealed(shard, stage);
+        awake.add(stage.program());
       }
     }
-    return done;
   }
 
+  void sealed(LongFunction<Cut> fromDepots) {
+    changed = true;
+    running.forEach(
+        (program, evaluation) -> {
+          if (evaluation.sealed(fromDepots.apply(program))) {
+            awake.add(program);
+          }
+        });
+  }
+
+  /**
+   * Gives a slice to each program that has work, and says whether any got one and wants another.
+   *
+   * @param crowded whether receivers are behind, so that a program which floods them must wait
+   */
+  boolean work(boolean crowded) {
+    boolean more = false;
+    for (long program : List.copyOf(awake)) {
+      Evaluation evaluation = requireNonNull(running.get(program));
+      if (!crowded || !evaluation.leash().floods()) {
+        if (evaluation.work()) {
+          awake.remove(program);
+        } else {
+          more = true;
+        }
+        changed |= evaluation.hasFinishedMore();
+      }
+      evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
+    }
+    return more;
+  }
+
+  /** Drops its state. Nothing happens unless it runs. */
+  void suspend(long program, String reason) {
+    if (running.get(program) instanceof Evaluation evaluation) {
+      LOG.warn("suspended {}: {}", evaluation.program().name(), reason);
+      suspended.put(program, new Suspended(program, reason));
+      lastMeters.put(program, evaluation.meters().withoutState());
+      drop(program);
+    }
+  }
+
+  void stop() {
+    ids().forEach(this::drop);
+  }
+
+  boolean areAtRest() {
+    return awake.isEmpty();
+  }
+
+  /** Whether all are at rest but those that may never be. */
+  boolean areSettled() {
+    return awake.stream().allMatch(this::strains);
+  }
+
+  boolean strains(long program) {
+    return running.get(program) instanceof Evaluation one && one.leash().strains();
+  }
+
+  /** Whether there may be something new to state, since this was last asked. */
+  boolean haveChanged() {
+    boolean since = changed;
+    changed = false;
+    return since;
+  }
+
+  Meters meters(long program) {
+    return get(program)
+        .map(Evaluation::meters)
+        .orElse(lastMeters.getOrDefault(program, Meters.NONE));
+  }
+
+  /**
+   * Without those that strain, which must not take the credit of the others. Memory bounds them.
+   */
   long backlog() {
-    return running.values().stream().mapToLong(Evaluation::backlog).sum();
+    return awake.stream()
+        .filter(program -> !strains(program))
+        .flatMap(program -> get(program).stream())
+        .mapToLong(Evaluation::backlog)
+        .sum();
   }
 
+  /** Only those at rest can be saved. After a restart the others start afresh. */
   Stream<Blob.Section> sections() {
-    var programs =
-        new Out()
-            .natural(version)
-            .list(
-                running.values(),
-                (evaluation, out) -> {
-                  Deployment program = evaluation.program();
-                  out.natural(program.id())
-                      .text(program.name())
-                      .text(program.source())
-                      .signed(program.since());
-                });
+    List<Evaluation> saved =
+        all().stream().filter(one -> !awake.contains(one.program().id())).toList();
+    var programs = new Out().natural(version).list(saved, (one, out) -> one.program().write(out));
     programs.list(suspended.values(), Suspended::write);
+    programs.list(
+        awake, (program, out) -> requireNonNull(running.get(program)).program().write(out));
     return Stream.concat(
         Stream.of(out -> out.write(programs.toBytes())),
-        running.values().stream().flatMap(Evaluation::sections));
+        saved.stream().flatMap(Evaluation::sections));
   }
 
-  void restore(Iterator<InputStream> sections) throws IOException {
+  /** Returns the programs that were left out, and start afresh. */
+  List<Long> restore(Iterator<InputStream> sections) throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
-    for (Deployment program :
-        in.list(_ -> new Deployment(in.natural(), in.text(), in.text(), in.signed()))) {
+    for (Deployment program : in.list(Deployment::read)) {
       start(program, sections);
     }
     in.list(Suspended::read).forEach(one -> suspended.put(one.program(), one));
+    List<Deployment> leftOut = in.list(Deployment::read);
+    for (Deployment program : leftOut) {
+      start(program, Collections.emptyIterator());
+    }
+    return leftOut.stream().map(Deployment::id).toList();
   }
 
   private void start(Deployment program, Iterator<InputStream> saved) throws IOException {
-    running.put(program.id(), new Evaluation(plans.apply(program), outlet, saved));
+    long id = program.id();
+    Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
+    running.put(id, new Evaluation(plans.apply(program), leash, outlet, saved));
+    awake.add(id);
+    leash.stopped().ifPresent(reason -> suspend(id, reason));
+  }
+
+  private void wake(long program) {
+    if (running.containsKey(program)) {
+      awake.add(program);
+      again.run();
+    }
+  }
+
+  private void drop(long program) {
+    requireNonNull(running.remove(program)).leash().release();
+    awake.remove(program);
+    changed = true;
   }
 }

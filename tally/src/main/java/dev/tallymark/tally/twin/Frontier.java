@@ -23,14 +23,19 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.tally.Meters;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +79,11 @@ final class Frontier {
   void follow(Fleet newer, List<Long> running) {
     fleet = newer;
     if (!running.equals(programs)) {
-      List<Long> added = running.stream().filter(program -> !programs.contains(program)).toList();
+      var before = new HashSet<>(programs);
+      var after = new HashSet<>(running);
+      List<Long> added = running.stream().filter(program -> !before.contains(program)).toList();
       programs = running;
-      sources.values().forEach(source -> source.reorder(added));
+      sources.values().forEach(source -> source.reorder(after, added));
     }
     byNode.clear();
     for (Site site : fleet.sites().values()) {
@@ -89,6 +96,12 @@ final class Frontier {
     }
     sources.values().forEach(Source::link);
     usualCut = null;
+  }
+
+  /** These programs have lost what they had. */
+  void rewind(List<Long> afresh) {
+    var running = new HashSet<>(programs);
+    sources.values().forEach(source -> source.reorder(running, afresh));
   }
 
   void receive(String from, Forward message) {
@@ -163,9 +176,33 @@ final class Frontier {
     return List.copyOf(byProgram.values());
   }
 
-  boolean isCurrent() {
+  /** A depot that is far behind with {@code excused} programs alone counts as current. */
+  boolean isCurrent(LongPredicate excused) {
     return sources.values().stream()
-        .allMatch(source -> source.current || source.link().silentMillis() > PATIENCE_MILLIS);
+        .allMatch(
+            source ->
+                source.current
+                    || source.link().silentMillis() > PATIENCE_MILLIS
+                    || (!source.behind.isEmpty()
+                        && source.behind.stream().allMatch(excused::test)));
+  }
+
+  /** What the depots know of a program. Each tells every shard, so only the first counts it. */
+  Meters meters(long program) {
+    long undefined =
+        sources.values().stream()
+            .flatMap(source -> source.undefined.stream())
+            .filter(one -> shard == 0 && one.program() == program)
+            .mapToLong(DepotClaim.Undefined::count)
+            .sum();
+    List<Source> behind =
+        sources.values().stream().filter(source -> source.behind.contains(program)).toList();
+    long through =
+        behind.stream()
+            .mapToLong(source -> source.coverage.of(program).horizon())
+            .min()
+            .orElse(Time.FOR_EVER);
+    return new Meters(0, 0, 0, 0, undefined, behind.size(), through);
   }
 
   boolean isPaced() {
@@ -235,7 +272,8 @@ final class Frontier {
     Coverage coverage = Coverage.nothing();
     boolean current;
     boolean restrained;
-    List<Long> behind = List.of();
+    Set<Long> behind = Set.of();
+    List<DepotClaim.Undefined> undefined = List.of();
     List<DepotClaim.Holding> holding = List.of();
     List<Suspended> suspended = List.of();
     private @Nullable Inlink link;
@@ -251,8 +289,8 @@ final class Frontier {
       return link;
     }
 
-    void reorder(List<Long> added) {
-      coverage.exceptions().keySet().retainAll(programs);
+    void reorder(Set<Long> running, List<Long> added) {
+      coverage.exceptions().keySet().retainAll(running);
       added.forEach(program -> coverage.exceptions().put(program, Reach.START));
       current &= added.isEmpty();
       if (link != null) {
@@ -279,15 +317,13 @@ final class Frontier {
     @Override
     public void sealed(byte[] bytes) {
       DepotClaim claim = DepotClaim.decode(bytes);
-      for (long program : programs) {
-        Invariant.check(
-            claim.coverage().of(program).position() >= coverage.of(program).position(),
-            "a depot's seals never go back");
-      }
+      Invariant.check(
+          claim.coverage().follows(coverage, programs.size()), "a depot's seals never go back");
       coverage = claim.coverage();
       current |= claim.current();
       backfilling += claim.backfilling().size() - behind.size();
-      behind = claim.backfilling();
+      behind = new HashSet<>(claim.backfilling());
+      undefined = claim.undefined();
       holding = claim.holding();
       suspended = claim.suspended();
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).

@@ -82,6 +82,11 @@ final class TallyStage {
     return leash.run(engine) && !isDue();
   }
 
+  @SuppressWarnings("ReferenceEquality") // As above.
+  boolean hasFinishedSince(Optional<Cut> before) {
+    return engine.finished().orElse(null) != before.orElse(null);
+  }
+
   private boolean isDue() {
     return news && depots != null && feeders.values().stream().allMatch(Optional::isPresent);
   }

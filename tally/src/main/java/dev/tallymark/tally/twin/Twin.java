@@ -7,6 +7,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -14,13 +15,13 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Route;
-import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Inbox;
@@ -29,6 +30,7 @@ import dev.tallymark.tally.exchange.Report;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +65,12 @@ public final class Twin {
   /** Tuples that the engines have yet to work through, beyond which other shards get no credit. */
   private static final long MAX_BACKLOG = 2_000_000;
 
+  /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
+  private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
+
+  /** How soon a program that waits for its receivers looks again. */
+  private static final long CROWDED_MILLIS = 5;
+
   private final Host host;
   private final int shard;
   private final Genesis genesis;
@@ -83,6 +91,9 @@ public final class Twin {
 
   private Fleet fleet;
   private List<Long> programs = List.of();
+  private List<Long> leftOut = List.of();
+  private byte[] finished = new byte[0];
+  private byte[] report = new byte[0];
   private boolean sealsMoved = true;
   private long cutDue;
   private boolean caughtUp;
@@ -91,7 +102,12 @@ public final class Twin {
   private long checkpointDue;
 
   public Twin(
-      Host host, int shard, Genesis genesis, Fleet fleet, Function<Deployment, Planned> plans) {
+      Host host,
+      int shard,
+      Genesis genesis,
+      Fleet fleet,
+      Function<Deployment, Planned> plans,
+      Kennel kennel) {
     this.host = host;
     this.shard = shard;
     this.genesis = genesis;
@@ -102,7 +118,13 @@ public final class Twin {
     pacer = new Pacer(frontier);
     pacing = new Alarm(host.clock(), this::pace);
     inbox = new Inbox(host, shard, new FromShards());
-    evaluations = new Evaluations(plans, (planned, item) -> leaving.add(() -> send(planned, item)));
+    evaluations =
+        new Evaluations(
+            plans,
+            kennel,
+            host.clock(),
+            () -> turn.within(0),
+            (planned, item) -> leaving.add(() -> send(planned, item)));
     checkpoint = new Blob(host.disk(), keyOf(shard));
     Optional<In> saved = checkpoint.read(this::restoreEvaluations);
     int shards = fleet.shards().size();
@@ -116,6 +138,11 @@ public final class Twin {
       frontier.restore(saved.get());
       inbox.restore(saved.get());
       notary.restore(saved.get());
+      if (!leftOut.isEmpty()) {
+        // All that they were sent must come again. To the others it is a repeat.
+        frontier.rewind(leftOut);
+        inbox.rewind();
+      }
     }
     programs = evaluations.ids();
     checkpointDue = nextCheckpoint(0);
@@ -177,7 +204,21 @@ public final class Twin {
             .toList());
   }
 
+  /** Empty if the program is unknown here. */
+  public Optional<Meters> meters(long program) {
+    return program > evaluations.version()
+        ? Optional.empty()
+        : Optional.of(evaluations.meters(program).plus(frontier.meters(program)));
+  }
+
+  /** The program has been suspended elsewhere, so here it could only pile up what it is sent. */
+  public void suspend(long program, String reason) {
+    evaluations.suspend(program, reason);
+    turn.within(0);
+  }
+
   public void stop() {
+    evaluations.stop();
     turn.stop();
     heartbeat.stop();
     pacing.stop();
@@ -190,23 +231,27 @@ public final class Twin {
     if (sealsMoved && now() >= cutDue) {
       sealsMoved = false;
       cutDue = now() + CUT_MILLIS;
-      evaluations
-          .all()
-          .forEach(evaluation -> evaluation.sealed(frontier.cutOf(evaluation.program().id())));
+      frontier.suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
+      evaluations.sealed(frontier::cutOf);
       notary.retry();
     }
-    boolean atRest = evaluations.work();
+    boolean more = evaluations.work(outboxes().anyMatch(Outbox::isCrowded));
+    boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
     if (evaluations.all().size() != programs.size()) {
+      unsaved = true;
       reorder();
     }
-    if (atRest && unsaved && now() >= checkpointDue) {
+    if (unsaved
+        && now() >= checkpointDue
+        && (atRest
+            || (now() >= checkpointDue + CHECKPOINT_PATIENCE_MILLIS && evaluations.areSettled()))) {
       notary.showAll(genesis.schema().streams().size());
-      state(atRest);
+      state();
       save();
     } else {
-      state(atRest);
+      state();
     }
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
       congested = false;
@@ -215,7 +260,9 @@ public final class Twin {
     if (!atRest || frontier.isBackfilling() || frontier.isPaced()) {
       pacing.within(PACE_MILLIS);
     }
-    if (!atRest || sealsMoved) {
+    if (!atRest && !more) {
+      turn.within(sealsMoved ? CUT_MILLIS : CROWDED_MILLIS);
+    } else if (!atRest || sealsMoved) {
       turn.by(atRest ? cutDue : now());
     }
   }
@@ -230,33 +277,45 @@ public final class Twin {
   }
 
   /** Seals what the engines have finished. Their tuples are in the outboxes by now. */
-  private void state(boolean atRest) {
-    if (!toShards.isEmpty()) {
-      byte[] finished =
-          Finished.encode(evaluations.all().stream().flatMap(Evaluation::finished).toList());
-      toShards.forEach(outbox -> outbox.state(finished));
+  private void state() {
+    boolean catchesUp =
+        !caughtUp
+            && !sealsMoved
+            && evaluations.areSettled()
+            && frontier.isCurrent(evaluations::strains);
+    caughtUp |= catchesUp;
+    if (evaluations.haveChanged() || catchesUp) {
+      restate();
     }
+    toShards.forEach(outbox -> outbox.state(finished));
+    toAnswers.state(report);
+  }
+
+  private void restate() {
+    if (!toShards.isEmpty()) {
+      finished = Finished.encode(evaluations.all().stream().flatMap(Evaluation::finished).toList());
+    }
+
     var progress = new ArrayList<Report.Progress>();
     for (Evaluation evaluation : evaluations.all()) {
       long program = evaluation.program().id();
       progress.add(new Report.Progress(program, notary.progress(program, evaluation.progress())));
     }
-    List<Suspended> suspended =
-        Stream.concat(evaluations.suspended().stream(), frontier.suspended().stream()).toList();
-    caughtUp = caughtUp || (atRest && !sealsMoved && frontier.isCurrent());
-    toAnswers.state(new Report(evaluations.version(), caughtUp, progress, suspended).encode());
+    report =
+        new Report(evaluations.version(), caughtUp, progress, List.copyOf(evaluations.suspended()))
+            .encode();
   }
 
   private void reorder() {
     List<Long> running = evaluations.ids();
     programs.stream()
-        .filter(program -> !running.contains(program))
+        .filter(program -> evaluations.get(program).isEmpty())
         .forEach(
             program -> {
               notary.forget(program);
               pacer.forget(program);
             });
-    caughtUp &= programs.containsAll(running);
+    caughtUp &= new HashSet<>(programs).containsAll(running);
     programs = running;
     frontier.follow(fleet, programs);
   }
@@ -302,7 +361,7 @@ public final class Twin {
 
   private In restoreEvaluations(Iterator<InputStream> sections) throws IOException {
     var places = new In(sections.next().readAllBytes());
-    evaluations.restore(sections);
+    leftOut = evaluations.restore(sections);
     return places;
   }
 
@@ -353,7 +412,7 @@ public final class Twin {
     }
 
     @Override
-    public void sealed(int sender, In statement) {
+    public void sealed(int sender, String node, In statement) {
       evaluations.sealed(sender, Finished.read(statement));
       moved();
     }

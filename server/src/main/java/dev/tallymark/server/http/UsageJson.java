@@ -1,0 +1,42 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.Tally;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A program's meters, and the twins that have stopped it. */
+final class UsageJson {
+  private UsageJson() {}
+
+  static ObjectNode of(Tally.Usage usage) {
+    ObjectNode json = Json.object();
+    ArrayNode stops = json.putArray("stopped_twins");
+    for (Tally.Stop stop : usage.stops()) {
+      stops
+          .addObject()
+          .put("shard", stop.shard())
+          .put("node", stop.node())
+          .put("reason", stop.reason());
+    }
+    ObjectNode meters = json.putObject("meters").put("answers", usage.answers());
+    usage.meters().ifPresent(measured -> add(meters, measured));
+    return json;
+  }
+
+  private static void add(ObjectNode json, Meters meters) {
+    json.put("work", meters.work())
+        .put("state_bytes", meters.stateBytes())
+        .put("tuples", meters.tuples())
+        .put("bytes_from_depots", meters.bytesFromDepots())
+        .put("undefined_results", meters.undefinedResults());
+    if (meters.depotsBehind() > 0) {
+      long through = meters.backfilledThrough();
+      json.putObject("backfill")
+          .put("depots_behind", meters.depotsBehind())
+          .put("through", through == Time.NEVER ? -1 : through);
+    }
+  }
+}
