@@ -45,8 +45,8 @@ public final class Leash {
   private final long maxOutput;
   private final Clock clock;
   private final Runnable wake;
-  private final Debt workDebt = new Debt(WORK_PER_INPUT, WORK_PER_MILLI);
-  private final Debt outputDebt = new Debt(OUTPUT_PER_INPUT, OUTPUT_PER_MILLI);
+  private final Debt workDebt;
+  private final Debt outputDebt;
   private long work;
   private long explainedBytes;
   private long stateBytes;
@@ -62,6 +62,8 @@ public final class Leash {
     this.kennel = kennel;
     this.clock = clock;
     this.wake = wake;
+    workDebt = new Debt(WORK_PER_INPUT * multiple, WORK_PER_MILLI * multiple);
+    outputDebt = new Debt(OUTPUT_PER_INPUT * multiple, OUTPUT_PER_MILLI * multiple);
     maxWork = quotas.work() * multiple;
     maxOutput = quotas.outputBytes() * multiple;
     since = clock.steadyMillis();

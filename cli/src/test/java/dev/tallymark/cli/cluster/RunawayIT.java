@@ -35,7 +35,7 @@ class RunawayIT {
               Map.entry(
                   "counts_up_at_a_depot",
                   OUT
-                      + ".decl m(d: symbol, s: symbol, x: number)\nm(d, s, 0) :- scan{depot: d, signer: s}. m(d, s, x + 1) :- m(d, s, x).\nout(1) :- m(_, s, x), x % 2 = strlen(s)."),
+                      + ".decl m(d: symbol, s: symbol, x: number)\nm(d, s, 0) :- scan{depot: d, signer: s}. m(d, s, x + 1) :- m(d, s, x).\nout(1) :- m(_, s, x), x % 2 = 2, s != \"nobody\"."),
               Map.entry(
                   "after_an_exchange",
                   OUT

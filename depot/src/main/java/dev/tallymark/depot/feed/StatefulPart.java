@@ -81,7 +81,7 @@ final class StatefulPart implements Part {
   StatefulPart(Planned planned, CommittedLog log, Host host, String depot, Berth berth) {
     this.berth = berth;
     leash = berth.leash();
-saving = new Alarm(host.clock(), berth::wake);
+    saving = new Alarm(host.clock(), berth::wake);
     this.planned = planned;
     this.log = log;
     this.host = host;
@@ -120,9 +120,11 @@ saving = new Alarm(host.clock(), berth::wake);
 
   @Override
   public void work() {
-    if (engine != null && !withinEntry) { saveIfDue(engine); }
+    if (engine != null && !withinEntry) {
+      saveIfDue(engine);
+    }
 
-long until = leash.work() + WORK_A_TURN;
+    long until = leash.work() + WORK_A_TURN;
     for (int i = 0;
         engine != null && hasWork() && i < ENTRIES_A_TURN && leash.work() < until;
         i++) {
@@ -196,7 +198,10 @@ long until = leash.work() + WORK_A_TURN;
     }
     position++;
     long now = host.clock().steadyMillis();
-    if (saveAt == NOT_DUE && now - savedAt >= CHECKPOINT_MILLIS && !slowToRestore && engine.stateBytes() <= MAX_SAVED_BYTES) {
+    if (saveAt == NOT_DUE
+        && now - savedAt >= CHECKPOINT_MILLIS
+        && !slowToRestore
+        && engine.stateBytes() <= MAX_SAVED_BYTES) {
       saveAt = log.read(position - 1) instanceof Entry.Close ? now + AFTER_CLOSE_MILLIS : now;
     }
     saveIfDue(engine);

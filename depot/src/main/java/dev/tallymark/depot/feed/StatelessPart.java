@@ -29,7 +29,7 @@ final class StatelessPart implements Part {
   private final Berth berth;
   private final Leash leash;
   private final List<Integer> streams;
-private final Repeats repeats;
+  private final Repeats repeats;
   private final Derivation.Collector collector;
   private @Nullable Engine engine;
   private long underWay = NONE;
@@ -52,7 +52,7 @@ private final Repeats repeats;
     this.berth = berth;
     leash = berth.leash();
     streams = planned.streams();
-repeats = new Repeats(planned.plan().stages().getFirst());
+    repeats = new Repeats(planned.plan().stages().getFirst());
     collector = new Derivation.Collector(planned);
     engine = leash.create(planned.setup(0), leash.metered(this::collect)).orElse(null);
   }
@@ -75,7 +75,7 @@ repeats = new Repeats(planned.plan().stages().getFirst());
     }
 
     repeats.start(position);
-for (byte[] row : rows) {
+    for (byte[] row : rows) {
       engine.fact(stream, row);
     }
     leash.fed(rows.size());
@@ -135,10 +135,12 @@ for (byte[] row : rows) {
   }
 
   private void collect(int send, Tuple tuple) {
-if (repeats.isNews(send, tuple.values())) { collector.accept(send, tuple); }
-}
+    if (repeats.isNews(send, tuple.values())) {
+      collector.accept(send, tuple);
+    }
+  }
 
-private boolean hasTime() {
+  private boolean hasTime() {
     if (turn != berth.turn()) {
       turn = berth.turn();
       workBeforeTurn = leash.work();
