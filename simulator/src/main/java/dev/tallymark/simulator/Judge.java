@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
@@ -56,6 +57,9 @@ final class Judge {
   /** A later close makes new ticks, even for a depot that had closed for ever. */
   private long idleHorizon;
 
+  private boolean maySuspend;
+  private long suspensions;
+
   Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
 
@@ -68,12 +72,31 @@ final class Judge {
     return program;
   }
 
+  void expectSuspension() {
+    maySuspend = true;
+  }
+
+  void suspended(String reason) {
+    Violation.check(maySuspend, "no ordinary program is suspended", reason, program);
+    suspensions++;
+  }
+
+  long suspensions() {
+    return suspensions;
+  }
+
   Seals seals() {
     return seals;
   }
 
   boolean isRemoved() {
-    return !cluster.newestFleet().programs().containsValue(program);
+    return !isIn(cluster.newestFleet());
+  }
+
+  /** It may have been resumed since, under another id. */
+  boolean isIn(Fleet fleet) {
+    return fleet.programs().get(program.name()) instanceof Deployment now
+        && now.origin() == program.origin();
   }
 
   /** All facts were in by that step of the world, and there has been ample time since (I5). */

@@ -148,7 +148,26 @@ public final class Simulation {
                     addProgram(name, false);
                   }
                 });
+          } else if (dice.percent(25)) {
+            suspendAndResume(judge);
           }
+        });
+  }
+
+  /** With no quotas at all it is suspended wherever it first does some work. */
+  private void suspendAndResume(Judge judge) {
+    String name = judge.program().name();
+    judge.expectSuspension();
+    operator.after(
+        dice.upToOneOf(100, shape.millis() / 2),
+        new Change.ResumeProgram(judge.program().id(), 0),
+        starved -> {
+          tell("took the quotas of " + name);
+          long id = requireNonNull(starved.programs().get(name)).id();
+          operator.after(
+              dice.upToOneOf(100, shape.millis() / 2),
+              new Change.ResumeProgram(id, 1),
+              _ -> tell("resumed " + name));
         });
   }
 
@@ -321,6 +340,7 @@ public final class Simulation {
     seen.put("seals", judges.stream().mapToLong(judge -> judge.seals().count()).sum());
     seen.put("programs added", (long) judges.size());
     seen.put("programs removed", judges.stream().filter(Judge::isRemoved).count());
+    seen.put("suspensions told", judges.stream().mapToLong(Judge::suspensions).sum());
     seen.put("depots joined", (long) fleet.sites().size() - shape.depots());
     seen.put("pairs changed", fleet.sites().values().stream().mapToLong(Site::epoch).sum());
     seen.put(

@@ -82,7 +82,7 @@ final class Subscriber {
       machine.call(
           node -> {
             Fleet fleet = node.catalog().current();
-            if (fleet.programs().containsValue(judge.program())) {
+            if (judge.isIn(fleet)) {
               connection = new Connection(machine, node.tally());
             } else {
               ended = fleet.version() >= judge.program().id();
@@ -149,9 +149,7 @@ final class Subscriber {
             judge.cameAfter(progress, row);
           }
         }
-        case Tally.Status status ->
-            Violation.check(
-                status.suspended().isEmpty(), "no ordinary program is suspended", status);
+        case Tally.Status status -> status.suspended().ifPresent(judge::suspended);
         case Tally.Progress(long through, _) -> {
           Violation.check(
               through >= told, "progress never goes back on one connection", through, told);

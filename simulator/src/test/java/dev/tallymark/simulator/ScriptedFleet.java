@@ -20,6 +20,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.TallyNode;
@@ -65,12 +66,20 @@ final class ScriptedFleet {
 
   /** Every depot is a stop of route {@code r}. */
   ScriptedFleet(int depots, int tallyNodes, int shards) {
+    this(depots, tallyNodes, shards, Quotas.DEFAULT);
+  }
+
+  ScriptedFleet(int depots, int tallyNodes, int shards, Quotas quotas) {
     Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
     List<byte[]> stops =
         fleet.sites().keySet().stream().map(depot -> Values.encode(List.of("r", depot))).toList();
     genesis =
         new Genesis(
-            SCHEMA, Map.of("route_stop", stops, "region", List.of()), OptionalLong.empty(), fleet);
+            SCHEMA,
+            Map.of("route_stop", stops, "region", List.of()),
+            OptionalLong.empty(),
+            fleet,
+            quotas);
     catalog = new FakeCatalog(world, genesis);
     fleet.sites().keySet().forEach(this::startDepot);
     fleet.tallies().forEach(name -> tallies.put(name, world.start(name, this::bootTally)));
@@ -144,7 +153,10 @@ final class ScriptedFleet {
 
   List<Tally.Event> events(String node, Deployment program, Optional<String> cursor) {
     Tally.Subscription subscription = tally(node).node().subscribe(program, cursor, () -> {});
-    List<Tally.Event> events = subscription.poll(Integer.MAX_VALUE);
+    var events = new ArrayList<Tally.Event>();
+    while (events.addAll(subscription.poll(Integer.MAX_VALUE))) {
+      // One poll reads a bounded number of bytes.
+    }
     subscription.cancel();
     return events;
   }

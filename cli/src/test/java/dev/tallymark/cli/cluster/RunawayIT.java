@@ -40,7 +40,9 @@ class RunawayIT {
                   "after_an_exchange",
                   OUT
                       + ".decl met(r: symbol)\nmet(r) :- scan{parcel: p, depot: d, route: r}, scan{parcel: p, depot: e}, d != e.\nn(0) :- met(r), scan{route: r}. n(x + 1) :- n(x). out(x) :- n(x)."),
-              Map.entry("ticks", ".decl out(w: time)\n.output out\nout(w) :- tick(1ms, w)."),
+              Map.entry(
+                  "ticks",
+                  ".decl out(w: time)\n.output out\nout(w) :- tick(1ms, w), !{ scan{at: t}, bucket(t, 1ms) = w }."),
               Map.entry(
                   "range", OUT + "out(x) :- scan{parcel: p}, x = range(strlen(p), " + HUGE + ")."),
               Map.entry(

@@ -56,6 +56,10 @@ final class Repeats {
     origin = new Origin(position);
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   /** Whether the tuple has to be sent with its entry. */
   boolean isNews(int send, byte[] values) {
     if (!coarse.get(send)) {

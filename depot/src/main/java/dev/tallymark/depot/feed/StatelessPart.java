@@ -118,7 +118,7 @@ final class StatelessPart implements Part {
     while (!done && hasTime() && leash.stopped().isEmpty()) {
       done = leash.run(engine);
     }
-    leash.weigh(engine.stateBytes() + collector.bytes() + lastSlow.bytes);
+    leash.weigh(engine.stateBytes() + collector.bytes() + lastSlow.bytes + repeats.bytes());
     if (!done) {
       berth.wake();
       return Optional.empty();

@@ -20,10 +20,17 @@ public sealed interface Item {
    */
   record Evidence(String depot, int stream, Mark mark, List<String> joined) implements Item {}
 
+  /**
+   * Stands for tuples of programs that this version of the catalog had removed. A receiver waits
+   * until it knows that version, or it might take their absence for a fact.
+   */
+  record Gap(long version) implements Item {}
+
   default void write(Out out) {
     switch (this) {
       case Derived(long program, int stage, int send, Tuple tuple) ->
-          tuple.write(out.natural(stage + 1).natural(program).natural(send));
+          tuple.write(out.natural(stage + 2).natural(program).natural(send));
+      case Gap(long version) -> out.natural(1).natural(version);
       case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
         mark.write(out.natural(0).text(depot).natural(stream));
         out.list(joined, (name, o) -> o.text(name));
@@ -36,9 +43,11 @@ public sealed interface Item {
     for (var in = new In(body); in.hasMore(); ) {
       int kind = in.index();
       items.add(
-          kind == 0
-              ? new Evidence(in.text(), in.index(), Mark.read(in), in.list(In::text))
-              : new Derived(in.natural(), kind - 1, in.index(), Tuple.read(in)));
+          switch (kind) {
+            case 0 -> new Evidence(in.text(), in.index(), Mark.read(in), in.list(In::text));
+            case 1 -> new Gap(in.natural());
+            default -> new Derived(in.natural(), kind - 2, in.index(), Tuple.read(in));
+          });
     }
     return items;
   }

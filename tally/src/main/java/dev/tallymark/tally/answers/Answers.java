@@ -176,11 +176,17 @@ public final class Answers {
   private final class FromTwins implements Inbox.Receiver {
     @Override
     public boolean take(List<Item> items) {
+      if (items.stream()
+          .anyMatch(item -> item instanceof Item.Gap gap && gap.version() > fleet.version())) {
+        return false;
+      }
+
       var closes = new Batch();
       var answers = new TreeMap<Long, List<Item.Derived>>();
       for (Item item : items) {
         switch (item) {
           case Item.Evidence close -> evidence.add(close, closes);
+          case Item.Gap _ -> {}
           case Item.Derived answer ->
               answers.computeIfAbsent(answer.program(), _ -> new ArrayList<>()).add(answer);
         }

@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
@@ -40,6 +41,7 @@ public final class Outbox {
   private final Host host;
   private final Route route;
   private final Lives lives;
+  private final Sweeper sweeper;
   private final Packer packer = new Packer(this::append);
   private final Map<String, Outlink> links = new LinkedHashMap<>();
   private final Map<String, Reader> readers = new HashMap<>();
@@ -52,6 +54,7 @@ public final class Outbox {
     this.host = host;
     this.route = route;
     this.length = length;
+    sweeper = new Sweeper(host, prefix().octet(2).toBytes(), this::keyAt);
     byte[] key = prefix().octet(0).toBytes();
     lives = Lives.decode(host.disk().get(key)).then(new Place(host.random().nextLong(), length));
     host.disk().write(new Batch().put(key, lives.encode()));
@@ -63,6 +66,7 @@ public final class Outbox {
   }
 
   public void add(Item item) {
+    sweeper.note(item);
     packer.add(item);
   }
 
@@ -94,6 +98,16 @@ public final class Outbox {
     return length;
   }
 
+  /** Frees, in the background, what the programs that have been removed had sent. */
+  public void sweep(Fleet fleet) {
+    sweeper.follow(fleet);
+  }
+
+  public void stop() {
+    sweeper.stop();
+    serve(List.of());
+  }
+
   public void serve(List<String> receivers) {
     Link.keepOnly(links, receivers, node -> new Outlink(host, node, route, new Source(node)));
     readers.keySet().retainAll(receivers);
@@ -110,7 +124,7 @@ public final class Outbox {
   }
 
   private void append(byte[] body) {
-    host.disk().write(new Batch().put(keyAt(length++), body));
+    host.disk().write(sweeper.listed(length).put(keyAt(length++), body));
   }
 
   private Out prefix() {

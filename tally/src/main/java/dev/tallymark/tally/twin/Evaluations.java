@@ -114,7 +114,10 @@ final class Evaluations {
   /** False, with nothing taken, if some item is of a program that is newer than this twin. */
   boolean take(List<Item> items) {
     if (items.stream()
-        .anyMatch(item -> item instanceof Item.Derived derived && derived.program() > version)) {
+        .anyMatch(
+            item ->
+                (item instanceof Item.Derived derived && derived.program() > version)
+                    || (item instanceof Item.Gap gap && gap.version() > version))) {
       return false;
     }
     for (Item item : items) {

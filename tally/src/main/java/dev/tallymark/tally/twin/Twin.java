@@ -166,6 +166,7 @@ public final class Twin {
       toShards.get(to).serve(fleet.shards().get(to));
     }
     toAnswers.serve(fleet.tallies());
+    outboxes().forEach(outbox -> outbox.sweep(fleet));
     inbox.listenTo(toShards.isEmpty() ? List.of() : fleet.shards());
     moved();
   }
@@ -224,7 +225,7 @@ public final class Twin {
     pacing.stop();
     frontier.stop();
     inbox.listenTo(List.of());
-    outboxes().forEach(outbox -> outbox.serve(List.of()));
+    outboxes().forEach(Outbox::stop);
   }
 
   private void turn() {

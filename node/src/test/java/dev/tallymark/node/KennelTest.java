@@ -1,0 +1,69 @@
+package dev.tallymark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class KennelTest {
+  private static final long MIB = 1 << 20;
+
+  private final Kennel kennel = new Kennel(new Quotas(1, 1, 50), 200 * MIB);
+
+  @Test
+  void theLargestIsStoppedWhenAllTogetherAreTooLarge() {
+    Leash large = honest(50);
+    Leash small = honest(30);
+    assertThat(large.stopped()).isEmpty();
+
+    Leash last = honest(30);
+    assertThat(large.stopped().orElseThrow()).contains("50 MiB");
+    assertThat(small.stopped()).isEmpty();
+    assertThat(last.stopped()).isEmpty();
+  }
+
+  @Test
+  void runawaysGoBeforeALargerProgramWhoseInputExplainsItsSize() {
+    Leash large = honest(60);
+    List<Leash> runaways = Stream.generate(this::leash).limit(10).toList();
+    runaways.forEach(runaway -> runaway.weigh(9 * MIB));
+
+    assertThat(large.stopped()).isEmpty();
+    assertThat(runaways).filteredOn(runaway -> runaway.stopped().isPresent()).hasSize(6);
+  }
+
+  @Test
+  void whatIsReleasedIsFreeAgain() {
+    honest(90).release();
+    assertThat(honest(90).stopped()).isEmpty();
+  }
+
+  private Leash honest(long mebibytes) {
+    Leash leash = leash();
+    leash.fed(mebibytes * MIB / 100);
+    leash.weigh(mebibytes * MIB);
+    return leash;
+  }
+
+  private Leash leash() {
+    return kennel.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
+  }
+
+  private record Stopped() implements Clock {
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public long steadyMillis() {
+      return 0;
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {}
+  }
+}
