@@ -51,7 +51,7 @@ public final class Feed {
     this.depot = depot;
     this.log = log;
     turn = new Alarm(host.clock(), this::turn);
-    parts = new Parts(host, genesis, depot, log, () -> turn.within(0));
+    parts = new Parts(host, genesis, depot, log, new Unclaimed(links::size), () -> turn.within(0));
     host.network().listen(Topic.FLOW_REPLY, this::receive);
     catalog.watch(_ -> turn.within(0));
     log.watch(this::logChanged);

@@ -30,6 +30,7 @@ final class Parts {
   private final Genesis genesis;
   private final String depot;
   private final CommittedLog log;
+  private final Unclaimed unclaimed;
   private final Runnable again;
   private final Kennel kennel;
   private final Map<Long, Part> running = new TreeMap<>();
@@ -43,7 +44,14 @@ final class Parts {
   private long turns;
 
   /** {@code again} asks for another turn. */
-  Parts(Host host, Genesis genesis, String depot, CommittedLog log, Runnable again) {
+  Parts(
+      Host host,
+      Genesis genesis,
+      String depot,
+      CommittedLog log,
+      Unclaimed unclaimed,
+      Runnable again) {
+    this.unclaimed = unclaimed;
     this.host = host;
     this.genesis = genesis;
     this.depot = depot;
@@ -101,7 +109,7 @@ final class Parts {
   private void start(Planned planned) {
     var berth = new Lent(planned.program());
     if (planned.plan().stages().getFirst().stateless()) {
-      running.put(planned.id(), new StatelessPart(planned, log, berth));
+      running.put(planned.id(), new StatelessPart(planned, log, unclaimed, berth));
     } else {
       running.put(planned.id(), new StatefulPart(planned, log, host, depot, berth));
       stateful.add(planned.id());

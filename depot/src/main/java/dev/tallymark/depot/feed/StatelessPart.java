@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatelessPart implements Part {
   private static final long WORK_A_TURN = 32_000;
-  private static final int MAX_REMEMBERED_BYTES = 64 << 10;
+
   private static final long NONE = -1;
 
   private record Known(long position, Derivation derived, long bytes) {
     static final Known NOTHING = new Known(NONE, Derivation.NOTHING, 0);
   }
 
+  private final long program;
   private final CommittedLog log;
+  private final Unclaimed unclaimed;
   private final Berth berth;
   private final Leash leash;
   private final List<Integer> streams;
@@ -36,9 +38,6 @@ final class StatelessPart implements Part {
   private long turn = NONE;
   private long workBeforeTurn;
 
-  // The twins of all shards mostly ask for the same entry, one after the other.
-  private Known last = Known.NOTHING;
-
   /** Kept apart, so that a twin elsewhere in the log cannot displace it before it is fetched. */
   private Known lastSlow = Known.NOTHING;
 
@@ -47,7 +46,9 @@ final class StatelessPart implements Part {
   private long undefinedBefore;
   private long countedThrough = NONE;
 
-  StatelessPart(Planned planned, CommittedLog log, Berth berth) {
+  StatelessPart(Planned planned, CommittedLog log, Unclaimed unclaimed, Berth berth) {
+    program = planned.id();
+    this.unclaimed = unclaimed;
     this.log = log;
     this.berth = berth;
     leash = berth.leash();
@@ -62,12 +63,16 @@ final class StatelessPart implements Part {
     if (engine == null) {
       return Optional.empty();
     }
-    if (position == last.position || position == lastSlow.position) {
-      return Optional.of(position == last.position ? last.derived : lastSlow.derived);
+    if (position == lastSlow.position) {
+      return Optional.of(lastSlow.derived);
     }
     if (!(log.read(position) instanceof Entry.Facts(int stream, var rows))
         || !streams.contains(stream)) {
       return Optional.of(Derivation.NOTHING);
+    }
+    Optional<Derivation> kept = unclaimed.claim(program, position);
+    if (kept.isPresent()) {
+      return kept;
     }
     if (underWay != NONE || !hasTime()) {
       berth.wake();
@@ -81,7 +86,7 @@ final class StatelessPart implements Part {
     leash.fed(rows.size());
     underWay = position;
     Optional<Known> known = evaluate(engine);
-    known.filter(one -> one.bytes <= MAX_REMEMBERED_BYTES).ifPresent(one -> last = one);
+    known.ifPresent(one -> unclaimed.keep(program, position, one.derived, one.bytes));
     return known.map(Known::derived);
   }
 
@@ -90,7 +95,6 @@ final class StatelessPart implements Part {
     if (leash.stopped().isPresent()) {
       engine = null;
       collector.take();
-      last = Known.NOTHING;
       lastSlow = Known.NOTHING;
       leash.release();
     } else if (engine != null && underWay != NONE) {

@@ -88,7 +88,8 @@ class LogReaderTest {
     var program = new Deployment(id, "p" + id, source, 0);
     Clock clock = new World(1).start("d", Host::clock).node();
     Leash leash = new Kennel(Quotas.DEFAULT).leash(program, clock, () -> {});
-    return new StatelessPart(Planned.of(program, GENESIS), new Ticking(), new Still(leash));
+    return new StatelessPart(
+        Planned.of(program, GENESIS), new Ticking(), new Unclaimed(() -> 1), new Still(leash));
   }
 
   /** For each time from 1 on, a fact and then a close. */
