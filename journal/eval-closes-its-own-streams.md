@@ -27,6 +27,20 @@ busy, at a load of 43 when this began. Our CPU time includes the JVM's compiler 
 Every pair is at least twice as fast by the clock, but `reached` only just, and by CPU time it is not. An earlier series, in
 which the load reached 140, had pairs for `reached` as poor as 23.8 s against 16.0 s.
 
+Those runs gave the JVM's compiler other cores, so they were not "one thread each". The collector is serial; it is the
+compiler that runs beside us. The same command **confined to one core** (`taskset -c 29 bench/eval/run ...`, at a load
+of 27 rising to 65, so that others sometimes took a share of that core):
+
+| program | Soufflé | `eval` | ratio of the medians, by the clock (by CPU) |
+| --- | --- | --- | --- |
+| `missing` | 68.9 (68.8), 69.0 (66.7), 74.2 (71.2) | 32.8 (32.7), 31.4 (30.4), 32.7 (32.7) | 2.1 (2.1) |
+| `reached` | 19.4 (19.4), 19.3 (19.0), 19.8 (19.3) | 9.0 (9.0), 11.4 (9.4), 10.7 (9.8) | 1.8 (2.1) |
+| `late_per_route` | 56.3 (56.1), 64.9 (61.3), 63.3 (53.7) | 12.6 (12.5), 10.9 (10.2), 11.5 (10.7) | 5.5 (5.2) |
+
+So on one core `missing` is twice as fast with little to spare, and `reached` is on the line: its pairs run from 1.97 to 2.16
+by CPU, and two of three missed by the clock. A profile of `reached` has 31% of its samples in one probe of the hash table
+(`Slots.scan`), and 0.8 s in collections. Huge pages did not help: 9.5 to 10.8 s with them, 9.4 to 9.9 s without.
+
 Single runs of `missing`, side by side, to see whether the input flatters us: with shuffled lines 143.8 s against 33.9 s;
 with ids that need the dictionary 83.5 s against 44.1 s (CPU 68.7 against 36.7), which is just short of twice.
 
