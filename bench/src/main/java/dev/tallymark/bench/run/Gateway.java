@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  */
 final class Gateway implements Uplink {
   private static final long RETRY_MILLIS = 50;
+  private static final long RETRIES_SHOWN = 3;
 
   private final Http http;
   private final List<Cluster.Node> members;
@@ -125,6 +126,10 @@ final class Gateway implements Uplink {
                 case 200, 409 -> definite.accept(reply);
                 case 0, 429, 503 -> {
                   totals.retries().increment();
+                  if (totals.retries().sum() <= RETRIES_SHOWN) {
+                    System.err.println(
+                        "retrying " + path + " after " + reply.status() + " " + reply.body());
+                  }
                   member = reply.status() == 0 ? (asked + 1) % members.size() : member;
                   http.after(RETRY_MILLIS, () -> post(path, body, definite));
                 }

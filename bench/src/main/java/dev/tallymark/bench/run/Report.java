@@ -65,6 +65,7 @@ public record Report(
       long retries,
       long unanswered,
       Spread close,
+      Spread slowestClose,
       Spread ack,
       Spread ackFromFloor) {}
 
@@ -134,6 +135,7 @@ public record Report(
         (need, wait) ->
             addWait(lines, need.equals("none") ? "fact to answer" : "need: " + need, wait));
     lines.add("%-40s%s".formatted("close acked", ingest.close.text()));
+    lines.add("%-40s%s".formatted("  the slowest of each second", ingest.slowestClose.text()));
     lines.add("%-40s%s".formatted("ack", ingest.ack.text()));
     if (settings.pauses() != Pauses.Mode.NONE) {
       lines.add("%-40s%s".formatted("  from its floor", ingest.ackFromFloor.text()));

@@ -60,8 +60,17 @@ public record Run(
 
   public void closed(long close) {
     if (timetable.measures(timetable.second(close))) {
-      totals.close().add(Timetable.now() - timetable.second(close));
+      long took = Timetable.now() - timetable.second(close);
+      totals.close().add(took);
+      totals.slowestCloses().merge(close, took, Math::max);
     }
+  }
+
+  /** No answer that needs the whole fleet can be much earlier than this. */
+  private Report.Spread slowestClose() {
+    var latency = new Latency();
+    totals.slowestCloses().values().forEach(latency::add);
+    return latency.spread();
   }
 
   /** Judges the ledger, which must be closed. */
@@ -100,6 +109,7 @@ public record Run(
             totals.retries().sum(),
             totals.open().sum(),
             totals.close().spread(),
+            slowestClose(),
             totals.ack().spread(),
             totals.ackFromFloor().spread());
     return new Report(

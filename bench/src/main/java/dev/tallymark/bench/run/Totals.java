@@ -1,10 +1,13 @@
 package dev.tallymark.bench.run;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What all gateways have seen. The latencies and {@code measured} are of the measured seconds. */
 public record Totals(
     Latency close,
+    Map<Long, Long> slowestCloses,
     Latency ack,
     Latency ackFromFloor,
     LongAdder acked,
@@ -15,6 +18,7 @@ public record Totals(
   public Totals() {
     this(
         new Latency(),
+        new ConcurrentHashMap<>(),
         new Latency(),
         new Latency(),
         new LongAdder(),
