@@ -110,17 +110,9 @@ public final class Bench {
   private Map<String, List<Listener>> listen() {
     var listeners = new HashMap<String, List<Listener>>();
     for (Cluster.Node node : cluster.tallies().stream().limit(settings.attach()).toList()) {
-      // The first program has a thread to itself, so that reading the others' answers is not its
-      // wait.
-      Http first = thread(1);
-      Http others = thread(workloads.size());
       for (Workload workload : workloads) {
-        var listener =
-            new Listener(
-                workload.equals(workloads.getFirst()) ? first : others,
-                node,
-                workload.name(),
-                ledger);
+        // A thread each, so that reading one program's answers is not another's wait.
+        var listener = new Listener(thread(1), node, workload.name(), ledger);
         listeners.computeIfAbsent(workload.name(), _ -> new ArrayList<>()).add(listener);
       }
     }
