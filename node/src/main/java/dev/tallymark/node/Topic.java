@@ -12,6 +12,6 @@ public enum Topic {
   FLOW,
   /** Openings and acknowledgements, from a flow's receiver. */
   FLOW_REPLY,
-  /** Between tally nodes: who holds a program back. */
+  /** Between tally nodes: who holds a program back, and requests for evidence. */
   WAITING
 }

@@ -1,7 +1,7 @@
 package dev.tallymark.seal;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * How far each depot has closed each stream. Immutable.
@@ -186,7 +186,14 @@ public final class Cut {
   /** For a reader that has the roster: each stream as a base time with exceptions (I6). */
   public void writeCloses(Out out) {
     out.signed(horizon).natural(streams());
-    for (long[] closes : through) {
+    for (int stream = 0; stream < streams(); stream++) {
+      long[] closes = through[stream];
+      // Depots mostly close all their streams together.
+      boolean asBefore = stream > 0 && Arrays.equals(closes, through[stream - 1]);
+      out.flag(asBefore);
+      if (asBefore) {
+        continue;
+      }
       long base = majority(closes);
       out.signed(base).natural(Arrays.stream(closes).filter(time -> time != base).count());
       for (int depot = 0; depot < closes.length; depot++) {
@@ -199,7 +206,10 @@ public final class Cut {
 
   public static Cut readCloses(Roster roster, In in) {
     long horizon = in.signed();
-    List<long[]> closes = in.list(_ -> readStream(roster, in));
+    var closes = new ArrayList<long[]>();
+    for (int left = in.index(); left > 0; left--) {
+      closes.add(in.flag() && !closes.isEmpty() ? closes.getLast() : readStream(roster, in));
+    }
     return new Cut(roster, closes.size(), horizon, (s, d) -> closes.get(s)[d]);
   }
 

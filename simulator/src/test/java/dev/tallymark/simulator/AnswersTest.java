@@ -170,6 +170,9 @@ class AnswersTest {
     fleet.catalog.apply(new Change.AddSite("d001", site("d001"), "a hash"));
     fleet.startDepot("d001");
     fleet.close(30 * HOUR, "d001");
+    fleet.settle();
+    // Asking for evidence that it lacks makes the twins send d001's close ahead of any answer.
+    fleet.tally("t0").call(node -> node.evidence(sealOfAnotherFleet()));
     fleet.world.run(15_000);
     fleet.close(30 * HOUR, "d000");
     fleet.settle();
@@ -182,6 +185,17 @@ class AnswersTest {
     mend.run();
     fleet.settle();
     assertThat(((Tally.Marks) fleet.tally("t2").node().evidence(seal)).marks()).hasSize(2);
+  }
+
+  private static String sealOfAnotherFleet() {
+    var other = new ScriptedFleet(1, 1, 1);
+    Deployment missing = other.deploy("missing", example("missing"));
+    other.scan("lost", "d000", 1, "arrive");
+    other.close(30 * HOUR, "d000");
+    other.settle();
+    return ((Tally.Answer) other.events("t0", missing, Optional.empty()).getFirst())
+        .seal()
+        .orElseThrow();
   }
 
   private static long progress(ScriptedFleet fleet, Deployment program) {

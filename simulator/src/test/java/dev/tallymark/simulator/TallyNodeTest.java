@@ -110,6 +110,25 @@ class TallyNodeTest {
     assertThat(fleet.answers("t2", missing)).containsExactly(LOST);
   }
 
+  @Test
+  void aSealWhoseEvidenceWasLostIsShownByALaterClose() {
+    raiseAlert();
+    String seal =
+        ((Tally.Answer) fleet.events("t0", missing, Optional.empty()).getFirst())
+            .seal()
+            .orElseThrow();
+    // As after a rebuild that found the answer by another derivation: no answer here has this need.
+    var rebuilt = new ScriptedFleet(2, 3, 1);
+    rebuilt.deploy("missing", example("missing"));
+    rebuilt.close(30 * HOUR, "d000", "d001");
+    rebuilt.settle();
+    assertThat(rebuilt.tally("t2").node().evidence(seal)).isEqualTo(new Tally.NotHereYet());
+    rebuilt.world.run(100);
+    assertThat(((Tally.Marks) rebuilt.tally("t2").node().evidence(seal)).marks())
+        .hasSize(2)
+        .allMatch(witness -> witness.mark().through() == 30 * HOUR);
+  }
+
   private void raiseAlert() {
     fleet.scan("lost", "d000", 1, "arrive");
     fleet.close(25 * HOUR, "d000", "d001");

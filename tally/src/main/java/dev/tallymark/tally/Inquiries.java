@@ -25,7 +25,8 @@ final class Inquiries {
 
   private enum Kind {
     WAITING,
-    METERS
+    METERS,
+    CLOSES
   }
 
   private record Inquiry(
@@ -63,6 +64,13 @@ final class Inquiries {
                 replies.flatMap(all -> all.stream().map(Meters::read).reduce(Meters::plus))));
   }
 
+  /** The twins' newest closes then come as evidence, among the answers. */
+  void closes() {
+    if (open.values().stream().noneMatch(inquiry -> inquiry.kind == Kind.CLOSES)) {
+      start(Kind.CLOSES, 0, _ -> {});
+    }
+  }
+
   private void start(Kind kind, long program, Consumer<Optional<Collection<In>>> done) {
     long name = host.random().nextLong();
     open.put(name, new Inquiry(kind, program, new TreeMap<>(), done));
@@ -85,7 +93,7 @@ final class Inquiries {
               .fixed(name)
               .natural(shard)
               .flag(true)
-              .flag(inquiry.kind == Kind.METERS)
+              .octet(inquiry.kind.ordinal())
               .natural(inquiry.program)
               .toBytes();
       if (!inquiry.byShard.containsKey(shard)) {
@@ -100,14 +108,11 @@ final class Inquiries {
     long name = in.fixed();
     int shard = in.index();
     if (in.flag()) {
-      boolean meters = in.flag();
+      Kind kind = Kind.values()[in.octet()];
       long program = in.natural();
       twins.ask(
           shard,
-          twin ->
-              meters
-                  ? twin.meters(program).map(Meters::encode)
-                  : twin.waiting(program).map(Inquiries::encode),
+          twin -> answer(twin, kind, program),
           reply ->
               host.network()
                   .send(
@@ -121,6 +126,17 @@ final class Inquiries {
         inquiry.done.accept(Optional.of(inquiry.byShard.values()));
       }
     }
+  }
+
+  private static Optional<byte[]> answer(Twin twin, Kind kind, long program) {
+    return switch (kind) {
+      case WAITING -> twin.waiting(program).map(Inquiries::encode);
+      case METERS -> twin.meters(program).map(Meters::encode);
+      case CLOSES -> {
+        twin.showCloses();
+        yield Optional.of(new byte[0]);
+      }
+    };
   }
 
   private static byte[] encode(List<Tally.Waiting> waiting) {

@@ -75,7 +75,11 @@ public final class TallyNode implements Tally {
 
   @Override
   public Evidence evidence(String seal) {
-    return answers.evidence(seal);
+    Evidence evidence = answers.evidence(seal);
+    if (evidence instanceof NotHereYet) {
+      inquiries.closes();
+    }
+    return evidence;
   }
 
   @Override

@@ -14,7 +14,6 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +26,7 @@ final class AnswerLog {
   record Stored(Relation relation, Tuple tuple) {}
 
   private static final int BYTES_A_READ = 256 << 10;
+  private static final int RECENT = 4096;
 
   // The kinds of key.
   private static final int LENGTH = 0;
@@ -39,6 +39,10 @@ final class AnswerLog {
   private final long name;
   private final long[] progressByShard;
   private final Set<Runnable> sleepers = new LinkedHashSet<>();
+
+  // The other twin's copy of an answer mostly comes within moments, and then costs no read.
+  private final LinkedHashSet<ByteBuffer> recent = new LinkedHashSet<>();
+
   private long length;
   private boolean removed;
   private @Nullable Planned planned;
@@ -85,11 +89,11 @@ final class AnswerLog {
   /** Both twins send each answer, and a restarted one sends some again. */
   void add(List<Item.Derived> answers) {
     var batch = new Batch();
-    var added = new HashSet<ByteBuffer>();
+    long before = length;
     for (Item.Derived answer : answers) {
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       byte[] identity = keyOf(BY_IDENTITY).natural(output).raw(answer.tuple().values()).toBytes();
-      if (disk.get(identity) == null && added.add(ByteBuffer.wrap(identity))) {
+      if (recent.add(ByteBuffer.wrap(identity)) && disk.get(identity) == null) {
         Invariant.check(
             answer.tuple().stamp() > progress() || progress() == Time.NEVER,
             "no answer comes after the progress that covers it");
@@ -98,7 +102,10 @@ final class AnswerLog {
         batch.put(identity, new byte[0]).put(keyAt(length++), value.toBytes());
       }
     }
-    if (!added.isEmpty()) {
+    while (recent.size() > RECENT) {
+      recent.removeFirst();
+    }
+    if (length > before) {
       disk.write(batch.put(keyOf(LENGTH).toBytes(), new Out().natural(length).toBytes()));
       wake();
     }

@@ -66,6 +66,7 @@ final class Frontier {
   private @Nullable Cut usualCut;
   private byte[] terms = Pace.FREE.encode();
   private int backfilling;
+  private int suspensions;
 
   Frontier(Host host, int shard, Genesis genesis, Receiver receiver) {
     this.host = host;
@@ -166,6 +167,9 @@ final class Frontier {
   }
 
   List<Suspended> suspended() {
+    if (suspensions == 0) {
+      return List.of();
+    }
     var byProgram = new TreeMap<Long, Suspended>();
     for (Source source : sources.values()) {
       for (Suspended at : source.suspended) {
@@ -325,6 +329,7 @@ final class Frontier {
       behind = new HashSet<>(claim.backfilling());
       undefined = claim.undefined();
       holding = claim.holding();
+      suspensions += claim.suspended().size() - suspended.size();
       suspended = claim.suspended();
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
       int known = sources.size();

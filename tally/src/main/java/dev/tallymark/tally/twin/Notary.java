@@ -68,7 +68,7 @@ final class Notary {
     reached.remove(program);
   }
 
-  /** Shows every newest close, so that a seal made by a twin that is lost can be shown as well. */
+  /** Shows every newest close that it has not shown yet. */
   void showAll(int streams) {
     for (String depot : frontier.roster().names()) {
       for (int stream = 0; stream < streams; stream++) {

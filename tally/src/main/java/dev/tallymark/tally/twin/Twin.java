@@ -19,6 +19,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.Meters;
@@ -74,6 +75,7 @@ public final class Twin {
   private final Host host;
   private final int shard;
   private final Genesis genesis;
+  private final Roster founders;
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
@@ -112,6 +114,7 @@ public final class Twin {
     this.shard = shard;
     this.genesis = genesis;
     this.fleet = fleet;
+    founders = new Roster(genesis.fleet().sites().keySet());
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
     frontier = new Frontier(host, shard, genesis, new FromDepots());
@@ -218,6 +221,12 @@ public final class Twin {
     turn.within(0);
   }
 
+  /** For a seal whose evidence was lost with the twin that made it: any later close will do. */
+  public void showCloses() {
+    notary.showAll(genesis.schema().streams().size());
+    turn.within(0);
+  }
+
   public void stop() {
     evaluations.stop();
     turn.stop();
@@ -244,15 +253,12 @@ public final class Twin {
       unsaved = true;
       reorder();
     }
+    state();
     if (unsaved
         && now() >= checkpointDue
         && (atRest
             || (now() >= checkpointDue + CHECKPOINT_PATIENCE_MILLIS && evaluations.areSettled()))) {
-      notary.showAll(genesis.schema().streams().size());
-      state();
       save();
-    } else {
-      state();
     }
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
       congested = false;
@@ -294,7 +300,9 @@ public final class Twin {
 
   private void restate() {
     if (!toShards.isEmpty()) {
-      finished = Finished.encode(evaluations.all().stream().flatMap(Evaluation::finished).toList());
+      finished =
+          Finished.encode(
+              evaluations.all().stream().flatMap(Evaluation::finished).toList(), founders);
     }
 
     var progress = new ArrayList<Report.Progress>();
@@ -414,7 +422,7 @@ public final class Twin {
 
     @Override
     public void sealed(int sender, String node, In statement) {
-      evaluations.sealed(sender, Finished.read(statement));
+      evaluations.sealed(sender, Finished.read(statement, founders));
       moved();
     }
 
