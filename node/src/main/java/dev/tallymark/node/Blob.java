@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
@@ -31,8 +32,11 @@ public final class Blob {
     T read(Iterator<InputStream> sections) throws IOException;
   }
 
-  /** Which of the two sets of pieces is in use, and the piece before which each section ends. */
-  private record Header(int side, List<Integer> ends) {}
+  /**
+   * Which of the two sets of pieces is in use, the piece before which each section ends, and how
+   * many of the last sections are read first.
+   */
+  private record Header(int side, List<Integer> ends, int leading) {}
 
   private static final int PIECE_BYTES = 256 << 10;
 
@@ -46,28 +50,12 @@ public final class Blob {
   }
 
   public void write(List<Section> sections) {
-    Optional<Header> old = header();
-    var pieces = new Pieces(old.map(header -> 1 - header.side).orElse(0));
-    var ends = new ArrayList<Integer>();
-    for (Section section : sections) {
-      try {
-        section.write(pieces);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      pieces.cut();
-      ends.add(pieces.count);
-    }
-    var batch =
-        new Batch()
-            .put(
-                key,
-                new Out().natural(pieces.side).list(ends, (end, o) -> o.natural(end)).toBytes());
-    old.ifPresent(
-        header ->
-            IntStream.range(0, header.ends.getLast())
-                .forEach(piece -> batch.delete(keyOf(header.side, piece))));
-    disk.write(batch);
+    draft().commit(sections);
+  }
+
+  /** Starts a new value. An earlier draft must not be used again. */
+  public Draft draft() {
+    return new Draft(header());
   }
 
   public <T> Optional<T> read(Reader<T> reader) {
@@ -80,6 +68,7 @@ public final class Blob {
                 sections.add(open(header.side, start, end));
                 start = end;
               }
+              Collections.rotate(sections, header.leading);
               try {
                 return reader.read(sections.iterator());
               } catch (IOException e) {
@@ -92,7 +81,7 @@ public final class Blob {
   private Optional<Header> header() {
     return Optional.ofNullable(disk.get(key))
         .map(In::new)
-        .map(in -> new Header(in.index(), in.list(In::index)));
+        .map(in -> new Header(in.index(), in.list(In::index), in.index()));
   }
 
   private InputStream open(int side, int start, int end) {
@@ -118,6 +107,44 @@ public final class Blob {
 
   private byte[] keyOf(int side, int piece) {
     return new Out().raw(key).octet(side).fixed(piece).toBytes();
+  }
+
+  /** A value that is being written. Until it is committed, the old one stands. */
+  public final class Draft {
+    private final Optional<Header> old;
+    private final Pieces pieces;
+    private final List<Integer> ends = new ArrayList<>();
+
+    private Draft(Optional<Header> old) {
+      this.old = old;
+      pieces = new Pieces(old.map(header -> 1 - header.side).orElse(0));
+    }
+
+    public void add(Section section) {
+      try {
+        section.write(pieces);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      pieces.cut();
+      ends.add(pieces.count);
+    }
+
+    /** A reader gets these sections first, and then those that were added. */
+    public void commit(List<Section> leading) {
+      leading.forEach(this::add);
+      var header =
+          new Out()
+              .natural(pieces.side)
+              .list(ends, (end, o) -> o.natural(end))
+              .natural(leading.size());
+      var batch = new Batch().put(key, header.toBytes());
+      old.ifPresent(
+          was ->
+              IntStream.range(0, was.ends.getLast())
+                  .forEach(piece -> batch.delete(keyOf(was.side, piece))));
+      disk.write(batch);
+    }
   }
 
   private final class Pieces extends OutputStream {

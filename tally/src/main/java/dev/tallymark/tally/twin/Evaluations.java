@@ -2,7 +2,6 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.Blob;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
@@ -32,7 +31,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -222,17 +220,24 @@ final class Evaluations {
         .sum();
   }
 
-  /** Only those at rest can be saved. After a restart the others start afresh. */
-  Stream<Blob.Section> sections() {
-    List<Evaluation> saved =
-        all().stream().filter(one -> !awake.contains(one.program().id())).toList();
-    var programs = new Out().natural(version).list(saved, (one, out) -> one.program().write(out));
-    programs.list(suspended.values(), Suspended::write);
-    programs.list(
-        awake, (program, out) -> requireNonNull(running.get(program)).program().write(out));
-    return Stream.concat(
-        Stream.of(out -> out.write(programs.toBytes())),
-        saved.stream().flatMap(Evaluation::sections));
+  /** Only a program at rest can be saved. */
+  Optional<Evaluation> atRest(long program) {
+    return awake.contains(program) ? Optional.empty() : get(program);
+  }
+
+  /** The section that {@link #restore} reads before those of the saved programs. */
+  byte[] describe(long asOfVersion, List<Deployment> saved, List<Deployment> leftOut) {
+    // One that was suspended since it was saved gets another try.
+    List<Suspended> stopped =
+        suspended.values().stream()
+            .filter(one -> saved.stream().noneMatch(program -> program.id() == one.program()))
+            .toList();
+    return new Out()
+        .natural(asOfVersion)
+        .list(saved, Deployment::write)
+        .list(stopped, Suspended::write)
+        .list(leftOut, Deployment::write)
+        .toBytes();
   }
 
   /** Returns the programs that were left out, and start afresh. */

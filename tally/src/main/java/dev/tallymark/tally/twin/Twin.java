@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
-import dev.tallymark.node.Blob;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -28,11 +27,8 @@ import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Report;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -54,20 +50,12 @@ public final class Twin {
   private static final long CUT_MILLIS = 2;
 
   private static final long HEARTBEAT_MILLIS = 1_000;
-  private static final long CHECKPOINT_MILLIS = 10_000;
-  private static final long AFTER_CLOSES_MILLIS = 300;
-
-  /** The time between checkpoints, as a multiple of the time that the last one took. */
-  private static final long CHECKPOINT_REST = 50;
 
   /** A change of pace is a message to every depot that waits. */
   private static final long PACE_MILLIS = 20;
 
   /** Tuples that the engines have yet to work through, beyond which other shards get no credit. */
   private static final long MAX_BACKLOG = 2_000_000;
-
-  /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
-  private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
 
   /** How soon a program that waits for its receivers looks again. */
   private static final long CROWDED_MILLIS = 5;
@@ -82,7 +70,7 @@ public final class Twin {
   private final List<Outbox> toShards = new ArrayList<>();
   private final Outbox toAnswers;
   private final Notary notary;
-  private final Blob checkpoint;
+  private final Checkpoints checkpoints;
   private final Alarm turn;
   private final Alarm heartbeat;
   private final Pacer pacer;
@@ -93,15 +81,13 @@ public final class Twin {
 
   private Fleet fleet;
   private List<Long> programs = List.of();
-  private List<Long> leftOut = List.of();
+
   private byte[] finished = new byte[0];
   private byte[] report = new byte[0];
   private boolean sealsMoved = true;
   private long cutDue;
   private boolean caughtUp;
   private boolean congested;
-  private boolean unsaved;
-  private long checkpointDue;
 
   public Twin(
       Host host,
@@ -128,8 +114,9 @@ public final class Twin {
             host.clock(),
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
-    checkpoint = new Blob(host.disk(), keyOf(shard));
-    Optional<In> saved = checkpoint.read(this::restoreEvaluations);
+    checkpoints = new Checkpoints(host, shard, evaluations, new Places(), this::isFirstTwin);
+    Optional<Checkpoints.Restored> restored = checkpoints.restore();
+    Optional<In> saved = restored.map(Checkpoints.Restored::sent);
     int shards = fleet.shards().size();
     for (int to = 0; shards > 1 && to < shards; to++) {
       toShards.add(new Outbox(host, new Route(shard, to), saved.map(In::natural).orElse(0L)));
@@ -137,18 +124,9 @@ public final class Twin {
     toAnswers =
         new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
     notary = new Notary(frontier, toAnswers);
-    if (saved.isPresent()) {
-      frontier.restore(saved.get());
-      inbox.restore(saved.get());
-      notary.restore(saved.get());
-      if (!leftOut.isEmpty()) {
-        // All that they were sent must come again. To the others it is a repeat.
-        frontier.rewind(leftOut);
-        inbox.rewind();
-      }
-    }
+    restored.ifPresent(this::resume);
     programs = evaluations.ids();
-    checkpointDue = nextCheckpoint(0);
+
     follow(fleet);
     heartbeat.within(HEARTBEAT_MILLIS);
   }
@@ -157,7 +135,7 @@ public final class Twin {
   public static void erase(Disk disk, int shard) {
     byte[] outboxes = Outbox.keyOf(shard).toBytes();
     if (!disk.scan(outboxes, Space.after(outboxes), 1, 1).isEmpty()) {
-      disk.write(new Batch().deletePrefix(keyOf(shard)).deletePrefix(outboxes));
+      disk.write(new Batch().deletePrefix(Checkpoints.keyOf(shard)).deletePrefix(outboxes));
     }
   }
 
@@ -232,9 +210,25 @@ public final class Twin {
     turn.stop();
     heartbeat.stop();
     pacing.stop();
+    checkpoints.stop();
     frontier.stop();
     inbox.listenTo(List.of());
     outboxes().forEach(Outbox::stop);
+  }
+
+  private void resume(Checkpoints.Restored restored) {
+    frontier.restore(restored.given());
+    inbox.restore(restored.given());
+    notary.restore(restored.sent());
+    if (!restored.leftOut().isEmpty()) {
+      // All that they were sent must come again. To the others it is a repeat.
+      frontier.rewind(restored.leftOut());
+      inbox.rewind();
+    }
+  }
+
+  private boolean isFirstTwin() {
+    return fleet.shards().get(shard).getFirst().equals(host.name());
   }
 
   private void turn() {
@@ -250,16 +244,10 @@ public final class Twin {
     leaving.forEach(Runnable::run);
     leaving.clear();
     if (evaluations.all().size() != programs.size()) {
-      unsaved = true;
+      checkpoints.touch();
       reorder();
     }
     state();
-    if (unsaved
-        && now() >= checkpointDue
-        && (atRest
-            || (now() >= checkpointDue + CHECKPOINT_PATIENCE_MILLIS && evaluations.areSettled()))) {
-      save();
-    }
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
       congested = false;
       inbox.resume();
@@ -335,51 +323,12 @@ public final class Twin {
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
-  /** The engines, what they were given and what they sent, all as of one moment (I4). */
-  private void save() {
-    long start = now();
-    var places = new Out();
-    outboxes().forEach(outbox -> places.natural(outbox.length()));
-    frontier.write(places);
-    inbox.write(places);
-    notary.write(places);
-    checkpoint.write(
-        Stream.concat(Stream.of(out -> out.write(places.toBytes())), evaluations.sections())
-            .toList());
-    // Nothing waits for this. It bounds what a power cut makes the twin do again.
-    host.disk().sync(() -> {});
-    unsaved = false;
-    checkpointDue = nextCheckpoint(now() - start);
-    LOG.debug("saved shard {} in {} ms", shard, now() - start);
-  }
-
-  /**
-   * Twins take turns, each covering for the other, and each starts when the closes of a second have
-   * passed. Periods are powers of two, so twins with different periods still never start together.
-   */
-  private long nextCheckpoint(long lastTook) {
-    long period =
-        CHECKPOINT_MILLIS
-            * Long.highestOneBit(Math.max(1, 2 * CHECKPOINT_REST * lastTook / CHECKPOINT_MILLIS));
-    long turnOfThisTwin =
-        fleet.shards().get(shard).indexOf(host.name()) == 0 ? 0 : CHECKPOINT_MILLIS / 2;
-    return now()
-        + period
-        - Math.floorMod(host.clock().wallMillis() - turnOfThisTwin - AFTER_CLOSES_MILLIS, period);
-  }
-
-  private In restoreEvaluations(Iterator<InputStream> sections) throws IOException {
-    var places = new In(sections.next().readAllBytes());
-    leftOut = evaluations.restore(sections);
-    return places;
-  }
-
   private Stream<Outbox> outboxes() {
     return Stream.concat(toShards.stream(), Stream.of(toAnswers));
   }
 
   private boolean take(List<Item> items) {
-    unsaved = true;
+    checkpoints.touch();
     turn.within(0);
     return evaluations.take(items);
   }
@@ -397,8 +346,18 @@ public final class Twin {
     return host.clock().steadyMillis();
   }
 
-  private static byte[] keyOf(int shard) {
-    return Space.SHARD.key().fixed(shard).toBytes();
+  private final class Places implements Checkpoints.Places {
+    @Override
+    public void writeGiven(Out out) {
+      frontier.write(out);
+      inbox.write(out);
+    }
+
+    @Override
+    public void writeSent(Out out) {
+      outboxes().forEach(outbox -> out.natural(outbox.length()));
+      notary.write(out);
+    }
   }
 
   private final class FromDepots implements Frontier.Receiver {
@@ -409,7 +368,7 @@ public final class Twin {
 
     @Override
     public void moved() {
-      unsaved = true;
+      checkpoints.touch();
       Twin.this.moved();
     }
   }

@@ -1,0 +1,177 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Blob;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves a twin one program at a time, while it goes on working.
+ *
+ * <p>What the twin has been given is noted first, each program is saved when it is next at rest,
+ * and what the twin has sent is noted last. So no claim is newer than the state behind it, and no
+ * state is newer than the outboxes (I4). After a restart, what came in between comes again, as a
+ * repeat.
+ */
+final class Checkpoints {
+  /** The parts of a twin that are not its programs. */
+  interface Places {
+    void writeGiven(Out out);
+
+    void writeSent(Out out);
+  }
+
+  /** {@code leftOut} are the programs that start afresh, and must be given everything again. */
+  record Restored(In given, In sent, List<Long> leftOut) {}
+
+  private record Saving(
+      long since,
+      byte[] given,
+      long version,
+      Blob.Draft draft,
+      List<Deployment> left,
+      List<Deployment> saved) {}
+
+  private static final long CHECKPOINT_MILLIS = 10_000;
+
+  /** The time between checkpoints, as a multiple of the work that the last one was. */
+  private static final long CHECKPOINT_REST = 50;
+
+  /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
+  private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
+
+  // Depots close on the second, so this part of each second is when a pause costs least.
+  private static final long QUIET_FROM_MILLIS = 300;
+  private static final long QUIET_UNTIL_MILLIS = 700;
+
+  private final Host host;
+  private final Blob blob;
+  private final Evaluations evaluations;
+  private final Places places;
+  private final BooleanSupplier isFirstTwin;
+  private final Alarm step;
+  private @Nullable Saving saving;
+  private long spentMillis;
+  private boolean unsaved;
+
+  Checkpoints(
+      Host host, int shard, Evaluations evaluations, Places places, BooleanSupplier isFirstTwin) {
+    this.host = host;
+    this.evaluations = evaluations;
+    this.places = places;
+    this.isFirstTwin = isFirstTwin;
+    blob = new Blob(host.disk(), keyOf(shard));
+    step = new Alarm(host.clock(), this::step);
+    awaitTurn();
+  }
+
+  static byte[] keyOf(int shard) {
+    return Space.SHARD.key().fixed(shard).toBytes();
+  }
+
+  Optional<Restored> restore() {
+    return blob.read(
+        sections -> {
+          var places = new In(sections.next().readAllBytes());
+          return new Restored(new In(places.bytes()), places, evaluations.restore(sections));
+        });
+  }
+
+  /** There is something that the last checkpoint lacks. */
+  void touch() {
+    unsaved = true;
+  }
+
+  void stop() {
+    step.stop();
+  }
+
+  private void step() {
+    if (saving == null && unsaved) {
+      saving = begin();
+    }
+    // A program that has gone cannot be saved, and what it was given must not be claimed.
+    if (saving == null
+        || saving.left.stream().anyMatch(program -> evaluations.get(program.id()).isEmpty())) {
+      unsaved |= saving != null;
+      saving = null;
+      awaitTurn();
+      return;
+    }
+    long start = now();
+    saveOne(saving);
+    spentMillis += now() - start;
+    boolean impatient = now() - saving.since > CHECKPOINT_PATIENCE_MILLIS;
+    if (saving.left.stream().allMatch(program -> impatient && evaluations.strains(program.id()))) {
+      finish(saving);
+      saving = null;
+      awaitTurn();
+    } else {
+      long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
+      step.within(
+          intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
+              ? 1 + (now() - start)
+              : 1_000 - intoSecond);
+    }
+  }
+
+  private Saving begin() {
+    var given = new Out();
+    places.writeGiven(given);
+    unsaved = false;
+    spentMillis = 0;
+    List<Deployment> programs = evaluations.all().stream().map(Evaluation::program).toList();
+    return new Saving(
+        now(),
+        given.toBytes(),
+        evaluations.version(),
+        blob.draft(),
+        new ArrayList<>(programs),
+        new ArrayList<>());
+  }
+
+  private void saveOne(Saving saving) {
+    saving.left.stream()
+        .flatMap(program -> evaluations.atRest(program.id()).stream())
+        .findFirst()
+        .ifPresent(
+            evaluation -> {
+              evaluation.sections().forEach(saving.draft::add);
+              saving.left.remove(evaluation.program());
+              saving.saved.add(evaluation.program());
+            });
+  }
+
+  private void finish(Saving saving) {
+    var all = new Out().bytes(saving.given);
+    places.writeSent(all);
+    byte[] programs = evaluations.describe(saving.version, saving.saved, saving.left);
+    saving.draft.commit(List.of(out -> out.write(all.toBytes()), out -> out.write(programs)));
+    // Nothing waits for this. It bounds what a power cut makes the twin do again.
+    host.disk().sync(() -> {});
+  }
+
+  /**
+   * Twins take turns. Periods are powers of two, so those that differ still never start together.
+   */
+  private void awaitTurn() {
+    long period =
+        CHECKPOINT_MILLIS
+            * Long.highestOneBit(
+                Math.max(1, 2 * CHECKPOINT_REST * spentMillis / CHECKPOINT_MILLIS));
+    long phase = QUIET_FROM_MILLIS + (isFirstTwin.getAsBoolean() ? 0 : CHECKPOINT_MILLIS / 2);
+    step.within(period - Math.floorMod(host.clock().wallMillis() - phase, period));
+  }
+
+  private long now() {
+    return host.clock().steadyMillis();
+  }
+}
