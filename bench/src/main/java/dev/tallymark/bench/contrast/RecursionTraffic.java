@@ -32,7 +32,6 @@ import java.util.stream.Stream;
  */
 record RecursionTraffic(
     long inputs, Set<List<Object>> answers, SentTuples ours, long steps, HashedJoins naive) {
-  private static final long FUEL = 1_000;
 
   /** {@code input} gives what the program reads of a fact, if anything. */
   static RecursionTraffic measure(
@@ -44,14 +43,11 @@ record RecursionTraffic(
     Arrivals arrivals = fleet.deploy(program);
     fleet.play();
     world.run(Script.SECOND);
-    var alone = new HashSet<List<Object>>();
-    long steps = evaluateAlone(setting, program, alone::add);
-    Invariant.check(alone.equals(arrivals.rows()), "the fleet answers as one engine does");
+    OneEngine alone = OneEngine.run(setting, program);
+    Invariant.check(alone.answers().equals(arrivals.rows()), "the fleet answers as one engine does");
     return new RecursionTraffic(
         setting.script().facts().flatMap(input).distinct().count(),
-        alone,
-        sent,
-        steps,
+alone.answers(), sent, alone.steps(),
         hashed(setting, program));
   }
 
@@ -85,30 +81,4 @@ record RecursionTraffic(
     return joins;
   }
 
-  static long evaluateAlone(Setting setting, Source source, Consumer<List<Object>> answers) {
-    Genesis genesis = setting.genesis();
-    Plan plan = Compiler.compile(genesis.schema(), source, new Layout.OneProcess()).orElseThrow();
-    Engine engine =
-        Engines.create(
-            new Engine.Setup(genesis.schema(), plan.stages().getFirst(), genesis.statics(), 0),
-            (_, tuple) -> answers.accept(Values.decode(tuple.values())));
-    setting
-        .script()
-        .uploads()
-        .forEach(
-            upload ->
-                upload
-                    .rows()
-                    .forEach(row -> engine.fact(upload.stream(setting.genesis().schema()), row)));
-    engine.advance(
-        Cut.level(
-            new Roster(setting.depots()),
-            genesis.schema().streams().size(),
-            Script.through(setting.script().seconds())));
-    long steps = FUEL;
-    while (!engine.run(FUEL)) {
-      steps += FUEL;
-    }
-    return steps;
-  }
 }

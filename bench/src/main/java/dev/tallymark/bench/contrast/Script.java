@@ -1,5 +1,6 @@
 package dev.tallymark.bench.contrast;
 
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Geography;
 import dev.tallymark.bench.traffic.Profile;
@@ -55,8 +56,12 @@ record Script(Geography geography, List<Upload> uploads, int seconds) {
 
   /** The benchmark's traffic, at so many facts a second. */
   static Script northgate(long seed, int depots, long rate, int seconds) {
+    return northgate(seed, depots, rate, seconds, Hot.NONE);
+  }
+
+  static Script northgate(long seed, int depots, long rate, int seconds, Hot hot) {
     var traffic =
-        new Traffic(Profile.of(seed, depots, rate).flat().withDisorder(DISORDER).withLateShare(0));
+        new Traffic(Profile.of(seed, depots, rate).flat().withDisorder(DISORDER).withLateShare(0).with(hot));
     return of(
         traffic.geography(),
         seconds,

@@ -1,5 +1,6 @@
 package dev.tallymark.bench.contrast;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.bench.traffic.Fact;
@@ -47,9 +48,8 @@ class ContrastTest {
     var setting = Setting.of(HOME, 1, 1, Script.northgate(1, 200, 4_000, 25));
     long dispatches = setting.script().facts().filter(Fact.Dispatch.class::isInstance).count();
     var everyone = new Source("all", Setting.program(HOME, "cut_off").text() + ".output path\n");
-    var pairs = new HashSet<List<Object>>();
-    RecursionTraffic.evaluateAlone(setting, everyone, pairs::add);
-    long steps = RecursionTraffic.evaluateAlone(setting, Setting.program(HOME, "cut_off"), _ -> {});
+    Set<List<Object>> pairs = OneEngine.run(setting, everyone).answers();
+    long steps = OneEngine.run(setting, Setting.program(HOME, "cut_off")).steps();
     // Taking in a dispatch and cutting it to its leg is two steps.
     assertThat(steps - 2 * dispatches).isLessThan(pairs.size() / 2);
   }

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 public final class ContrastCommand implements Callable<Integer> {
   @Parameters(
       description =
-          "`traffic`: tuples that recursions send. `barrier`: waits while nodes pause. `flood`: waits on slow lines.")
+          "`traffic`: tuples that recursions send. `barrier`: waits while nodes pause. `flood`: waits on slow lines. `skew`: work with a hot key.")
   private String experiment = "traffic";
 
   @Option(
@@ -35,13 +35,16 @@ public final class ContrastCommand implements Callable<Integer> {
   @Option(names = "--kbits", description = "For `flood`: the speed of a depot's line.")
   private long kilobits = 1_000;
 
+  @Option(names = "--rate", description = "For `skew`: facts between two closes.")
+  private long rate = 11_112;
+
   @Option(names = "--seed", description = "Chooses the traffic and the pauses.")
   private long seed = 1;
 
   @Override
   public Integer call() throws IOException {
-    if (depots < 2 || shards < 1 || seconds < 3 || kilobits < 1) {
-      System.err.println("it takes two depots, a shard, three seconds and a kilobit at least");
+    if (depots < 2 || shards < 1 || seconds < 3 || kilobits < 1 || rate < 1) {
+      System.err.println("it takes two depots, a shard, three seconds, a kilobit and a fact at least");
       return ExitCode.USAGE;
     }
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
@@ -55,9 +58,10 @@ public final class ContrastCommand implements Callable<Integer> {
     switch (experiment) {
       case "traffic" -> contrasts.traffic();
       case "barrier" -> contrasts.barrier(seconds);
+      case "skew" -> contrasts.skew(rate);
       case "flood" -> contrasts.flood(1_000 * kilobits);
       default -> {
-        System.err.println("the experiments are traffic, barrier and flood");
+        System.err.println("the experiments are traffic, barrier, flood and skew");
         return ExitCode.USAGE;
       }
     }
