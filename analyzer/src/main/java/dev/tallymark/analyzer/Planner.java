@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.rewrite.LatestBefore;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -56,7 +57,8 @@ public final class Planner {
     Draft monotone = StreamThresholds.apply(draft, analysis, names);
     Draft linear = LinearizeClosures.apply(monotone, names);
     Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);
-    var steps = new ArrayList<>(SplitAtPoints.apply(demanded, analysis.needs(), names));
+    Draft searched = LatestBefore.apply(demanded, analysis.needs(), names);
+    var steps = new ArrayList<>(SplitAtPoints.apply(searched, analysis.needs(), names));
     var answers = new ArrayList<String>();
     for (String output : program.outputs()) {
       if (program.relation(output).kind() instanceof Relation.Derived) {

@@ -1,5 +1,8 @@
 package dev.tallymark.bench.contrast;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.tallymark.bench.run.Workload;
+import dev.tallymark.bench.traffic.Hot;
 import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +26,7 @@ class ContrastTest {
   private static final Path HOME = Path.of(System.getProperty("tallymark.home"));
 
   @ParameterizedTest
-  @CsvSource({"cut_off,1", "cut_off,2", "one_way,3", "no_even_way,2", "no_peer,2"})
+  @CsvSource({"cut_off,1", "cut_off,2", "one_way,3", "no_even_way,2", "no_peer,4", "cut_off,4"})
   void aRecursionOverLegsSendsAtMostTwiceItsInputsAndAnswers(String program, int shards)
       throws IOException {
     var setting = Setting.of(HOME, 1, shards, Script.northgate(1, 40, 2_000, 25));
@@ -77,6 +80,17 @@ class ContrastTest {
     assertThat(RecursionTraffic.hashed(setting, source).model().get(relation))
         .isNotEmpty()
         .isEqualTo(oracle.model(facts, 0).get(relation));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PARCEL", "ROUTE"})
+  void aHotKeyCostsAboutAsMuchAsMany(Hot hot) throws IOException {
+    var plain = Setting.of(HOME, 1, 1, Script.northgate(1, 12, 4_000, 49));
+    var skewed = Setting.of(HOME, 1, 1, Script.northgate(1, 12, 4_000, 49, hot));
+    for (String name : Workload.NORTHGATE) {
+      Source program = Setting.program(HOME, name);
+      assertThat(OneEngine.run(skewed, program).worst()).as(name).isLessThan(2 * OneEngine.run(plain, program).worst());
+    }
   }
 
   @Test

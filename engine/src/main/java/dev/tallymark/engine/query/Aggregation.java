@@ -23,6 +23,7 @@ final class Aggregation extends Level {
   private final Type resultType;
   private final int[] outer;
   private final int result;
+  private final boolean firstIsGreatest;
   private final @Nullable Store seen;
   private final Map<LongArrayList, OptionalLong> memo;
   private final LongArrayList group = new LongArrayList();
@@ -39,6 +40,11 @@ final class Aggregation extends Level {
     Type termType = aggregate.target().map(Term::type).orElse(Type.NUMBER);
     accumulator = new Accumulator(machine, aggregate.fold(), termType);
     memo = machine.memo();
+    firstIsGreatest =
+        aggregate.fold() == Literal.Fold.MAX
+            && (termType == Type.TIME || termType == Type.NUMBER)
+            && aggregate.body().stream()
+                .anyMatch(l -> l instanceof Literal.Atom atom && body.descendBy(atom.arguments().indexOf(aggregate.target().orElseThrow())));
     boolean repeatsCount = body.mayRepeat() && !accumulator.ignoresRepeats();
     seen = repeatsCount ? machine.scratchSet(body.results().length) : null;
   }
@@ -83,6 +89,10 @@ final class Aggregation extends Level {
       long[] binding = body.results();
       if (seen == null || seen.add(binding, Time.NEVER, Need.NOTHING) != Rows.NONE) {
         accumulator.add(binding[binding.length - 1]);
+      }
+      if (firstIsGreatest) {
+        outcome = Outcome.DONE;
+        break;
       }
     }
     work += fuel - machine.fuel();

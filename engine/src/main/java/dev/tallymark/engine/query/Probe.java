@@ -19,6 +19,7 @@ final class Probe extends Level {
   private final Limit[] limits;
   private final long[] tuple;
   private final long[] interval = new long[2];
+  private boolean descending;
   private boolean started;
   private int row;
 
@@ -93,7 +94,44 @@ final class Probe extends Level {
     }
   }
 
+  /** Makes the rows come greatest first, if that column is the range and alone tells them apart. */
+  boolean descendBy(int column) {
+    descending = index != null && column >= 0 && column == rangeColumn && key.length + 1 == tuple.length;
+    return descending;
+  }
+
+  /** Takes the greatest row off the interval. An index only goes forward, so this bisects. */
+  private int preceding(Index searched) {
+    int best = NONE;
+    long from = interval[0];
+    long to = Math.min(interval[1], searched.greatest());
+    // Every other probe is for the very next row, since most keys have one or two.
+    for (boolean halve = false; from <= to; halve = !halve && best != NONE) {
+      machine.spend(1);
+      long at = halve ? from + ((to - from) >>> 1) : from;
+      int found = searched.first(tuple, at);
+      long value = tuple[rangeColumn];
+      if (found != NONE && value <= to) {
+        best = found;
+        finished = value == interval[0];
+        interval[1] = value - 1;
+        if (value == to) {
+          break;
+        }
+        from = value + 1;
+      } else if (at == from) {
+        break;
+      } else {
+        to = at - 1;
+      }
+    }
+    return best;
+  }
+
   private int following() {
+    if (index != null && descending) {
+      return finished ? NONE : preceding(index);
+    }
     if (index != null) {
       int found = started ? index.next(tuple) : index.first(tuple, interval[0]);
       return rangeColumn >= 0 && tuple[rangeColumn] > interval[1] ? NONE : found;

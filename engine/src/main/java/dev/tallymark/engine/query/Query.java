@@ -140,6 +140,11 @@ public final class Query {
     throw new IllegalArgumentException("the query does not read that store");
   }
 
+  /** Asks for the bindings of a one-atom body greatest first, and says whether they will be. */
+  boolean descendBy(int column) {
+    return levels.length == 1 && levels[0] instanceof Probe probe && probe.descendBy(column);
+  }
+
   /** Whether two bindings can agree on all the variables of the result terms. */
   boolean mayRepeat() {
     return mayRepeat;

@@ -1,0 +1,112 @@
+package dev.tallymark.analyzer.rewrite;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Negation;
+import dev.tallymark.language.core.Term.Variable;
+
+/**
+ * Turns {@code r(k, a), a < t, !{ r(k, b), a < b, b < t }} into {@code a = max b : { r(k, b), b < t
+ * }}. That is how a state read finds the last insert. As a join it pairs every read with every
+ * earlier insert, which is quadratic for a hot key; as a maximum it is one search of an index.
+ */
+public final class LatestBefore {
+  private final Draft draft;
+  private final Needs needs;
+  private final Feeds feeds;
+  private final Map<Literal.Point, Literal.Point> written;
+
+  private LatestBefore(Draft draft, Needs needs, Namespace names) {
+    this.draft = draft;
+    this.needs = needs;
+    feeds = Feeds.of(draft.program(names));
+    written = new HashMap<>(draft.written());
+  }
+
+  /** {@code needs} is that of the program as it was written. */
+  public static Draft apply(Draft draft, Needs needs, Namespace names) {
+    var pass = new LatestBefore(draft, needs, names);
+    List<Clause> clauses = draft.clauses().stream().map(pass::rewrite).toList();
+    return new Draft(clauses, draft.ranks(), pass.written);
+  }
+
+  private Clause rewrite(Clause clause) {
+    if (feeds.temporal(clause.rule().head().relation())) {
+      return clause;
+    }
+    for (Literal literal : clause.rule().body()) {
+      if (literal instanceof Negation negation && !feeds.fixed(negation)) {
+        Optional<List<Literal>> body = withMaximum(clause.rule().body(), negation);
+        if (body.isPresent()) {
+          return rewrite(clause.part(clause.rule().head(), body.get()));
+        }
+      }
+    }
+    return clause;
+  }
+
+  private Optional<List<Literal>> withMaximum(List<Literal> body, Negation negation) {
+    if (negation.body().size() != 3
+        || !(negation.body().get(0) instanceof Atom later
+            && negation.body().get(1) instanceof Comparison(var above, Variable a, Variable b, _)
+            && negation.body().get(2) instanceof Comparison bound)) {
+      return Optional.empty();
+    }
+    List<Term> earlier = later.arguments().stream().map(term -> term.equals(b) ? a : term).toList();
+    var rest = new ArrayList<>(body);
+    rest.remove(negation);
+    List<Variable> outer = negation.outer().stream().filter(v -> !v.equals(a)).toList();
+    Set<Variable> others = Variables.of(later);
+    boolean fits =
+        above == Literal.Operator.LESS
+            && a.type() == Type.TIME
+            && isLess(bound, b, bound.right())
+            && negation.outer().contains(a)
+            && !outer.contains(b)
+            && others.remove(b)
+            && outer.containsAll(others)
+            && outer.containsAll(Variables.of(bound.right()))
+            && rest.removeIf(l -> l instanceof Atom atom && atom.relation().equals(later.relation()) && atom.arguments().equals(earlier))
+            && rest.removeIf(l -> l instanceof Comparison test && isLess(test, a, bound.right()))
+            && bindsWithout(rest, outer, a)
+            && needs.need(draft.asWritten(negation)).stream().allMatch(wait -> isFreeOf(wait, a));
+    if (!fits) {
+      return Optional.empty();
+    }
+    var latest =
+        new Literal.Aggregate(a, Literal.Fold.MAX, Optional.of(b), List.of(b), outer, List.of(later, bound), negation.span());
+    written.put(latest, negation);
+    rest.add(latest);
+    return Optional.of(rest);
+  }
+
+  /** Whether the rest of the body, waiting for nothing, gives the key and the bound but not the result. */
+  private static boolean bindsWithout(List<Literal> rest, List<Variable> outer, Variable result) {
+    List<Literal> monotone = rest.stream().filter(l -> !(l instanceof Literal.Point)).toList();
+    return Variables.bound(monotone, Set.of()).containsAll(outer)
+        && !Variables.of(monotone).contains(result)
+        && Literals.points(rest).stream().noneMatch(point -> point instanceof Literal.Aggregate other && other.result().equals(result));
+  }
+
+  private static boolean isFreeOf(Wait wait, Variable variable) {
+    return !Variables.ofTerms(wait.through()).contains(variable)
+        && !(wait instanceof Wait.Close(_, Wait.Group(_, var body), _) && Variables.deep(body).contains(variable));
+  }
+
+  private static boolean isLess(Comparison test, Term left, Term right) {
+    return test.operator() == Literal.Operator.LESS && test.left().equals(left) && test.right().equals(right);
+  }
+}
