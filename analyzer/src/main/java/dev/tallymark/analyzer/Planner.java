@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.rewrite.LatestBefore;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -13,6 +12,7 @@ import dev.tallymark.analyzer.rewrite.AskBackwards;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
 import dev.tallymark.analyzer.rewrite.DropUnused;
+import dev.tallymark.analyzer.rewrite.LatestBefore;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.PartialAggregates;

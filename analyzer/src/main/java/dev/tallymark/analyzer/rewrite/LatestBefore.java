@@ -1,22 +1,22 @@
 package dev.tallymark.analyzer.rewrite;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Literal.Negation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Turns {@code r(k, a), a < t, !{ r(k, b), a < b, b < t }} into {@code a = max b : { r(k, b), b < t
@@ -79,7 +79,11 @@ public final class LatestBefore {
             && others.remove(b)
             && outer.containsAll(others)
             && outer.containsAll(Variables.of(bound.right()))
-            && rest.removeIf(l -> l instanceof Atom atom && atom.relation().equals(later.relation()) && atom.arguments().equals(earlier))
+            && rest.removeIf(
+                l ->
+                    l instanceof Atom atom
+                        && atom.relation().equals(later.relation())
+                        && atom.arguments().equals(earlier))
             && rest.removeIf(l -> l instanceof Comparison test && isLess(test, a, bound.right()))
             && bindsWithout(rest, outer, a)
             && needs.need(draft.asWritten(negation)).stream().allMatch(wait -> isFreeOf(wait, a));
@@ -87,26 +91,41 @@ public final class LatestBefore {
       return Optional.empty();
     }
     var latest =
-        new Literal.Aggregate(a, Literal.Fold.MAX, Optional.of(b), List.of(b), outer, List.of(later, bound), negation.span());
+        new Literal.Aggregate(
+            a,
+            Literal.Fold.MAX,
+            Optional.of(b),
+            List.of(b),
+            outer,
+            List.of(later, bound),
+            negation.span());
     written.put(latest, negation);
     rest.add(latest);
     return Optional.of(rest);
   }
 
-  /** Whether the rest of the body, waiting for nothing, gives the key and the bound but not the result. */
+  /**
+   * Whether the rest of the body, waiting for nothing, gives the key and the bound but not the
+   * result.
+   */
   private static boolean bindsWithout(List<Literal> rest, List<Variable> outer, Variable result) {
     List<Literal> monotone = rest.stream().filter(l -> !(l instanceof Literal.Point)).toList();
     return Variables.bound(monotone, Set.of()).containsAll(outer)
         && !Variables.of(monotone).contains(result)
-        && Literals.points(rest).stream().noneMatch(point -> point instanceof Literal.Aggregate other && other.result().equals(result));
+        && Literals.points(rest).stream()
+            .noneMatch(
+                point -> point instanceof Literal.Aggregate other && other.result().equals(result));
   }
 
   private static boolean isFreeOf(Wait wait, Variable variable) {
     return !Variables.ofTerms(wait.through()).contains(variable)
-        && !(wait instanceof Wait.Close(_, Wait.Group(_, var body), _) && Variables.deep(body).contains(variable));
+        && !(wait instanceof Wait.Close(_, Wait.Group(_, var body), _)
+            && Variables.deep(body).contains(variable));
   }
 
   private static boolean isLess(Comparison test, Term left, Term right) {
-    return test.operator() == Literal.Operator.LESS && test.left().equals(left) && test.right().equals(right);
+    return test.operator() == Literal.Operator.LESS
+        && test.left().equals(left)
+        && test.right().equals(right);
   }
 }

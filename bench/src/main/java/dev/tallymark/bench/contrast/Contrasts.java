@@ -1,8 +1,8 @@
 package dev.tallymark.bench.contrast;
 
 import dev.tallymark.bench.run.Workload;
-import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
@@ -128,14 +128,23 @@ public record Contrasts(Path home, long seed, int depots, int shards, Consumer<S
 
   /** One engine's work for each of Northgate's programs, with and without a hot key. */
   public void skew(long rate) throws IOException {
-    out.accept("| program | steps a fact (in the worst second) | with a hot parcel | with a hot route |");
+    out.accept(
+        "| program | steps a fact (in the worst second) | with a hot parcel | with a hot route |");
     out.accept("| --- ".repeat(4) + "|");
     var rows = new LinkedHashMap<String, String>();
     for (Hot hot : Hot.values()) {
-      Setting setting = Setting.of(home, seed, 1, Script.northgate(seed, depots, rate, TWO_DAYS, hot));
+      Setting setting =
+          Setting.of(home, seed, 1, Script.northgate(seed, depots, rate, TWO_DAYS, hot));
       for (String name : Workload.NORTHGATE) {
         OneEngine work = OneEngine.run(setting, Setting.program(home, name));
-        rows.merge(name, String.format(Locale.ROOT, " %.1f (%.1f) |", work.steps() / (double) (rate * TWO_DAYS), work.worst() / (double) rate), String::concat);
+        rows.merge(
+            name,
+            String.format(
+                Locale.ROOT,
+                " %.1f (%.1f) |",
+                work.steps() / (double) (rate * TWO_DAYS),
+                work.worst() / (double) rate),
+            String::concat);
       }
     }
     rows.forEach((name, cells) -> print("| `%s` |%s", name, cells));

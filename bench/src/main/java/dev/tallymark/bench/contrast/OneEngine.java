@@ -1,19 +1,19 @@
 package dev.tallymark.bench.contrast;
 
-import java.util.ArrayDeque;
-import dev.tallymark.seal.Cut;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import dev.tallymark.node.fleet.Genesis;
-import java.util.HashSet;
-import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.seal.Roster;
-import java.util.Set;
-import dev.tallymark.language.core.Source;
 import dev.tallymark.engine.Values;
-import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * A whole plan on one engine, over a script. Work is counted in steps: the engine's probes and

@@ -1,25 +1,15 @@
 package dev.tallymark.bench.contrast;
 
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.bench.traffic.Fact;
-import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
-import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Roster;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -44,10 +34,13 @@ record RecursionTraffic(
     fleet.play();
     world.run(Script.SECOND);
     OneEngine alone = OneEngine.run(setting, program);
-    Invariant.check(alone.answers().equals(arrivals.rows()), "the fleet answers as one engine does");
+    Invariant.check(
+        alone.answers().equals(arrivals.rows()), "the fleet answers as one engine does");
     return new RecursionTraffic(
         setting.script().facts().flatMap(input).distinct().count(),
-alone.answers(), sent, alone.steps(),
+        alone.answers(),
+        sent,
+        alone.steps(),
         hashed(setting, program));
   }
 
@@ -80,5 +73,4 @@ alone.answers(), sent, alone.steps(),
     }
     return joins;
   }
-
 }

@@ -1,8 +1,8 @@
 package dev.tallymark.bench.contrast;
 
-import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Geography;
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.engine.Values;
@@ -61,7 +61,12 @@ record Script(Geography geography, List<Upload> uploads, int seconds) {
 
   static Script northgate(long seed, int depots, long rate, int seconds, Hot hot) {
     var traffic =
-        new Traffic(Profile.of(seed, depots, rate).flat().withDisorder(DISORDER).withLateShare(0).with(hot));
+        new Traffic(
+            Profile.of(seed, depots, rate)
+                .flat()
+                .withDisorder(DISORDER)
+                .withLateShare(0)
+                .with(hot));
     return of(
         traffic.geography(),
         seconds,

@@ -1,24 +1,23 @@
 package dev.tallymark.bench.contrast;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.tallymark.bench.run.Workload;
-import dev.tallymark.bench.traffic.Hot;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.bench.run.Workload;
 import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Oracle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts and virtual time only, so nothing here depends on the machine. */
@@ -89,7 +88,9 @@ class ContrastTest {
     var skewed = Setting.of(HOME, 1, 1, Script.northgate(1, 12, 4_000, 49, hot));
     for (String name : Workload.NORTHGATE) {
       Source program = Setting.program(HOME, name);
-      assertThat(OneEngine.run(skewed, program).worst()).as(name).isLessThan(2 * OneEngine.run(plain, program).worst());
+      assertThat(OneEngine.run(skewed, program).worst())
+          .as(name)
+          .isLessThan(2 * OneEngine.run(plain, program).worst());
     }
   }
 

@@ -44,7 +44,8 @@ public final class ContrastCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (depots < 2 || shards < 1 || seconds < 3 || kilobits < 1 || rate < 1) {
-      System.err.println("it takes two depots, a shard, three seconds, a kilobit and a fact at least");
+      System.err.println(
+          "it takes two depots, a shard, three seconds, a kilobit and a fact at least");
       return ExitCode.USAGE;
     }
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");

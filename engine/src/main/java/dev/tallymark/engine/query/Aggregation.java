@@ -44,7 +44,11 @@ final class Aggregation extends Level {
         aggregate.fold() == Literal.Fold.MAX
             && (termType == Type.TIME || termType == Type.NUMBER)
             && aggregate.body().stream()
-                .anyMatch(l -> l instanceof Literal.Atom atom && body.descendBy(atom.arguments().indexOf(aggregate.target().orElseThrow())));
+                .anyMatch(
+                    l ->
+                        l instanceof Literal.Atom atom
+                            && body.descendBy(
+                                atom.arguments().indexOf(aggregate.target().orElseThrow())));
     boolean repeatsCount = body.mayRepeat() && !accumulator.ignoresRepeats();
     seen = repeatsCount ? machine.scratchSet(body.results().length) : null;
   }

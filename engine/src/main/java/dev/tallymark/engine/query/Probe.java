@@ -96,7 +96,8 @@ final class Probe extends Level {
 
   /** Makes the rows come greatest first, if that column is the range and alone tells them apart. */
   boolean descendBy(int column) {
-    descending = index != null && column >= 0 && column == rangeColumn && key.length + 1 == tuple.length;
+    descending =
+        index != null && column >= 0 && column == rangeColumn && key.length + 1 == tuple.length;
     return descending;
   }
 

@@ -1,13 +1,13 @@
 package dev.tallymark.node.fleet;
 
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.rewrite.Steps;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 
 /**
  * Finds the sends whose tuples follow from ticks and static relations alone. Every shard derives
@@ -19,7 +19,9 @@ final class EveryShard {
   /** Positions in the stage's sends. */
   static BitSet derives(Stage stage) {
     var differing = new HashSet<String>();
-    stage.tables().stream().filter(Table::received).forEach(table -> differing.add(table.relation().name()));
+    stage.tables().stream()
+        .filter(Table::received)
+        .forEach(table -> differing.add(table.relation().name()));
     List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
     for (int before = -1; before != differing.size(); ) {
       before = differing.size();

@@ -9,13 +9,18 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/** A running program with its plan for this fleet, which every node works out alike. */
-public record Planned(Deployment program, Plan plan, Genesis genesis) {
+/**
+ * A running program with its plan for this fleet, which every node works out alike.
+ *
+ * @param onEveryShard for each stage after the depots', the sends whose tuples every shard derives
+ */
+public record Planned(Deployment program, Plan plan, Genesis genesis, List<BitSet> onEveryShard) {
 
   private static final int RECENT_KEPT = 8;
 
@@ -43,7 +48,8 @@ public record Planned(Deployment program, Plan plan, Genesis genesis) {
     Plan plan =
         Compiler.compile(genesis.schema(), new Source(program.name(), program.source()), layout)
             .orElseThrow();
-    return new Planned(program, plan, genesis);
+    return new Planned(
+        program, plan, genesis, plan.stages().stream().map(EveryShard::derives).toList());
   }
 
   public long id() {

@@ -267,7 +267,15 @@ public final class Twin {
     if (send instanceof Send.Answer) {
       notary.add(item);
     } else {
-      planned.route(send, item.tuple(), to -> toShards.get(to).add(item));
+      boolean othersHaveIt = planned.onEveryShard().get(item.stage()).get(item.send());
+      planned.route(
+          send,
+          item.tuple(),
+          to -> {
+            if (to == shard || !othersHaveIt) {
+              toShards.get(to).add(item);
+            }
+          });
     }
   }
 
