@@ -119,8 +119,7 @@ public final class Feed {
             depot);
         return Optional.empty();
       }
-      return Optional.of(
-          new LogReader(log, parts.running(), twin.shard, order, () -> turn.within(0)));
+      return Optional.of(new LogReader(log, parts.running(), twin.shard, order, turn::within));
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,19 +40,26 @@ final class LogReader implements Outlink.Cursor {
   /** Without closes, a seal still tells the twin how much it need not ask for again. */
   private static final long POSITION_SEAL_MILLIS = 2_000;
 
+  /**
+   * A seal costs both ends by the program, so one that no live answer waits for is spaced by this.
+   */
+  private static final int PROGRAMS_A_MILLI = 8;
+
   private final CommittedLog log;
   private final Map<Long, Part> parts;
   private final int shard;
-  private final Runnable again;
+  private final LongConsumer again;
   private final List<Long> programs;
   private final TreeMap<Long, List<Long>> programsAt = new TreeMap<>();
   private @Nullable DepotClaim sealed;
   private long sealedAt;
   private boolean moved;
   private boolean passedPromise;
+  private boolean pressing;
+  private long lookDue = Long.MIN_VALUE;
 
-  /** {@code again} asks for another turn. */
-  LogReader(CommittedLog log, Map<Long, Part> parts, int shard, Order order, Runnable again) {
+  /** {@code again} asks for another turn within so many milliseconds. */
+  LogReader(CommittedLog log, Map<Long, Part> parts, int shard, Order order, LongConsumer again) {
     this.log = log;
     this.parts = parts;
     this.shard = shard;
@@ -81,9 +89,15 @@ final class LogReader implements Outlink.Cursor {
       }
     }
     packer.flush();
-    seal(flow, now);
+    if (pressing || now >= lookDue) {
+      pressing = false;
+      lookDue = now + programs.size() / PROGRAMS_A_MILLI;
+      seal(flow, now);
+    } else {
+      again.accept(lookDue - now);
+    }
     if (entries == ENTRIES_A_TURN || visits >= VISITS_A_TURN) {
-      again.run();
+      again.accept(0);
     }
   }
 
@@ -101,7 +115,10 @@ final class LogReader implements Outlink.Cursor {
       any |= derived.isPresent();
     }
     moved |= any;
-    passedPromise |= any && !(log.read(position) instanceof Entry.Facts);
+    if (any && !(log.read(position) instanceof Entry.Facts)) {
+      passedPromise = true;
+      pressing |= !isBackfill(position);
+    }
     return any;
   }
 

@@ -13,7 +13,6 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,7 +23,9 @@ import java.util.function.LongPredicate;
  * something to do, however many programs there are and whatever they are.
  */
 final class Parts {
-  private static final int PARTS_A_TURN = 16;
+  private static final long WORK_A_TURN = 128_000;
+  private static final long WORK_A_VISIT = 100;
+  private static final int STARTS_A_TURN = 8;
 
   private final Host host;
   private final Genesis genesis;
@@ -35,7 +36,7 @@ final class Parts {
   private final Kennel kennel;
   private final Map<Long, Part> running = new TreeMap<>();
 
-  /** Compiling takes milliseconds, so they start one in each turn. */
+  /** Compiling takes milliseconds, so they start a few in each turn. */
   private final TreeMap<Long, Deployment> unstarted = new TreeMap<>();
 
   private final Set<Long> stateful = new TreeSet<>();
@@ -90,7 +91,7 @@ final class Parts {
 
   void work() {
     turns++;
-    if (!unstarted.isEmpty()) {
+    for (int left = Math.min(STARTS_A_TURN, unstarted.size()); left > 0; left--) {
       start(Planned.of(unstarted.pollFirstEntry().getValue(), genesis));
     }
     if (logLength != log.length()) {
@@ -98,8 +99,13 @@ final class Parts {
       awake.addAll(stateful);
     }
 
-    for (int left = Math.min(PARTS_A_TURN, awake.size()); left > 0; left--) {
-      Optional.ofNullable(running.get(awake.removeFirst())).ifPresent(Part::work);
+    long work = 0;
+    for (int left = awake.size(); left > 0 && work < WORK_A_TURN; left--) {
+      if (running.get(awake.removeFirst()) instanceof Part part) {
+        long before = part.leash().work();
+        part.work();
+        work += WORK_A_VISIT + part.leash().work() - before;
+      }
     }
     if (!awake.isEmpty() || !unstarted.isEmpty()) {
       again.run();

@@ -46,7 +46,7 @@ class LogReaderTest {
   private final Map<Long, Part> parts = new TreeMap<>(Map.of(1L, part(1), 2L, part(2)));
   private final LogReader reader =
       new LogReader(
-          new Ticking(), parts, 0, new Order(List.of(1L, 2L), Coverage.nothing()), () -> {});
+          new Ticking(), parts, 0, new Order(List.of(1L, 2L), Coverage.nothing()), _ -> {});
 
   @Test
   void aProgramThatIsHeldStaysBehindAndTheOthersAreSealed() {

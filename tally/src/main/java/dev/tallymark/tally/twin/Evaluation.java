@@ -31,11 +31,15 @@ final class Evaluation {
     void accept(Planned planned, Item.Derived item);
   }
 
+  /** Without input, so few steps cannot change its size by much. */
+  private static final long WORK_A_WEIGHING = 256;
+
   private final Planned planned;
   private final List<Integer> streams;
   private final Leash leash;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
   private long backlog;
+  private long weighAt;
   private boolean rested;
   private boolean resting;
   private long received;
@@ -108,7 +112,10 @@ final class Evaluation {
       done &= stage.work(leash);
       finishedMore |= stage.hasFinishedSince(before);
     }
-    leash.weigh(stateBytes());
+    if (backlog > 0 || leash.work() >= weighAt) {
+      leash.weigh(stateBytes());
+      weighAt = leash.work() + WORK_A_WEIGHING;
+    }
     if (done) {
       leash.rest();
       backlog = 0;

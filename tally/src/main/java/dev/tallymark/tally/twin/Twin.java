@@ -49,6 +49,9 @@ public final class Twin {
   /** Hundreds of seals come at once, and one cut can serve for many of them. */
   private static final long CUT_MILLIS = 2;
 
+  /** Every program has to see a cut, so with many of them cuts come less often. */
+  private static final int PROGRAMS_A_MILLI = 50;
+
   private static final long HEARTBEAT_MILLIS = 1_000;
 
   /** A change of pace is a message to every depot that waits. */
@@ -234,7 +237,7 @@ public final class Twin {
   private void turn() {
     if (sealsMoved && now() >= cutDue) {
       sealsMoved = false;
-      cutDue = now() + CUT_MILLIS;
+      cutDue = now() + CUT_MILLIS + programs.size() / PROGRAMS_A_MILLI;
       frontier.suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
       evaluations.sealed(frontier::cutOf);
       notary.retry();
