@@ -14,6 +14,8 @@ import java.util.Map;
 public final class Kennel {
   private record Weight(long bytes, long unexplained) {}
 
+  private static final int CROWDED_PERCENT = 60;
+
   private final Quotas quotas;
   private final long maxBytes;
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
@@ -31,6 +33,18 @@ public final class Kennel {
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
   public Leash leash(Deployment program, Clock clock, Runnable wake) {
     return new Leash(this, quotas, program.quotas(), clock, wake);
+  }
+
+  /** Whether it is time to slow the programs down, so that none need be stopped. */
+  public synchronized boolean isCrowded() {
+    return bytes > maxBytes / 100 * CROWDED_PERCENT;
+  }
+
+  /** Whether it is crowded, and this program is not one of the small ones. */
+  synchronized boolean isCrowdedBy(Leash leash) {
+    return isCrowded()
+        && weights.get(leash) instanceof Weight weight
+        && 2 * weight.bytes * weights.size() >= bytes;
   }
 
   /** {@code unexplained} is the part that the amount of its input does not account for. */

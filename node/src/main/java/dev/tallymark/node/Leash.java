@@ -168,6 +168,11 @@ public final class Leash {
     return Math.max(outputSinceRest, outputDebt.owed()) > FLOOD_BYTES;
   }
 
+  /** Whether memory is short, and it takes much of it. */
+  public boolean crowds() {
+    return kennel.isCrowdedBy(this);
+  }
+
   /** Steps of the engine since this node started the program. */
   public long work() {
     return work;

@@ -23,7 +23,7 @@ class IsolationTest {
   private static final String OUT = ".decl out(x: number)\n.output out\n";
   private static final Quotas SMALL = new Quotas(20_000_000, 64 << 10, 40);
 
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 2, SMALL);
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 2, SMALL, 1 << 30);
 
   @Test
   void aResumedProgramGivesWhatItWouldHaveGivenAndKeepsItsSeals() {
@@ -58,6 +58,26 @@ class IsolationTest {
     IntStream.range(0, 1000).forEach(i -> fleet.scan(name + i, "d000", 1, "arrive"));
     fleet.close(25 * HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", fleet.deploy("missing", example("missing")))).hasSize(1000);
+  }
+
+  @Test
+  void aProgramThatPilesUpWhileADepotIsCutOffWaitsAndIsNotSuspended() {
+    var small = new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, 5 << 20);
+    Deployment missing = small.deploy("missing", example("missing"));
+    small.close(1, "d000", "d001");
+    small.world.network().isolate(ScriptedFleet.site("d001"));
+    int days = 600;
+    for (int day = 1; day <= days; day++) {
+      small.scan(day + " is a long name. ".repeat(250), "d000", day * 24 * HOUR, "arrive");
+      small.close(day * 24 * HOUR, "d000", "d001");
+    }
+    small.close((days + 2) * 24 * HOUR, "d000", "d001");
+    small.settle();
+    small.world.network().heal();
+    small.world.run(60_000);
+
+    assertThat(small.tally("t2").node().suspended(missing)).isEmpty();
+    assertThat(small.answers("t2", missing).size()).isEqualTo(days);
   }
 
   @Test

@@ -60,16 +60,18 @@ final class ScriptedFleet {
   final World world = new World(1);
   final FakeCatalog catalog;
   private final Genesis genesis;
+  private final long tallyHeapBytes;
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
   private final Map<String, Machine<TallyNode>> tallies = new TreeMap<>();
   private final Map<String, Network> networks = new TreeMap<>();
 
   /** Every depot is a stop of route {@code r}. */
   ScriptedFleet(int depots, int tallyNodes, int shards) {
-    this(depots, tallyNodes, shards, Quotas.DEFAULT);
+    this(depots, tallyNodes, shards, Quotas.DEFAULT, 1 << 30);
   }
 
-  ScriptedFleet(int depots, int tallyNodes, int shards, Quotas quotas) {
+  ScriptedFleet(int depots, int tallyNodes, int shards, Quotas quotas, long tallyHeapBytes) {
+    this.tallyHeapBytes = tallyHeapBytes;
     Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
     List<byte[]> stops =
         fleet.sites().keySet().stream().map(depot -> Values.encode(List.of("r", depot))).toList();
@@ -176,7 +178,7 @@ final class ScriptedFleet {
 
   private TallyNode bootTally(Host host) {
     networks.put(host.name(), host.network());
-    return new TallyNode(host, genesis, catalog.at(host));
+    return new TallyNode(host, genesis, catalog.at(host), tallyHeapBytes);
   }
 
   private void call(

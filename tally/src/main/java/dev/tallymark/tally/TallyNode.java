@@ -39,9 +39,13 @@ public final class TallyNode implements Tally {
   private OptionalLong versionAtStart = OptionalLong.empty();
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
+    this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
+  }
+
+  public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
     this.host = host;
     this.genesis = genesis;
-    var kennel = new Kennel(genesis.quotas());
+    var kennel = new Kennel(genesis.quotas(), heapBytes);
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =
         IntStream.range(0, genesis.fleet().shards().size())

@@ -128,7 +128,9 @@ final class LogReader implements Outlink.Cursor {
 
   private boolean allows(Pace pace, long program, long position) {
     Long limit = pace.limits().get(program);
+    Long stop = pace.stops().get(program);
     return !pace.held().contains(program)
+        && (stop == null || log.prefix(position).horizon() < stop)
         && (limit == null || !isBackfill(position) || log.prefix(position).horizon() < limit);
   }
 

@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,8 +15,13 @@ import java.util.TreeMap;
  * @param held programs that have more than they can work through
  * @param limits for programs that are far behind the log, the close at which to stop. A depot that
  *     ran ahead of the others would fill the twin with tuples that it cannot yet forget.
+ * @param stops the same for programs that are short of memory, wherever they are in the log
  */
-public record Pace(List<Long> held, SortedMap<Long, Long> limits) {
+public record Pace(List<Long> held, SortedMap<Long, Long> limits, SortedMap<Long, Long> stops) {
+  public Pace(List<Long> held, SortedMap<Long, Long> limits) {
+    this(held, limits, new TreeMap<>());
+  }
+
   public static final Pace FREE = new Pace(List.of(), Collections.emptySortedMap());
 
   public byte[] encode() {
@@ -23,9 +29,8 @@ public record Pace(List<Long> held, SortedMap<Long, Long> limits) {
         ? new byte[0]
         : new Out()
             .list(held, (program, out) -> out.natural(program))
-            .list(
-                limits.entrySet(),
-                (limit, out) -> out.natural(limit.getKey()).signed(limit.getValue()))
+            .list(limits.entrySet(), Pace::writeLimit)
+            .list(stops.entrySet(), Pace::writeLimit)
             .toBytes();
   }
 
@@ -34,10 +39,18 @@ public record Pace(List<Long> held, SortedMap<Long, Long> limits) {
       return FREE;
     }
     var in = new In(terms);
-    var pace = new Pace(in.list(In::natural), new TreeMap<>());
+    return new Pace(in.list(In::natural), readLimits(in), readLimits(in));
+  }
+
+  private static void writeLimit(Map.Entry<Long, Long> limit, Out out) {
+    out.natural(limit.getKey()).signed(limit.getValue());
+  }
+
+  private static SortedMap<Long, Long> readLimits(In in) {
+    var limits = new TreeMap<Long, Long>();
     for (int left = in.index(); left > 0; left--) {
-      pace.limits.put(in.natural(), in.signed());
+      limits.put(in.natural(), in.signed());
     }
-    return pace;
+    return limits;
   }
 }

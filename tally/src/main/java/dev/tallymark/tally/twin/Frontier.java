@@ -227,6 +227,14 @@ final class Frontier {
         .min();
   }
 
+  /** The earliest close among all depots, heard or not. */
+  long slowest(long program) {
+    return sources.values().stream()
+        .mapToLong(source -> source.coverage.of(program).horizon())
+        .min()
+        .orElseThrow();
+  }
+
   /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
   void setPace(Pace pace) {
     byte[] newer = pace.encode();

@@ -28,6 +28,7 @@ final class Pacer {
   private final Frontier frontier;
   private final Map<Long, Long> busySince = new HashMap<>();
   private final Set<Long> held = new TreeSet<>();
+  private TreeMap<Long, Long> stops = new TreeMap<>();
 
   Pacer(Frontier frontier) {
     this.frontier = frontier;
@@ -35,6 +36,7 @@ final class Pacer {
 
   Pace paceFor(Collection<Evaluation> evaluations, long now) {
     var limits = new TreeMap<Long, Long>();
+    stops = new TreeMap<>();
     for (Evaluation evaluation : evaluations) {
       long program = evaluation.program().id();
       if (evaluation.hasRested()) {
@@ -42,6 +44,13 @@ final class Pacer {
       } else if (now - busySince.computeIfAbsent(program, _ -> now) > MAX_BUSY_MILLIS
           || evaluation.backlog() > MAX_BACKLOG) {
         held.add(program);
+      }
+      // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
+      if (evaluation.leash().crowds()) {
+        long slowest = frontier.slowest(program);
+        if (slowest < Time.FOR_EVER - LEAD_MILLIS) {
+          stops.put(program, slowest + LEAD_MILLIS);
+        }
       }
       if (frontier.isBackfilling() && evaluation.stateBytes() > SMALL_STATE_BYTES) {
         frontier
@@ -52,7 +61,11 @@ final class Pacer {
                         program, Math.min(horizon, Time.FOR_EVER - LEAD_MILLIS) + LEAD_MILLIS));
       }
     }
-    return new Pace(List.copyOf(held), limits);
+    return new Pace(List.copyOf(held), limits, stops);
+  }
+
+  boolean waitsForMemory(long program) {
+    return stops.containsKey(program);
   }
 
   void forget(long program) {

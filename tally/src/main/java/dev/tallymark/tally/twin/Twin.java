@@ -77,6 +77,7 @@ public final class Twin {
   private final Alarm turn;
   private final Alarm heartbeat;
   private final Pacer pacer;
+  private final Kennel kennel;
   private final Alarm pacing;
 
   // Engines send into this, so that a failing disk is never taken for a failing program.
@@ -108,6 +109,7 @@ public final class Twin {
     heartbeat = new Alarm(host.clock(), this::beat);
     frontier = new Frontier(host, shard, genesis, new FromDepots());
     pacer = new Pacer(frontier);
+    this.kennel = kennel;
     pacing = new Alarm(host.clock(), this::pace);
     inbox = new Inbox(host, shard, new FromShards());
     evaluations =
@@ -255,7 +257,7 @@ public final class Twin {
       congested = false;
       inbox.resume();
     }
-    if (!atRest || frontier.isBackfilling() || frontier.isPaced()) {
+    if (!atRest || frontier.isBackfilling() || frontier.isPaced() || kennel.isCrowded()) {
       pacing.within(PACE_MILLIS);
     }
     if (!atRest && !more) {
@@ -288,7 +290,8 @@ public final class Twin {
         !caughtUp
             && !sealsMoved
             && evaluations.areSettled()
-            && frontier.isCurrent(evaluations::strains);
+            && frontier.isCurrent(
+                program -> evaluations.strains(program) || pacer.waitsForMemory(program));
     caughtUp |= catchesUp;
     if (evaluations.haveChanged() || catchesUp) {
       restate();
