@@ -23,7 +23,7 @@ class IsolationTest {
   private static final String OUT = ".decl out(x: number)\n.output out\n";
   private static final Quotas SMALL = new Quotas(20_000_000, 64 << 10, 40);
 
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 2, SMALL, 1 << 30);
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 2, SMALL, _ -> 1 << 30);
 
   @Test
   void aResumedProgramGivesWhatItWouldHaveGivenAndKeepsItsSeals() {
@@ -62,7 +62,7 @@ class IsolationTest {
 
   @Test
   void aProgramThatPilesUpWhileADepotIsCutOffWaitsAndIsNotSuspended() {
-    var small = new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, 5 << 20);
+    var small = new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, _ -> 5 << 20);
     Deployment missing = small.deploy("missing", example("missing"));
     small.close(1, "d000", "d001");
     small.world.network().isolate(ScriptedFleet.site("d001"));
@@ -78,6 +78,25 @@ class IsolationTest {
 
     assertThat(small.tally("t2").node().suspended(missing)).isEmpty();
     assertThat(small.answers("t2", missing).size()).isEqualTo(days);
+  }
+
+  @Test
+  void whenOneTwinHasStoppedItEveryNodeSaysSoAndTheAnswersGoOn() {
+    var uneven =
+        new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, node -> node.equals("t0") ? 0 : 1 << 30);
+    Deployment missing = uneven.deploy("missing", example("missing"));
+    uneven.scan("lost", "d000", 1, "arrive");
+    uneven.close(25 * HOUR, "d000", "d001");
+    uneven.settle();
+
+    for (String node : List.of("t0", "t1", "t2", "t0", "t1", "t2")) {
+      var usages = new ArrayList<Tally.Usage>();
+      uneven.tally(node).call(tally -> tally.usage(missing, usages::add));
+      assertThat(uneven.answers(node, missing)).hasSize(1);
+      assertThat(usages.getFirst().stops()).extracting(Tally.Stop::node).containsExactly("t0");
+      assertThat(uneven.tally(node).node().suspended(missing)).isEmpty();
+      uneven.world.run(300);
+    }
   }
 
   @Test

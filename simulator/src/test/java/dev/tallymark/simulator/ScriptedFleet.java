@@ -36,6 +36,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** A small Northgate fleet of production nodes, for tests that spell out one execution. */
@@ -60,17 +61,22 @@ final class ScriptedFleet {
   final World world = new World(1);
   final FakeCatalog catalog;
   private final Genesis genesis;
-  private final long tallyHeapBytes;
+  private final ToLongFunction<String> tallyHeapBytes;
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
   private final Map<String, Machine<TallyNode>> tallies = new TreeMap<>();
   private final Map<String, Network> networks = new TreeMap<>();
 
   /** Every depot is a stop of route {@code r}. */
   ScriptedFleet(int depots, int tallyNodes, int shards) {
-    this(depots, tallyNodes, shards, Quotas.DEFAULT, 1 << 30);
+    this(depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30);
   }
 
-  ScriptedFleet(int depots, int tallyNodes, int shards, Quotas quotas, long tallyHeapBytes) {
+  ScriptedFleet(
+      int depots,
+      int tallyNodes,
+      int shards,
+      Quotas quotas,
+      ToLongFunction<String> tallyHeapBytes) {
     this.tallyHeapBytes = tallyHeapBytes;
     Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
     List<byte[]> stops =
@@ -178,7 +184,7 @@ final class ScriptedFleet {
 
   private TallyNode bootTally(Host host) {
     networks.put(host.name(), host.network());
-    return new TallyNode(host, genesis, catalog.at(host), tallyHeapBytes);
+    return new TallyNode(host, genesis, catalog.at(host), tallyHeapBytes.applyAsLong(host.name()));
   }
 
   private void call(
