@@ -50,3 +50,5 @@ should be HTTP and JSON, which share the owner's thread. Compaction took 9.5 µs
 The real cost was the JVM's settings. Depots run with the C1 compiler only, to be small. With
 `-XX:TieredStopAtLevel=4` the two event loops took 6.3 and 1.6 µs a fact. **So 100,000 a second is
 reached with C2, and not with the settings for a quiet depot.**
+
+Later the hash became SipHash, and C1 was made to do: see [a hub without a flag](a-hub-without-a-flag.md).

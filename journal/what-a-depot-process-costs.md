@@ -56,3 +56,6 @@ figures above they need about 60 GiB.
 A build overwrites jars in place, and a JVM that then loads a class reads garbage. A copy under the
 build directory would be lost to `mvn clean` while `start` lines still name it. So the fleet's
 directory has its own, and the `start` lines name an options file that a later `up` may rewrite.
+
+## Since then
+The threshold is now 0.02, and the heap is swept: see [where a close spends its time](where-a-close-spends-its-time.md).
