@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,18 +48,35 @@ public final class LatestBefore {
     if (feeds.temporal(clause.rule().head().relation())) {
       return clause;
     }
-    for (Literal literal : clause.rule().body()) {
+    return clause.part(clause.rule().head(), rewrite(clause.rule().body(), List.of()));
+  }
+
+  /** {@code given} are the variables that come from outside the body. */
+  private List<Literal> rewrite(List<Literal> body, List<Variable> given) {
+    for (Literal literal : body) {
       if (literal instanceof Negation negation && !feeds.fixed(negation)) {
-        Optional<List<Literal>> body = withMaximum(clause.rule().body(), negation);
-        if (body.isPresent()) {
-          return rewrite(clause.part(clause.rule().head(), body.get()));
+        Optional<List<Literal>> shorter = withMaximum(body, given, negation);
+        if (shorter.isPresent()) {
+          return rewrite(shorter.get(), given);
         }
       }
     }
-    return clause;
+    return body.stream().map(l -> l instanceof Negation negation ? within(negation) : l).toList();
   }
 
-  private Optional<List<Literal>> withMaximum(List<Literal> body, Negation negation) {
+  /** A negated state read has the same literals, one level down. */
+  private Literal within(Negation negation) {
+    List<Literal> body = rewrite(negation.body(), negation.outer());
+    if (body.equals(negation.body())) {
+      return negation;
+    }
+    Literal.Point rewritten = Points.with(negation, body);
+    written.put(rewritten, negation);
+    return rewritten;
+  }
+
+  private Optional<List<Literal>> withMaximum(
+      List<Literal> body, List<Variable> given, Negation negation) {
     if (negation.body().size() != 3
         || !(negation.body().get(0) instanceof Atom later
             && negation.body().get(1) instanceof Comparison(var above, Variable a, Variable b, _)
@@ -85,7 +103,8 @@ public final class LatestBefore {
                         && atom.relation().equals(later.relation())
                         && atom.arguments().equals(earlier))
             && rest.removeIf(l -> l instanceof Comparison test && isLess(test, a, bound.right()))
-            && bindsWithout(rest, outer, a)
+            && !given.contains(a)
+            && bindsWithout(rest, given, outer, a)
             && needs.need(draft.asWritten(negation)).stream().allMatch(wait -> isFreeOf(wait, a));
     if (!fits) {
       return Optional.empty();
@@ -108,9 +127,10 @@ public final class LatestBefore {
    * Whether the rest of the body, waiting for nothing, gives the key and the bound but not the
    * result.
    */
-  private static boolean bindsWithout(List<Literal> rest, List<Variable> outer, Variable result) {
+  private static boolean bindsWithout(
+      List<Literal> rest, List<Variable> given, List<Variable> outer, Variable result) {
     List<Literal> monotone = rest.stream().filter(l -> !(l instanceof Literal.Point)).toList();
-    return Variables.bound(monotone, Set.of()).containsAll(outer)
+    return Variables.bound(monotone, new HashSet<>(given)).containsAll(outer)
         && !Variables.of(monotone).contains(result)
         && Literals.points(rest).stream()
             .noneMatch(

@@ -11,6 +11,7 @@ import dev.tallymark.oracle.Oracle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,10 +87,15 @@ class ContrastTest {
   void aHotKeyCostsAboutAsMuchAsMany(Hot hot) throws IOException {
     var plain = Setting.of(HOME, 1, 1, Script.northgate(1, 12, 4_000, 49));
     var skewed = Setting.of(HOME, 1, 1, Script.northgate(1, 12, 4_000, 49, hot));
+    var programs = new ArrayList<Source>();
     for (String name : Workload.NORTHGATE) {
-      Source program = Setting.program(HOME, name);
+      programs.add(Setting.program(HOME, name));
+    }
+    String held = Setting.program(HOME, "moved_while_held").text();
+    programs.add(new Source("moved_while_free", held.replace(", held(p) @ t.", ", !held(p) @ t.")));
+    for (Source program : programs) {
       assertThat(OneEngine.run(skewed, program).worst())
-          .as(name)
+          .as(program.name())
           .isLessThan(2 * OneEngine.run(plain, program).worst());
     }
   }
