@@ -39,5 +39,5 @@ has been made linear. On one day of 232,642 dispatches among 200 depots, one run
 I expected demand to be the larger gain. In time it was the linear form; demand is what saves the memory.
 
 **Not done.** A join of three or more atoms with no variable in all of them is gathered, not split into
-binary joins. Other non-linear recursion is left as written. A stateless depot sends a repeat for each
-fact, so `cut_off` sends one tuple for each dispatch, not one for each distinct edge.
+binary joins. Other non-linear recursion is left as written. What was sent twice is in
+`a-recursion-sends-its-inputs-once.md`.
