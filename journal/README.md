@@ -1,0 +1,55 @@
+# The journal
+
+One entry for each key decision: the problem, the options, what failed and why we chose. Each says which of its
+figures were measured and which options were only reasoned about. An entry describes the code as it was then.
+
+## Language and analysis
+- [Reading rules, and lowering them to one small form](reading-and-lowering-rules.md): every construct becomes one of five literals, and no text can hang the front end.
+- [Needs are symbolic upper bounds, not a matrix of differences](needs-are-symbolic-bounds.md): how a need comes out exact to the millisecond, through buckets and recursion.
+- [A point enters the rules above it with the need that it has on its own](a-point-lends-its-own-need.md): why an upper negation may not wait for less than the one beneath it.
+- [One number orders a temporal cycle](levels-order-a-temporal-cycle.md): which recursion through negation is accepted, and in what order it is decided.
+
+## Planning
+- [Rewrites never change a need, and forgetting follows the need that is there](rewrites-never-change-a-need.md): an answer's label does not depend on the layout.
+- [Placing steps on shards](placing-steps-on-shards.md): where a candidate may be, so that it meets all its witnesses.
+- [Counts: ranks where an answer must stream, shares where a window closes](counting-by-rank-and-by-shares.md): exact counts, though private columns stay at home.
+- [A recursion sends its inputs once](a-recursion-sends-its-inputs-once.md): what recursion really sent, once it was counted.
+
+## The engine
+- [One index for sets, ranges and hot keys](one-index-for-sets-ranges-and-hot-keys.md): one structure to find repeats and ranges, at any skew.
+- [Waiting rows lie in runs](waiting-rows-lie-in-runs.md): the first engine was slower than Soufflé, from cache misses.
+- [Symbols that need no dictionary](symbols-that-need-no-dictionary.md): barcodes packed into 64 bits.
+- [A hot parcel made state reads quadratic](a-hot-parcel-made-state-reads-quadratic.md): a fault that counting steps found and the benchmark did not.
+- [`eval` closes its own streams](eval-closes-its-own-streams.md): how a run on files forgets as it goes.
+
+## Flows and tally nodes
+- [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
+- [Answers and their evidence are kept at every tally node](answers-and-evidence-at-every-node.md): why a subscriber can resume anywhere.
+
+## The depot
+- [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
+- [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
+- [Three witnesses to the time of day](three-witnesses-to-the-time-of-day.md): closing by a clock that may jump.
+- [Where a close spends its time](where-a-close-spends-its-time.md): no step was slow, and our guesses were wrong.
+- [A hub without a flag](a-hub-without-a-flag.md): a busy depot without the optimizing compiler.
+
+## The catalog and the server
+- [A voter rejoins at every start](a-voter-rejoins-at-every-start.md): Raft on disks that may forget.
+- [News is pushed, and proposals have a basis](news-is-pushed-and-proposals-have-a-basis.md): reaching 1,200 nodes, and refusing a stale change.
+- [The real host: one thread, and one way in](one-thread-and-one-way-in.md): real sockets and disks, with no second path of recovery.
+- [Connections between nodes](connections-between-nodes.md): bounded queues, and noticing a dead peer cheaply.
+- [What a depot process costs](what-a-depot-process-costs.md): the memory and CPU of a nearly idle JVM.
+
+## Testing
+- [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.
+- [Programs written from the reference](programs-written-from-the-reference.md): what random programs cannot show.
+- [What the simulator found](what-the-simulator-found.md): how it judges a run, and the bugs.
+- [Seeded bugs test the tests](seeded-bugs-test-the-tests.md): a check that cannot fail looks like a system without bugs.
+- [Chaos keeps a record, and judges it afterwards](chaos-keeps-a-record-and-judges-it-afterwards.md): holding real processes to each promise.
+
+## Measuring
+- [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
+- [The traffic generator remembers trailers, not parcels](traffic-remembers-trailers-not-parcels.md): full traffic from the first second, in little memory.
+- [The barrier and the flood are real](the-barrier-and-the-flood-are-real.md): the two designs that we avoid, built and run.
+
+[alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.
