@@ -1,11 +1,11 @@
 # A voter rejoins at every start
 
 **Problem.** Raft assumes that a disk keeps its promises. Ours may come back empty, or as an old copy, and
-a process cannot tell an old copy from a plain restart. The footprint study also saw MicroRaft stall in 100 of
+a process cannot tell an old copy from a plain restart. An earlier prototype also saw MicroRaft stall in 100 of
 100 runs when a follower came straight back with less than the leader believed it had.
 
 **Options** (only the last was built; the others are reasoned).
-1. *Rejoin as a new member*, as the design first said. Since no start can be trusted, every start would be
+1. *Rejoin as a new member*, as was first planned. Since no start can be trusted, every start would be
    a membership change. That needs a quorum of the old members, which two voters lack when one is new, and
    which nobody has after a restart of all.
 2. *A new Raft group for each set of incarnations.* Agreeing on the new group is a second consensus.

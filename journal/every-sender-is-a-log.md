@@ -2,7 +2,7 @@
 
 ## The problem
 Seal counts go wrong when a crash falls between sending and counting, or between counting and
-saving. The design asks that a node opens each flow by saying what it has (I4), but not what "has"
+saving. I4 asks that a node opens each flow by saying what it has, but does not say what "has"
 is measured in. There are three kinds of link (depot to twin, twin to twin, twin to answers), and
 each could have grown its own recovery.
 

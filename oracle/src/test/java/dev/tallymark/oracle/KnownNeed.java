@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * A random program that is put together from parts whose need LANGUAGE.md's table states. Its
+ * A random program that is put together from parts whose need is known beforehand. Its
  * output has every outer variable, so that a row determines its need.
  */
 final class KnownNeed {

@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Needs are not only safe, but exactly those of LANGUAGE.md's table. */
+/** Needs are not only safe, but exactly those that the language's rules give. */
 class KnownNeedsTest {
   private static final int CASES = 150;
 

@@ -1,6 +1,6 @@
 package dev.tallymark.oracle;
 
-/** A promise of LANGUAGE.md or of the engine's contract that a run broke. */
+/** A promise of docs/language.md or of the engine's contract that a run broke. */
 final class Violation extends RuntimeException {
   enum Promise {
     /** The final answers are the model. */

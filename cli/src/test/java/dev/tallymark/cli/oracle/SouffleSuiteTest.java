@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs Soufflé's {@code tests/evaluation} through {@code eval}; see {@code bin/souffle-suite}. A
- * case is skipped only if the compiler names a feature that LANGUAGE.md leaves out. Any other
+ * case is skipped only if the compiler names a feature that docs/language.md leaves out. Any other
  * refusal is a failure.
  */
 @EnabledIfSystemProperty(named = "souffle", matches = ".+")

@@ -10,7 +10,7 @@ import java.util.function.ToLongBiFunction;
 /**
  * Cases from a seed. All have the same schema and depots; clocks are a few milliseconds, and other
  * domains as small. Most of the programs are accepted. The others are refused for a reason that
- * LANGUAGE.md gives, such as an unbounded need or a private value that would leave.
+ * docs/language.md gives, such as an unbounded need or a private value that would leave.
  */
 public final class RandomCases {
   /** Every private value starts with this. */
