@@ -86,7 +86,7 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
         return Optional.of(new Test(written, written.operator(), written.right()));
       }
       if (written.right().equals(result) && !Variables.of(written.left()).contains(result)) {
-        return Optional.of(new Test(written, turned(written.operator()), written.left()));
+        return Optional.of(new Test(written, written.operator().turned(), written.left()));
       }
       return solved(written, result);
     }
@@ -105,7 +105,7 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
       return Optional.empty();
     }
     Term limit = Linear.of(result).minus(difference.times(factor)).toTerm();
-    Operator operator = factor > 0 ? written.operator() : turned(written.operator());
+    Operator operator = factor > 0 ? written.operator() : written.operator().turned();
     return Optional.of(new Test(written, operator, limit))
         .filter(_ -> !Variables.of(limit).contains(result));
   }
@@ -118,16 +118,6 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
             && test.limit() instanceof Term.Numeric limit
             && limit.bits() == 0;
     return nonZero ? new Test(test.written(), Operator.GREATER, test.limit()) : test;
-  }
-
-  private static Operator turned(Operator operator) {
-    return switch (operator) {
-      case LESS -> Operator.GREATER;
-      case LESS_OR_EQUAL -> Operator.GREATER_OR_EQUAL;
-      case GREATER -> Operator.LESS;
-      case GREATER_OR_EQUAL -> Operator.LESS_OR_EQUAL;
-      default -> operator;
-    };
   }
 
   private static boolean lasts(Literal.Fold fold, Test test) {

@@ -47,7 +47,7 @@ final class Limits {
     if (argument instanceof Variable column && isSigned(column) && !scope.knows(column)) {
       for (Comparison c : comparisons) {
         limit(column, c.left(), c.operator(), c.right()).ifPresent(found::add);
-        limit(column, c.right(), flip(c.operator()), c.left()).ifPresent(found::add);
+        limit(column, c.right(), c.operator().turned(), c.left()).ifPresent(found::add);
       }
     }
     return found;
@@ -114,15 +114,5 @@ final class Limits {
 
   private static boolean isSigned(Term term) {
     return term.type() == Type.NUMBER || term.type() == Type.TIME;
-  }
-
-  private static Operator flip(Operator operator) {
-    return switch (operator) {
-      case LESS -> Operator.GREATER;
-      case LESS_OR_EQUAL -> Operator.GREATER_OR_EQUAL;
-      case GREATER -> Operator.LESS;
-      case GREATER_OR_EQUAL -> Operator.LESS_OR_EQUAL;
-      default -> operator;
-    };
   }
 }

@@ -67,6 +67,17 @@ public sealed interface Literal {
     MATCH,
     NOT_MATCH,
     CONTAINS,
-    NOT_CONTAINS
+    NOT_CONTAINS;
+
+    /** For an equality or an order: the one that says the same with its sides swapped. */
+    public Operator turned() {
+      return switch (this) {
+        case LESS -> GREATER;
+        case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+        case GREATER -> LESS;
+        case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+        default -> this;
+      };
+    }
   }
 }
