@@ -115,11 +115,6 @@
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
       </dependency>
-      <dependency>
-        <groupId>com.code-intelligence</groupId>
-        <artifactId>jazzer-junit</artifactId>
-        <version>0.30.0</version>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -171,7 +166,7 @@
             <argLine>${test.jvm}</argLine>
             <systemPropertyVariables>
               <tallymark.home>${maven.multiModuleProjectDirectory}</tallymark.home>
-              <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+              <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             </systemPropertyVariables>
           </configuration>
         </plugin>

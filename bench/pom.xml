@@ -24,8 +24,24 @@
     </dependency>
     <dependency>
       <groupId>dev.tallymark</groupId>
-      <artifactId>tallymark-simulator</artifactId>
+      <artifactId>tallymark-depot</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-tally</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-fakes</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-oracle</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -13,8 +13,8 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * A random program that is put together from parts whose need is known beforehand. Its
- * output has every outer variable, so that a row determines its need.
+ * A random program that is put together from parts whose need is known beforehand. Its output has
+ * every outer variable, so that a row determines its need.
  */
 final class KnownNeed {
   /** The outer variables, which are also the output's columns. */
