@@ -25,6 +25,8 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Flows and tally nodes
 - [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
 - [Answers and their evidence are kept at every tally node](answers-and-evidence-at-every-node.md): why a subscriber can resume anywhere.
+- [A runaway is known by proportion](a-runaway-is-known-by-proportion.md): telling a runaway program from a busy one.
+- [What unshared programs cost](what-unshared-programs-cost.md): the figures that sharing has to beat.
 
 ## The depot
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.

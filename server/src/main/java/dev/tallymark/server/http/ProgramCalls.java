@@ -15,6 +15,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
@@ -139,43 +140,46 @@ final class ProgramCalls {
 
   void get(Exchange exchange) {
     Session<Tally> session = serving(exchange, supervisor);
-    find(
+    findWithUsage(
         session,
-        program ->
-            session.<Tally.Usage>await(
-                (machines, done) -> machines.role().usage(program, done),
-                usage -> {
-                  ObjectNode body = summary(session, program).put("source", program.source());
-                  body.put("quotas", program.quotas()).setAll(UsageJson.of(usage));
-                  examine(
-                      exchange,
-                      program.name(),
-                      program.source(),
-                      analysis -> exchange.reply(200, body.setAll(analysis)));
-                }));
+        (program, usage) -> {
+          ObjectNode body = summary(session, program).put("source", program.source());
+          body.put("quotas", program.quotas()).setAll(UsageJson.of(usage));
+          examine(
+              exchange,
+              program.name(),
+              program.source(),
+              analysis -> exchange.reply(200, body.setAll(analysis)));
+        });
   }
 
   /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
   void resume(Exchange exchange) {
     Optional<Integer> quotas = exchange.query("quotas").map(ProgramCalls::multiple);
     Session<Tally> session = serving(exchange, supervisor);
+    findWithUsage(
+        session,
+        (program, usage) -> {
+          var change = new Change.ResumeProgram(program.id(), quotas.orElse(program.quotas()));
+          ObjectNode body = summary(session, program);
+          if (usage.stops().isEmpty()
+              && !body.has("suspended")
+              && change.quotas() == program.quotas()) {
+            exchange.reply(200, body);
+          } else {
+            resume(session, change, body.without("suspended"));
+          }
+        });
+  }
+
+  private static void findWithUsage(
+      Session<Tally> session, BiConsumer<Deployment, Tally.Usage> then) {
     find(
         session,
         program ->
             session.<Tally.Usage>await(
                 (machines, done) -> machines.role().usage(program, done),
-                usage -> {
-                  var change =
-                      new Change.ResumeProgram(program.id(), quotas.orElse(program.quotas()));
-                  ObjectNode body = summary(session, program);
-                  if (usage.stops().isEmpty()
-                      && !body.has("suspended")
-                      && change.quotas() == program.quotas()) {
-                    exchange.reply(200, body);
-                  } else {
-                    resume(session, change, body.without("suspended"));
-                  }
-                }));
+                usage -> then.accept(program, usage)));
   }
 
   private static void resume(Session<Tally> session, Change.ResumeProgram change, ObjectNode body) {
