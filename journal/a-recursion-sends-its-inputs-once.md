@@ -1,6 +1,6 @@
 # A recursion sends its inputs once
 
-**Problem.** The design says that only a recursion's inputs and outputs cross the network. Nobody had counted.
+**Problem.** Only a recursion's inputs and outputs were meant to cross the network. Nobody had counted.
 `tallymark contrast traffic` runs the production nodes in the simulated world, counts the tuples in their
 messages, and runs a semi-naive evaluation with hashed joins on the same facts. The target is at most twice the
 inputs and outputs, for each twin.

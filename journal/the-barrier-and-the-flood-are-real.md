@@ -1,6 +1,6 @@
 # The barrier and the flood are real
 
-**Problem.** The design avoids a global barrier and hashed recursion. To show that this is worth it, both have to run.
+**Problem.** Tallymark avoids a global barrier and hashed recursion. To show that this is worth it, both have to run.
 
 **How.** A switch in the production nodes would be the closest comparison, but would leave a wrong design in the code that
 ships. A formula would only repeat my assumptions. So `bench/contrast` has both, in the simulator's world, beside the real
