@@ -121,6 +121,15 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void verify() {
+    try {
+      db.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
   public void close() {
     db.close();
     unsynced.close();

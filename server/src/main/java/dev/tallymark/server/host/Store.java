@@ -26,6 +26,9 @@ public interface Store extends AutoCloseable {
   /** Makes all that was written before durable. May run beside the other calls. */
   void sync();
 
+  /** Reads every block, to find damage that no other read meets. May run beside the other calls. */
+  void verify();
+
   @Override
   void close();
 }

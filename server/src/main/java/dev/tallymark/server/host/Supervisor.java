@@ -33,6 +33,9 @@ public final class Supervisor<R> {
 
   public record Running<R>(Life life, Machines<R> machines) {}
 
+  /** The longest that damage can lie unnoticed on the disk of a running node. */
+  private static final long SCRUB_MILLIS = TimeUnit.HOURS.toMillis(1);
+
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long LAST_RETRY_MILLIS = 5_000;
@@ -44,6 +47,7 @@ public final class Supervisor<R> {
   private final Store.Place place;
   private final Function<Host, Machines<R>> make;
   private final Consumer<Throwable> halt;
+  private final long scrubMillis;
   private final Executor diskThread;
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
@@ -58,6 +62,18 @@ public final class Supervisor<R> {
       Store.Place place,
       Function<Host, Machines<R>> make,
       Consumer<Throwable> halt) {
+    this(name, loop, sender, place, make, halt, SCRUB_MILLIS);
+  }
+
+  Supervisor(
+      String name,
+      Loop loop,
+      Sender sender,
+      Store.Place place,
+      Function<Host, Machines<R>> make,
+      Consumer<Throwable> halt,
+      long scrubMillis) {
+    this.scrubMillis = scrubMillis;
     this.name = name;
     this.loop = loop;
     this.sender = sender;
@@ -99,11 +115,31 @@ public final class Supervisor<R> {
             if (damaged) {
               place.setAside();
             }
-            Store store = place.open();
+            Store store = verified(place.open());
             loop.execute(() -> begin(store));
           } catch (Failure failure) {
             loop.execute(() -> retry(failure));
           }
+        });
+  }
+
+  /** Nothing reads a replica's old data until its partner's disk is lost, which is too late. */
+  private static Store verified(Store store) {
+    try {
+      store.verify();
+      return store;
+    } catch (Failure failure) {
+      store.close();
+      throw failure;
+    }
+  }
+
+  private void scrubLater(Store store, SideThread scrubber) {
+    scrubber.after(
+        scrubMillis / 2 + freshRandom().nextLong(scrubMillis / 2),
+        () -> {
+          store.verify();
+          scrubLater(store, scrubber);
         });
   }
 
@@ -114,6 +150,8 @@ public final class Supervisor<R> {
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
     Network network = mailbox;
+    sides.add(new SideThread("scrub", clock, network));
+    scrubLater(store, sides.getLast());
     Threads threads =
         purpose -> {
           sides.add(new SideThread(purpose, clock, network));

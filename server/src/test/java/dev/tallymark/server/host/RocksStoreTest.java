@@ -76,6 +76,9 @@ class RocksStoreTest {
       table.write(ByteBuffer.allocate(16), 100_000);
     }
     assertDamaged();
+    try (Store store = place().open()) {
+      assertThatThrownBy(store::verify).isInstanceOf(Disk.Failure.class);
+    }
     place().setAside();
     try (Store store = place().open()) {
       assertThat(keys(store, 9, 99)).isEmpty();

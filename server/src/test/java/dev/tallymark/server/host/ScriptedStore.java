@@ -16,6 +16,9 @@ public final class ScriptedStore implements Store, Store.Place {
   /** The next opens and syncs fail in these ways. */
   public final Queue<Failure.Kind> failures = new ConcurrentLinkedQueue<>();
 
+  /** Damage that only {@link #verify} finds. */
+  public volatile boolean rotten;
+
   @Override
   public Store open() {
     perhapsFail("open");
@@ -25,6 +28,7 @@ public final class ScriptedStore implements Store, Store.Place {
   @Override
   public void setAside() {
     calls.add("set aside");
+    rotten = false;
   }
 
   @Override
@@ -45,6 +49,13 @@ public final class ScriptedStore implements Store, Store.Place {
   @Override
   public void sync() {
     perhapsFail("sync");
+  }
+
+  @Override
+  public void verify() {
+    if (rotten) {
+      throw new Failure(Failure.Kind.CORRUPT, "a block that nothing reads");
+    }
   }
 
   @Override

@@ -94,6 +94,22 @@ class SupervisorTest {
   }
 
   @Test
+  void damageThatNothingReadsIsFoundBeforeTheNodeStarts() throws Exception {
+    store.rotten = true;
+    started();
+    assertThat(store.calls).containsExactly("open", "close", "set aside", "open");
+  }
+
+  @Test
+  void damageThatNothingReadsIsFoundWhileTheNodeRuns() throws Exception {
+    new Supervisor<>("n", loop, (_, _, _) -> {}, store, this::make, halts::add, 20).start();
+    until(() -> lives.size() == 1);
+    store.rotten = true;
+    until(() -> lives.size() == 2);
+    assertThat(store.calls).containsExactly("open", "close", "set aside", "open");
+  }
+
+  @Test
   void aMalformedMessageIsDroppedButABrokenInvariantHalts() throws Exception {
     Host host = started();
     deliver();
