@@ -69,6 +69,11 @@ public final class Outlink implements Link {
     }
   }
 
+  /** Whether the receiver seems to be down, paused or out of reach. */
+  public boolean isUnheard() {
+    return serving == null || serving.flow.isIgnored();
+  }
+
   @Override
   public void stop() {
     serving = null;

@@ -27,6 +27,7 @@ final class AnswerLog {
 
   private static final int BYTES_A_READ = 256 << 10;
   private static final int RECENT = 4096;
+  private static final int CHECKS = 2048;
 
   // The kinds of key.
   private static final int LENGTH = 0;
@@ -44,6 +45,8 @@ final class AnswerLog {
   private final LinkedHashSet<ByteBuffer> recent = new LinkedHashSet<>();
 
   private long length;
+  private long coveredSinceProgress;
+  private long progress = Time.NEVER;
   private boolean removed;
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
@@ -79,7 +82,7 @@ final class AnswerLog {
 
   /** The log has every answer with a derivation stamped up to this time. */
   long progress() {
-    return Arrays.stream(progressByShard).min().orElseThrow();
+    return progress;
   }
 
   boolean isRemoved() {
@@ -91,6 +94,9 @@ final class AnswerLog {
     var batch = new Batch();
     long before = length;
     for (Item.Derived answer : answers) {
+      if (isSurelyHeld(answer.tuple())) {
+        continue;
+      }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       byte[] identity = keyOf(BY_IDENTITY).natural(output).raw(answer.tuple().values()).toBytes();
       if (recent.add(ByteBuffer.wrap(identity)) && disk.get(identity) == null) {
@@ -111,11 +117,24 @@ final class AnswerLog {
     }
   }
 
+  /**
+   * A twin that catches up sends seconds of old answers at once, and looking each up would delay
+   * the live ones. Progress has promised that they are here; only the first few thousand after each
+   * step of it are held to that.
+   */
+  private boolean isSurelyHeld(Tuple answer) {
+    return progress() != Time.NEVER
+        && answer.stamp() <= progress()
+        && ++coveredSinceProgress > CHECKS;
+  }
+
   /** One twin speaks for its whole shard. */
   void progressed(int shard, long through) {
     long before = progress();
     progressByShard[shard] = Math.max(progressByShard[shard], through);
+    progress = Arrays.stream(progressByShard).min().orElseThrow();
     if (progress() > before) {
+      coveredSinceProgress = 0;
       wake();
     }
   }

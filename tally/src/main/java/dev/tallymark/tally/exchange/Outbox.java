@@ -93,6 +93,10 @@ public final class Outbox {
     return readers.values().stream().anyMatch(Reader::isBusy);
   }
 
+  public boolean isUnheardBy(String node) {
+    return links.get(node) instanceof Outlink link && link.isUnheard();
+  }
+
   public long length() {
     packer.flush();
     return length;

@@ -48,6 +48,9 @@ final class Checkpoints {
   /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
   private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
 
+  private static final long CATCH_UP_MILLIS = CHECKPOINT_MILLIS;
+  private static final long LONGEST_DELAY_MILLIS = 6 * CHECKPOINT_MILLIS;
+
   // Depots close on the second, so this part of each second is when a pause costs least.
   private static final long QUIET_FROM_MILLIS = 300;
   private static final long QUIET_UNTIL_MILLIS = 700;
@@ -61,6 +64,8 @@ final class Checkpoints {
   private @Nullable Saving saving;
   private long spentMillis;
   private boolean unsaved;
+  private long dueAt;
+  private long putOffUntil = Long.MIN_VALUE;
 
   Checkpoints(
       Host host, int shard, Evaluations evaluations, Places places, BooleanSupplier isFirstTwin) {
@@ -90,11 +95,20 @@ final class Checkpoints {
     unsaved = true;
   }
 
+  /** The other twin is away, and cannot cover for this one until it has come back and caught up. */
+  void putOff() {
+    putOffUntil = Math.min(now() + CATCH_UP_MILLIS, dueAt + LONGEST_DELAY_MILLIS);
+  }
+
   void stop() {
     step.stop();
   }
 
   private void step() {
+    if (now() < putOffUntil) {
+      step.within(Math.min(1_000, CHECKPOINT_MILLIS));
+      return;
+    }
     if (saving == null && unsaved) {
       saving = begin();
     }
@@ -168,7 +182,8 @@ final class Checkpoints {
             * Long.highestOneBit(
                 Math.max(1, 2 * CHECKPOINT_REST * spentMillis / CHECKPOINT_MILLIS));
     long phase = QUIET_FROM_MILLIS + (isFirstTwin.getAsBoolean() ? 0 : CHECKPOINT_MILLIS / 2);
-    step.within(period - Math.floorMod(host.clock().wallMillis() - phase, period));
+    dueAt = now() + period - Math.floorMod(host.clock().wallMillis() - phase, period);
+    step.by(dueAt);
   }
 
   private long now() {

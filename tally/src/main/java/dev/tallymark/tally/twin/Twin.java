@@ -332,6 +332,9 @@ public final class Twin {
   }
 
   private void beat() {
+    if (fleet.shards().get(shard).stream().anyMatch(toAnswers::isUnheardBy)) {
+      checkpoints.putOff();
+    }
     outboxes().forEach(Outbox::repeat);
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
