@@ -165,6 +165,24 @@ class SpareTest {
     assertThat(rig.listed(Rig.DEPOT).epoch()).isEqualTo(1);
   }
 
+  /** The simulator found this one: each of the three waited for the next. */
+  @Test
+  void aSpareDoesNotKeepItselfForAnOwnerThatHasForgottenIt() {
+    var rig = Rig.manual(1);
+    rig.append(rig.a, scan("P1", 5));
+    rig.world.run(1500);
+    var network = rig.world.network();
+    network.cut(List.of(rig.a.name()), List.of(rig.b.name()));
+    network.cutOneWay(List.of(rig.spare().name()), List.of(rig.a.name()));
+    network.cutOneWay(List.of(rig.b.name()), List.of(rig.spare().name()));
+    rig.world.run(1700); // both are recruiting, and the spare has said yes to the owner, unheard
+    rig.a.crash();
+    rig.a.start();
+    network.heal();
+    assertThat(rig.serving().append(rig.a, scan("P2", 6))).isEqualTo(acked(1));
+    assertThat(rig.audit(rig.a, Scans.SCAN).orElseThrow()).hasSize(2);
+  }
+
   @Test
   void aMemberWithAFullDiskIsReplaced() {
     var rig = Rig.manual(1);

@@ -189,6 +189,7 @@ public final class Member {
       }
       // Two survivors that took a spare from each other in turn would never finish.
       if (!from.equals(owner()) && adoptingFrom(owner())) {
+        follow.probe(); // the owner may have left this session, and be waiting for the sender
         return;
       }
     }
