@@ -1,0 +1,71 @@
+package dev.tallymark.catalog;
+
+import static dev.tallymark.catalog.Cluster.add;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Catalog.Outcome;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voters that have lost every disk hear of a copy, and cannot fetch it. */
+class SurveyTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theyWaitForItHoweverLongItTakes(int tallies) {
+    var cluster = new Cluster(1, tallies, 3);
+    cluster.commit(add("a"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    Runnable mend = wipeAndLoseNews(cluster);
+    assertThat(cluster.propose(cluster.tallies.getFirst(), add("b"))).isEqualTo(Outcome.UNKNOWN);
+    mend.run();
+    cluster.world.run(3_000);
+    cluster.commit(add("b"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void ifItsOnlyHolderIsGoneARestartGoesOnFromTheNextBest(int tallies) {
+    var cluster = new Cluster(2, tallies, 3);
+    cluster.commit(add("a"));
+    assertThat(cluster.agreesWithin(200)).isTrue();
+    Machine<Catalog> holder = cluster.depots.getLast();
+    List<String> others =
+        cluster.depots.stream().filter(node -> node != holder).map(Machine::name).toList();
+    Runnable mendOthers = cluster.world.network().isolate(others);
+    assertThat(cluster.propose(holder, add("lost"))).isEqualTo(Outcome.CHANGED);
+    Runnable mendNews = wipeAndLoseNews(cluster);
+    holder.crash();
+    mendOthers.run();
+    mendNews.run();
+    cluster.world.run(60_000);
+    assertThat(cluster.propose(cluster.tallies.getFirst(), add("b"))).isEqualTo(Outcome.UNKNOWN);
+    cluster.tallies.forEach(Machine::crash);
+    cluster.tallies.forEach(Machine::start);
+    cluster.world.run(3_000);
+    cluster.commit(add("b"));
+    assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b");
+    assertThat(cluster.newest().version()).isGreaterThan(Ledger.LEAP);
+  }
+
+  /** Lets a minute pass, and gives back what ends the loss. */
+  private static Runnable wipeAndLoseNews(Cluster cluster) {
+    Runnable mend =
+        cluster
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.topic() == Topic.CATALOG
+                        && Message.decode(message.body()) instanceof Message.News);
+    cluster.tallies.forEach(Machine::wipe);
+    cluster.tallies.forEach(Machine::start);
+    cluster.world.run(60_000);
+    return mend;
+  }
+}
