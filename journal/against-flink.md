@@ -7,7 +7,7 @@ prints one table. `bin/versus-flink flink --help` runs Flink's side alone, with 
 
 `bin/versus-flink` at commit d185982, on a machine of 32 AMD EPYC cores that ran nothing else. 100 depots at 11,112
 facts/s; the peak is 20 depots at about 290,000. A cell has every run, oldest first. Every answer was right on both sides
-(147,259 and 94,289 checked). Time ran out before Flink's second run at the peak, and the faults had one run each.
+(147,259 and 94,289 checked). Flink's second run at the peak was not made, and the faults had one run each.
 
 | | Tallymark | Flink | ahead |
 |-|-|-|-|
