@@ -57,7 +57,7 @@ final class Judge {
   /** A later close makes new ticks, even for a depot that had closed for ever. */
   private long idleHorizon;
 
-  private boolean maySuspend;
+  private long maySuspendFrom = Long.MAX_VALUE;
   private long suspensions;
 
   Judge(Cluster cluster, Workload workload, Deployment program) {
@@ -72,11 +72,13 @@ final class Judge {
     return program;
   }
 
-  void expectSuspension() {
-    maySuspend = true;
+  /** Its quotas are taken no sooner than that, and are back before the fleet is idle. */
+  void expectSuspensionIn(long millis) {
+    maySuspendFrom = cluster.world().now() + millis;
   }
 
   void suspended(String reason) {
+    boolean maySuspend = cluster.world().now() >= maySuspendFrom && idleSince.isEmpty();
     Violation.check(maySuspend, "no ordinary program is suspended", reason, program);
     suspensions++;
   }

@@ -157,9 +157,10 @@ public final class Simulation {
   /** With no quotas at all it is suspended wherever it first does some work. */
   private void suspendAndResume(Judge judge) {
     String name = judge.program().name();
-    judge.expectSuspension();
+    long delay = dice.upToOneOf(100, shape.millis() / 2);
+    judge.expectSuspensionIn(delay);
     operator.after(
-        dice.upToOneOf(100, shape.millis() / 2),
+        delay,
         new Change.ResumeProgram(judge.program().id(), 0),
         starved -> {
           tell("took the quotas of " + name);
