@@ -80,6 +80,8 @@ public final class Bench {
       if (recovering.isPresent()) {
         recovery = Optional.of(recovering.get().get());
       }
+      // A large fleet takes longer to ask than to drain, and a closed client never replies.
+      last.get();
       threads.forEach(Http::close);
     }
     return run.report(
