@@ -25,8 +25,12 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Flows and tally nodes
 - [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
 - [Answers and their evidence are kept at every tally node](answers-and-evidence-at-every-node.md): why a subscriber can resume anywhere.
+- [A slow lane is a place in the log](slow-lanes-are-places-in-the-log.md): slowing one program without slowing the others.
+- [A twin must not stop its node, nor its twin](a-twin-must-not-stop-its-node.md): threads and checkpoints, and a wrong guess about the tail.
+- [Compressing what leaves a depot](compressing-what-leaves-a-depot.md): 3.4 times fewer bytes, and a check that nearly went blind.
 - [A runaway is known by proportion](a-runaway-is-known-by-proportion.md): telling a runaway program from a busy one.
 - [What unshared programs cost](what-unshared-programs-cost.md): the figures that sharing has to beat.
+- [What sharing between programs will need](what-sharing-will-need.md): a design set aside before it was built.
 
 ## The depot
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.

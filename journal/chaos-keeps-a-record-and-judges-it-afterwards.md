@@ -52,3 +52,22 @@ After a storm it was 0.5 s, and after two faults at once 5.1 s.
 - **Recovery is paid for in bytes.** Depots sent 1.5 to 1.8 kB for each fact in seeds 3 and 4, with some 60 backfills and 30 faults at tally nodes in each. Which of the two costs more was not measured.
 - **An audit does not show a replica's disk**, because any node passes it to the owner. Emptying the other disk is what tests it.
 - Two process tests first failed on their own guard against empty comparisons: four depots include no idle one, so one machine gives no `cut_off` either. They now use six.
+
+## On separate machines
+Twelve depots with spares on four machines, and two shards on four more, with `chaos --no-faults` as the client at 1,000 facts/s. The faults came
+from outside. Power cuts dropped what was not synced, on one machine or on all of a role at once.
+
+| | `--seed 7 --seconds 1920` | `--seed 8 --seconds 1300` |
+| --- | --- | --- |
+| code | df57953 or its equal | 6bd702b or its equal |
+| machines destroyed, and replaced empty | 5, two tally machines of them together | 2 |
+| other faults | power cuts, pauses, partitions (one-way too), clocks an hour off, lossy links with slow disks | power cuts, pauses, partitions (one-way too) |
+| acknowledged facts | 1,886,439 | 1,241,511 |
+| programs added, removed | 64, 50 | 62, 48 |
+| answers | 1,725,274 | 829,352 |
+| resumed connections | 1,653 | 1,147 |
+| seal lookups | 608,295 | 364,940 |
+| longest stall of the main job | 34.6 s | 19.0 s |
+| lost, wrong, early or stuck | nothing | nothing |
+
+The first run's longest stall came when those two were gone, which had been founded as the twins of one shard.

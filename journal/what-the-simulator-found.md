@@ -64,4 +64,34 @@ All are `bin/tallymark simulate`, on a machine that was busy with other work. A 
 The last covered 104 hours of virtual time and 115 million messages, with 51,626 crashes, 148,549 power cuts, 111,822 faults
 during recovery, 43,972 empty and 8,712 old disks, 7,467 corrupt blocks, 29,662 writes to a full disk, 12,214 pauses and 14,711 clock jumps.
 In it 4,341 pairs changed, 1,776 twins moved, 5,228 depots joined, and the catalog was salvaged 2,399 times.
-The campaign of 100,000 seeds is still to be run.
+
+### 102,000 seeds
+At 6bd702b, on twelve machines: `--seeds 8500` from each of 1380000, 1390000 and so on to 1490000, and 48 more seeds with `--depots 1000`.
+**Four failed**, none of them among the 48. Three were the two bugs above (1457918; 1447085 and 1485133), each too rare
+for the 33,000 seeds before to meet.
+
+The fourth, 1396512, is **the oracle's mistake, and still fails**. Its program has a variable that is a witness of a `max`, and also of a `min`
+nested in a `count`. We make it satisfy both; the naive evaluator takes it from the first alone. Soufflé, given the smallest
+such program, agrees with us, and that program is now in `values.cases`.
+
+After the two fixes the same 102,000 were run again, and only that seed failed.
+
+| fault that fired | 102,000 seeds | 48 seeds of 1,000 depots |
+| --- | ---: | ---: |
+| crash | 779,432 | 12,383 |
+| power cut | 2,180,328 | 74,009 |
+| write lost in one | 1,897,658 | 17,875 |
+| fault during recovery | 1,622,667 | 37,667 |
+| empty disk | 629,601 | 230 |
+| old disk | 128,050 | 19 |
+| corrupt block | 103,798 | 24 |
+| write to a full disk | 447,776 | 41 |
+| pause | 182,393 | 35 |
+| clock jump | 222,148 | 39 |
+| message cut off | 77,194,507 | 4,389,674 |
+| dropped | 21,797,177 | 1,265,398 |
+| duplicated | 57,280,986 | 5,310,388 |
+| reordered | 57,284,983 | 5,310,268 |
+| corrupted | 3,421,092 | 196,278 |
+
+That is 65 days of virtual time, in which 63,267 pairs changed, 26,974 twins were replaced and 76,099 depots joined.
