@@ -74,7 +74,9 @@ The fourth, 1396512, is **the oracle's mistake, and still fails**. Its program h
 nested in a `count`. We make it satisfy both; the naive evaluator takes it from the first alone. Soufflé, given the smallest
 such program, agrees with us, and that program is now in `values.cases`.
 
-After the two fixes the same 102,000 were run again, and only that seed failed.
+After the two fixes 93,500 of them were run again, the four among them, and only that seed failed. The 8,500 from 1470000 were the last to finish the first time.
+The second time they had not finished after seven minutes, where the others had, nor in three shorter tries on 32 cores. So they have no second
+verdict. Some seed there may be very slow; we have not found it.
 
 | fault that fired | 102,000 seeds | 48 seeds of 1,000 depots |
 | --- | ---: | ---: |
