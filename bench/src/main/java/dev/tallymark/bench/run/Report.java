@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,11 +24,21 @@ public record Report(
     Map<String, Wait> byNeed,
     Cost depotNodes,
     Cost tallyNodes,
+    SortedMap<String, SortedMap<Long, Long>> worstMsBySecond,
     Optional<Recovery> recovery) {
 
   Report with(Optional<Recovery> afterOutage) {
     return new Report(
-        settings, tallies, shards, ingest, programs, byNeed, depotNodes, tallyNodes, afterOutage);
+        settings,
+        tallies,
+        shards,
+        ingest,
+        programs,
+        byNeed,
+        depotNodes,
+        tallyNodes,
+        worstMsBySecond,
+        afterOutage);
   }
 
   public record Spread(long count, double p50Ms, double p99Ms, double maxMs) {

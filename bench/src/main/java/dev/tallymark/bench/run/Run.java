@@ -47,6 +47,7 @@ public record Run(
     long floor = pauses.allAwake(members, timetable.reachable(depot, due));
     if (timetable.measures(due) && !timetable.hasOutage(depot)) {
       totals.ack().add(Timetable.now() - due);
+      totals.timeline().add("ack", due, Timetable.now() - due);
       totals.ackFromFloor().add(Timetable.now() - floor);
     }
     totals.measured().add(timetable.measures(due) ? facts.size() : 0);
@@ -62,6 +63,7 @@ public record Run(
     if (timetable.measures(timetable.second(close))) {
       long took = Timetable.now() - timetable.second(close);
       totals.close().add(took);
+      totals.timeline().add("close", timetable.second(close), took);
       totals.slowestCloses().merge(close, took, Math::max);
     }
   }
@@ -85,8 +87,10 @@ public record Run(
     try (var judge = new Judge(ledger, timetable.through(timetable.lastClose()))) {
       for (Workload workload : workloads) {
         String kind = requireNonNull(coordination.get(workload.name()));
-        var waits = new Waits(timetable, pauses, cluster);
-        Waits ofKind = byNeed.computeIfAbsent(kind, _ -> new Waits(timetable, pauses, cluster));
+        var waits = new Waits(timetable, pauses, cluster, totals.timeline());
+        Waits ofKind =
+            byNeed.computeIfAbsent(
+                kind, _ -> new Waits(timetable, pauses, cluster, totals.timeline()));
         Report.Verdict verdict =
             judge.check(
                 workload,
@@ -121,6 +125,7 @@ public record Run(
         summaries,
         depotNodes,
         tallyNodes,
+        totals.timeline().summary(),
         Optional.empty());
   }
 

@@ -14,7 +14,8 @@ public record Totals(
     LongAdder measured,
     LongAdder refused,
     LongAdder retries,
-    LongAdder open) {
+    LongAdder open,
+    Timeline timeline) {
   public Totals() {
     this(
         new Latency(),
@@ -25,6 +26,7 @@ public record Totals(
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),
-        new LongAdder());
+        new LongAdder(),
+        new Timeline());
   }
 }

@@ -17,6 +17,7 @@ final class Waits {
 
   private final Timetable timetable;
   private final Pauses pauses;
+  private final Timeline timeline;
   private final SortedMap<String, List<Cluster.Node>> sites;
   private final Map<Floor, Long> floors = new HashMap<>();
   private final Map<String, Boolean> needsOutage = new HashMap<>();
@@ -25,7 +26,8 @@ final class Waits {
   private final Latency pastFloor = new Latency();
   private long early;
 
-  Waits(Timetable timetable, Pauses pauses, Cluster cluster) {
+  Waits(Timetable timetable, Pauses pauses, Cluster cluster, Timeline timeline) {
+    this.timeline = timeline;
     this.timetable = timetable;
     this.pauses = pauses;
     sites = cluster.sites();
@@ -49,6 +51,7 @@ final class Waits {
               || needsOutage.computeIfAbsent(
                   answer.depots(), depots -> named(depots).anyMatch(timetable::hasOutage));
       all.add(arrival - due);
+      timeline.add(answer.need().isPresent() ? "sealed" : "streamed", due, arrival - due);
       (hindered ? pastFloor : unpaused).add(arrival - floor);
     }
   }
