@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-seal</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
       <artifactId>tallymark-language</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -35,7 +35,16 @@ final class SentTuples implements Consumer<Envelope> {
     Route route = Route.read(in);
     if (Forward.read(in) instanceof Forward.Data data) {
       byte[] items = route.from() == Route.DEPOT ? Squeeze.unpack(data.body()) : data.body();
-      long tuples = Item.readAll(items).stream().filter(Item.Derived.class::isInstance).count();
+      long tuples =
+          Item.readAll(items).stream()
+              .mapToLong(
+                  item ->
+                      switch (item) {
+                        case Item.Derived _ -> 1;
+                        case Item.Shared shared -> shared.tuples().size();
+                        default -> 0;
+                      })
+              .sum();
       boolean from = route.from() == Route.DEPOT || firstTwins.contains(message.from());
       boolean to =
           route.to() == Route.ANSWERS

@@ -4,6 +4,9 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.share.Extract;
+import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
@@ -20,7 +23,8 @@ import java.util.stream.IntStream;
  *
  * @param onEveryShard for each stage after the depots', the sends whose tuples every shard derives
  */
-public record Planned(Deployment program, Plan plan, Genesis genesis, List<BitSet> onEveryShard) {
+public record Planned(
+    Deployment program, Plan plan, Genesis genesis, List<BitSet> onEveryShard, Outline outline) {
 
   private static final int RECENT_KEPT = 8;
 
@@ -49,11 +53,20 @@ public record Planned(Deployment program, Plan plan, Genesis genesis, List<BitSe
         Compiler.compile(genesis.schema(), new Source(program.name(), program.source()), layout)
             .orElseThrow();
     return new Planned(
-        program, plan, genesis, plan.stages().stream().map(EveryShard::derives).toList());
+        program,
+        plan,
+        genesis,
+        plan.stages().stream().map(EveryShard::derives).toList(),
+        FindExtracts.in(plan));
   }
 
   public long id() {
     return program.id();
+  }
+
+  /** The sends of the depots' stage that may arrive as {@code Item.Shared}. */
+  public List<Extract> extracts() {
+    return outline.extracts();
   }
 
   public Engine.Setup setup(int stage) {

@@ -14,6 +14,12 @@ public sealed interface Item {
   record Derived(long program, int stage, int send, Tuple tuple) implements Item {}
 
   /**
+   * Tuples of an extract, from a depot, for every program of the flow's order that has it. Each is
+   * stamped with its fact's clock, and is not for a program whose {@code since} is later.
+   */
+  record Shared(long extract, List<Tuple> tuples) implements Item {}
+
+  /**
    * A close that a later answer in the same log relies on.
    *
    * @param joined the depots whose news that depot's log carries, all before the close included
@@ -29,7 +35,9 @@ public sealed interface Item {
   default void write(Out out) {
     switch (this) {
       case Derived(long program, int stage, int send, Tuple tuple) ->
-          tuple.write(out.natural(stage + 2).natural(program).natural(send));
+          tuple.write(out.natural(stage + 3).natural(program).natural(send));
+      case Shared(long extract, List<Tuple> tuples) ->
+          out.natural(2).fixed(extract).list(tuples, Tuple::write);
       case Gap(long version) -> out.natural(1).natural(version);
       case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
         mark.write(out.natural(0).text(depot).natural(stream));
@@ -46,7 +54,8 @@ public sealed interface Item {
           switch (kind) {
             case 0 -> new Evidence(in.text(), in.index(), Mark.read(in), in.list(In::text));
             case 1 -> new Gap(in.natural());
-            default -> new Derived(in.natural(), kind - 2, in.index(), Tuple.read(in));
+            case 2 -> new Shared(in.fixed(), in.list(Tuple::read));
+            default -> new Derived(in.natural(), kind - 3, in.index(), Tuple.read(in));
           });
     }
     return items;

@@ -59,9 +59,15 @@ public final class LinkText {
   }
 
   private static String describe(Item item) {
-    return item instanceof Item.Derived derived
-        ? "program " + derived.program() + " " + Values.decode(derived.tuple().values())
-        : item.toString();
+    return switch (item) {
+      case Item.Derived derived ->
+          "program " + derived.program() + " " + Values.decode(derived.tuple().values());
+      case Item.Shared(long extract, var tuples) ->
+          "extract %x %s"
+              .formatted(
+                  extract, tuples.stream().map(tuple -> Values.decode(tuple.values())).toList());
+      default -> item.toString();
+    };
   }
 
   private static String printable(byte[] bytes) {

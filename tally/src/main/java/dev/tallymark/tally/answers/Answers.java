@@ -186,7 +186,7 @@ public final class Answers {
       for (Item item : items) {
         switch (item) {
           case Item.Evidence close -> evidence.add(close, closes);
-          case Item.Gap _ -> {}
+          case Item.Gap _, Item.Shared _ -> {}
           case Item.Derived answer ->
               answers.computeIfAbsent(answer.program(), _ -> new ArrayList<>()).add(answer);
         }

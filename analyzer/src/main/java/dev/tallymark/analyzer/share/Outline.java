@@ -1,0 +1,30 @@
+package dev.tallymark.analyzer.share;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.Optional;
+
+/** All that a depot has to know of a plan, so that it need not compile the program. */
+public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
+  /**
+   * What is left of the depots' stage without its extracts. It keeps state.
+   *
+   * @param sends for each send of the form, its position in the plan's stage
+   */
+  public record Remainder(List<Integer> sends, Form form) {}
+
+  public void write(Out out) {
+    out.list(extracts, (extract, o) -> extract.form().write(o.natural(extract.send())));
+    out.flag(remainder.isPresent());
+    remainder.ifPresent(left -> left.form.write(out.list(left.sends, (n, o) -> o.natural(n))));
+  }
+
+  public static Outline read(In in) {
+    return new Outline(
+        in.list(_ -> new Extract(in.index(), Form.read(in))),
+        in.flag()
+            ? Optional.of(new Remainder(in.list(In::index), Form.read(in)))
+            : Optional.empty());
+  }
+}
