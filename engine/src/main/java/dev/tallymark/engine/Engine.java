@@ -56,6 +56,15 @@ public interface Engine {
   /** The last cut given for which everything that follows from it has been sent. */
   Optional<Cut> finished();
 
+  /**
+   * At rest: whether it would tick, decide or forget anything under this cut. If not, it has as
+   * good as finished the cut, and need not be given it. Ask again after each fact or tuple.
+   */
+  boolean awaits(Cut cut);
+
+  /** At rest: a bound on {@link #awaits}, which holds until it is next given something. */
+  Due due();
+
   /** Who holds the pending candidates back, as seen from a cut. */
   List<Holdup> holdups(Cut cut);
 

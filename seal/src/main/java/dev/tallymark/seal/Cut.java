@@ -26,25 +26,33 @@ public final class Cut {
   private final long[] slowest;
   private final long[] furthest;
   private final long horizon;
+  private final long ticksKnown;
 
   /** {@code horizon} is the greatest finite close that any depot has ever made. */
   public Cut(Roster roster, int streams, long horizon, Closes closes) {
     this.roster = roster;
     this.horizon = horizon;
-    through = new long[streams][roster.size()];
+    through = new long[streams][];
     slowest = new long[streams];
     furthest = new long[streams];
+    long[] row = new long[roster.size()];
+    boolean allClosed = true;
     for (int stream = 0; stream < streams; stream++) {
       long least = Time.FOR_EVER;
       long most = Time.NEVER;
       for (int depot = 0; depot < roster.size(); depot++) {
-        through[stream][depot] = closes.through(stream, depot);
-        least = Math.min(least, through[stream][depot]);
-        most = Math.max(most, through[stream][depot]);
+        row[depot] = closes.through(stream, depot);
+        least = Math.min(least, row[depot]);
+        most = Math.max(most, row[depot]);
       }
+      // Depots mostly close all their streams together, and an idle engine keeps its last cut.
+      boolean asBefore = stream > 0 && Arrays.equals(row, through[stream - 1]);
+      through[stream] = asBefore ? through[stream - 1] : row.clone();
+      allClosed &= least == Time.FOR_EVER;
       slowest[stream] = least;
       furthest[stream] = most;
     }
+    ticksKnown = allClosed ? Time.FOR_EVER : horizon;
   }
 
   /** Every depot has closed every stream through one time. */
@@ -80,7 +88,7 @@ public final class Cut {
 
   /** No tick up to this time is still to come. */
   public long ticksKnownThrough() {
-    return Arrays.stream(slowest).allMatch(time -> time == Time.FOR_EVER) ? Time.FOR_EVER : horizon;
+    return ticksKnown;
   }
 
   /** How far every depot has closed the stream. */
@@ -134,7 +142,8 @@ public final class Cut {
     Roster both = roster.and(other.roster);
     for (int stream = 0; stream < streams(); stream++) {
       // Mostly every depot is past all those of the other cut, or none has closed the stream.
-      if (slowest[stream] >= other.furthest[stream]) {
+      if (slowest[stream] >= other.furthest[stream]
+          || (isAsBefore(stream) && other.isAsBefore(stream))) {
         continue;
       }
       for (int depot = 0; depot < both.size(); depot++) {
@@ -160,6 +169,10 @@ public final class Cut {
         (s, d) -> Math.min(left.through[s][d], right.through[s][d]));
   }
 
+  private boolean isAsBefore(int stream) {
+    return stream > 0 && through[stream] == through[stream - 1];
+  }
+
   private Cut on(Roster wider) {
     return wider.equals(roster)
         ? this
@@ -175,12 +188,12 @@ public final class Cut {
 
   /** The whole cut, roster and all. */
   public void write(Out out) {
-    out.list(roster.names(), (name, o) -> o.text(name));
+    roster.write(out);
     writeCloses(out);
   }
 
   public static Cut read(In in) {
-    return readCloses(new Roster(in.list(In::text)), in);
+    return readCloses(Roster.read(in), in);
   }
 
   /** For a reader that has the roster: each stream as a base time with exceptions (I6). */
@@ -188,10 +201,8 @@ public final class Cut {
     out.signed(horizon).natural(streams());
     for (int stream = 0; stream < streams(); stream++) {
       long[] closes = through[stream];
-      // Depots mostly close all their streams together.
-      boolean asBefore = stream > 0 && Arrays.equals(closes, through[stream - 1]);
-      out.flag(asBefore);
-      if (asBefore) {
+      out.flag(isAsBefore(stream));
+      if (isAsBefore(stream)) {
         continue;
       }
       long base = majority(closes);

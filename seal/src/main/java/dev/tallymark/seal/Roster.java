@@ -1,20 +1,27 @@
 package dev.tallymark.seal;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The depots that a cut knows of, sorted by name. Never empty. */
 public final class Roster {
+  /** Thousands of saved engines name the same depots, and must not each get a copy of them. */
+  private static volatile @Nullable Roster lastRead;
+
+  private final byte[] encoded;
   private final List<String> names;
   private final Map<String, Integer> positions = new HashMap<>();
 
   public Roster(Collection<String> names) {
     Invariant.check(!names.isEmpty(), "a roster has a depot");
     this.names = List.copyOf(new TreeSet<>(names));
+    encoded = new Out().list(this.names, (name, out) -> out.text(name)).toBytes();
     for (String name : this.names) {
       positions.put(name, positions.size());
     }
@@ -39,9 +46,24 @@ public final class Roster {
         : new Roster(Stream.concat(names.stream(), other.names.stream()).toList());
   }
 
+  void write(Out out) {
+    out.bytes(encoded);
+  }
+
+  static Roster read(In in) {
+    byte[] encoded = in.bytes();
+    Roster roster = lastRead;
+    if (roster == null || !Arrays.equals(roster.encoded, encoded)) {
+      roster = new Roster(new In(encoded).list(In::text));
+      lastRead = roster;
+    }
+    return roster;
+  }
+
   @Override
   public boolean equals(Object other) {
-    return this == other || (other instanceof Roster roster && names.equals(roster.names));
+    return this == other
+        || (other instanceof Roster roster && Arrays.equals(encoded, roster.encoded));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tallymark.engine.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Machine;
@@ -312,6 +313,42 @@ public final class StageEngine implements Engine {
   @Override
   public Optional<Cut> finished() {
     return Optional.ofNullable(finished);
+  }
+
+  @Override
+  public boolean awaits(Cut cut) {
+    if (stateless) {
+      return false;
+    }
+    if (cuts.deciding == null) {
+      return true;
+    }
+    for (Ticker ticker : tickers) {
+      if (ticker.isDue(cut.horizon())) {
+        return true;
+      }
+    }
+    for (Holder holder : circuit.holders) {
+      if (holder.waiting() instanceof Waiting waiting && waiting.awaits(cut)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public Due due() {
+    var due = new Due(streams.length);
+    if (!stateless && cuts.deciding == null) {
+      due.awaitTicks(Time.NEVER);
+    }
+    tickers.forEach(ticker -> due.awaitTicks(ticker.next()));
+    for (Holder holder : circuit.holders) {
+      if (holder.waiting() instanceof Waiting waiting) {
+        waiting.addTo(due);
+      }
+    }
+    return due;
   }
 
   @Override

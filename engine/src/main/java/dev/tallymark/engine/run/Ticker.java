@@ -21,13 +21,17 @@ final class Ticker {
 
   /** Adds the next tick, if it is due. */
   boolean tick(long horizon) {
-    if (next > horizon || next == Time.FOR_EVER || horizon == Time.NEVER) {
+    if (!isDue(horizon)) {
       return false;
     }
     tuple[0] = next;
     table.add(tuple, next, Need.NOTHING);
     next = after(next, period);
     return true;
+  }
+
+  boolean isDue(long horizon) {
+    return next <= horizon && next != Time.FOR_EVER && horizon != Time.NEVER;
   }
 
   long next() {

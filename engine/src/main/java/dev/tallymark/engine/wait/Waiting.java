@@ -1,6 +1,7 @@
 package dev.tallymark.engine.wait;
 
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
@@ -122,6 +123,26 @@ public final class Waiting {
       }
     }
     return true;
+  }
+
+  /** Whether {@link #wake} would take any row from its gate. */
+  public boolean awaits(Cut cut) {
+    for (Gate gate : gates.busy()) {
+      if (gate.heap.size() > 0 && gate.heap.earliest() <= gates.through(gate, cut)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void addTo(Due due) {
+    for (Gate gate : gates.busy()) {
+      if (gate.heap.size() > 0 && gate.stream == Gate.TICKS) {
+        due.awaitTicks(gate.heap.earliest());
+      } else if (gate.heap.size() > 0) {
+        due.awaitClose(gate.stream, gate.depots, gate.heap.earliest());
+      }
+    }
   }
 
   /** Lines up a row whose waits are met, by a turn of the caller's choice. */

@@ -1,0 +1,70 @@
+package dev.tallymark.engine;
+
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/**
+ * The earliest times that an engine at rest waits for. A cut that reaches none of them would make
+ * it do nothing, so whoever holds the engine may keep that cut from it, and call it finished.
+ *
+ * <p>There is one time for each <i>dial</i>, a number that can be read off a cut: how far ticks are
+ * known, and for each stream how far every depot has closed it, and how far any has. So its size
+ * does not depend on the depots, and many engines can be sorted by it.
+ */
+public final class Due {
+  private static final int TICKS = 0;
+
+  private final long[] times;
+  // No time can stand for "nothing", since a need may be for ever.
+  private final boolean[] set;
+
+  public Due(int streams) {
+    times = new long[dials(streams)];
+    set = new boolean[times.length];
+  }
+
+  public static int dials(int streams) {
+    return 1 + 2 * streams;
+  }
+
+  public static long reading(Cut cut, int dial) {
+    if (dial == TICKS) {
+      return cut.ticksKnownThrough();
+    }
+    return dial % 2 == 1 ? cut.through(dial / 2) : cut.furthest(dial / 2 - 1);
+  }
+
+  public void awaitTicks(long time) {
+    await(TICKS, time);
+  }
+
+  public void awaitClose(int stream, Depots depots, long time) {
+    await(depots instanceof Depots.All ? 1 + 2 * stream : 2 + 2 * stream, time);
+  }
+
+  public OptionalLong at(int dial) {
+    return set[dial] ? OptionalLong.of(times[dial]) : OptionalLong.empty();
+  }
+
+  /** The earliest close of the stream, by whichever depot, that could matter. */
+  public OptionalLong close(int stream) {
+    return LongStream.concat(at(1 + 2 * stream).stream(), at(2 + 2 * stream).stream()).min();
+  }
+
+  /** If not, the cut would do nothing. Where depots are named, {@link Engine#awaits} knows more. */
+  public boolean isReachedBy(Cut cut) {
+    for (int dial = 0; dial < times.length; dial++) {
+      if (set[dial] && reading(cut, dial) >= times[dial]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void await(int dial, long time) {
+    times[dial] = set[dial] ? Math.min(times[dial], time) : time;
+    set[dial] = true;
+  }
+}
