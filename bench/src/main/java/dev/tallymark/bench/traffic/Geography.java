@@ -49,6 +49,11 @@ public final class Geography {
     return depots.subList(active, depots.size());
   }
 
+  /** The routes that trailers drive, the busiest first. */
+  public List<String> routes() {
+    return IntStream.range(0, 2 * active).mapToObj(i -> numbered("r", i)).toList();
+  }
+
   public String regionOf(String depot) {
     int position = Integer.parseInt(depot.substring(1));
     int regions = (int) Math.round(Math.sqrt(active));

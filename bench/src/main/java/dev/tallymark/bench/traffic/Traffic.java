@@ -63,6 +63,20 @@ public final class Traffic {
     return geography;
   }
 
+  /**
+   * The first parcel, or with {@code TR} the trailer, of the journey that starts at about a time.
+   */
+  public String barcode(String prefix, long time) {
+    long number = (long) ((time - profile.start() + Journey.LONGEST) / interval);
+    return labels.barcode(
+        prefix, plan(number, dice.at(number), false, time), prefix.equals("TR") ? 0 : 1);
+  }
+
+  /** One of the people who sign for parcels. */
+  public String signer(long which) {
+    return labels.signer(dice.at(which));
+  }
+
   /** The upload that {@link #next} will give. */
   public Upload peek() {
     while (next == null) {

@@ -1,5 +1,7 @@
 package dev.tallymark.cli.bench;
 
+import dev.tallymark.bench.programs.Program;
+import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.run.Bench;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.bench.run.Incident;
@@ -124,6 +126,15 @@ public final class BenchCommand implements Callable<Integer> {
           "Only carries out --pauses, on this machine's nodes of --cluster, for --seconds.")
   private boolean onlyPauses;
 
+  @Option(names = "--analysts", description = "How many analysts' programs run beside --programs.")
+  private int analysts;
+
+  @Option(
+      names = "--write-programs",
+      paramLabel = "DIR",
+      description = "Only writes the programs of these --analysts, --seed and --depots.")
+  private @Nullable Path written;
+
   @Override
   public Integer call() throws Exception {
     Settings settings;
@@ -135,6 +146,13 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (statics != null) {
       writeStatics(statics, settings);
+      return ExitCode.OK;
+    }
+    if (written != null) {
+      Files.createDirectories(written);
+      for (Program program : new Programs(settings.profile()).take(analysts)) {
+        Files.writeString(written.resolve(program.name() + ".dl"), program.source());
+      }
       return ExitCode.OK;
     }
     if (onlyPauses && existing != null) {

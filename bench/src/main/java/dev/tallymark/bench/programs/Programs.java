@@ -1,0 +1,65 @@
+package dev.tallymark.bench.programs;
+
+import dev.tallymark.bench.traffic.Profile;
+import dev.tallymark.bench.traffic.Traffic;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The programs that Northgate's analysts write about some traffic, one after another. Equal
+ * profiles give equal programs, and no two ask the same question.
+ *
+ * <p>Shapes are dealt by the golden ratio, not drawn, so that the first 30 have each family in
+ * about the share that the first 3,000 have.
+ */
+public final class Programs {
+  private static final double GOLDEN = (Math.sqrt(5) - 1) / 2;
+  private static final int DRAWS = 100;
+
+  private record Question(String shape, Map<String, String> constants) {}
+
+  private final List<Shape> deck =
+      Shape.all().stream()
+          .flatMap(shape -> Collections.nCopies(shape.weight(), shape).stream())
+          .toList();
+  private final Set<Question> asked = new HashSet<>();
+  private final Constants constants;
+  private final RandomGenerator random;
+  private double position;
+
+  public Programs(Profile profile) {
+    constants = new Constants(new Traffic(profile));
+    random = new SplittableRandom(profile.seed());
+    position = random.nextDouble();
+  }
+
+  public List<Program> take(int count) {
+    return Stream.generate(this::next).limit(count).toList();
+  }
+
+  public Program next() {
+    while (true) {
+      position = (position + GOLDEN) % 1;
+      Shape shape = deck.get((int) (position * deck.size()));
+      // In a small fleet, a shape can run out of questions.
+      for (int draw = 0; draw < DRAWS; draw++) {
+        Map<String, String> values = constants.draw(shape, random);
+        if (asked.add(new Question(shape.name(), values))) {
+          return new Program(
+              String.format(Locale.ROOT, "a%04d_%s", asked.size() - 1, shape.name()),
+              shape,
+              values,
+              Handwriting.rewrite(Constants.inDatalog(shape.source(), values), random),
+              Constants.inSql(shape.query(), values));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tallymark.bench.programs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A question that analysts ask, with blanks for its constants, written by hand twice: in Datalog
+ * and in SQL.
+ *
+ * <p>In a {@code .shapes} file, {@code == NAME WEIGHT} starts the Datalog and {@code --} the SQL. A
+ * blank is {@code ${depot}} and the like (see {@link Constants}), {@code ${quiet:24h|12h}} with the
+ * favourite first, or {@code ${least:10..50}}. The query gives the answer's columns and then {@code
+ * need}, or for a monotone program {@code sent}, when the last fact that it follows from was due.
+ *
+ * @param weight how many of about a thousand programs have this shape
+ */
+public record Shape(String name, Family family, int weight, String source, String query) {
+  /** Each has a file of shapes. */
+  public enum Family {
+    STREAMING,
+    RECURSIVE,
+    STREAMING_FLEET,
+    SEALED_FLEET,
+    SEALED;
+
+    public boolean isMonotone() {
+      return this != SEALED && this != SEALED_FLEET;
+    }
+
+    public boolean isFleetWide() {
+      return this == STREAMING_FLEET || this == SEALED_FLEET;
+    }
+  }
+
+  private static final Pattern FORM =
+      Pattern.compile(
+          "^== (\\w+) (\\d+)\n(.*?)^--\n(.*?)(?=^== |\\z)", Pattern.DOTALL | Pattern.MULTILINE);
+
+  /** Family by family. */
+  public static List<Shape> all() {
+    return Stream.of(Family.values()).flatMap(Shape::of).toList();
+  }
+
+  private static Stream<Shape> of(Family family) {
+    String file = family.name().toLowerCase(Locale.ROOT).replace('_', '-') + ".shapes";
+    try (InputStream in = requireNonNull(Shape.class.getResourceAsStream(file))) {
+      return FORM.matcher(new String(in.readAllBytes(), UTF_8))
+          .results()
+          .map(
+              found ->
+                  new Shape(
+                      found.group(1),
+                      family,
+                      Integer.parseInt(found.group(2)),
+                      found.group(3),
+                      found.group(4)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Analysts' programs, made from a seed. */
+package dev.tallymark.bench.programs;

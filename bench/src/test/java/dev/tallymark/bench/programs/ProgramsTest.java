@@ -1,0 +1,63 @@
+package dev.tallymark.bench.programs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.bench.traffic.Profile;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class ProgramsTest {
+  private static List<Program> programs(long seed, int depots, int count) {
+    return new Programs(Profile.of(seed, depots, 11_112)).take(count);
+  }
+
+  @Test
+  void everyShapeIsAcceptedInAnyHandwriting() throws IOException {
+    Path file = Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl");
+    Schema schema = Language.schema(new Source("schema.dl", Files.readString(file))).orElseThrow();
+    List<Program> programs = programs(1, 600, 400);
+    assertThat(programs.stream().map(Program::shape)).containsAll(Shape.all());
+    for (Program program : programs) {
+      var source = new Source(program.name(), program.source());
+      assertThatCode(() -> Compiler.compile(schema, source, new Layout.Fleet(2)).orElseThrow())
+          .as(program.source())
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void noTwoAskTheSameQuestionEvenInASmallFleet() {
+    assertThat(programs(2, 6, 3_000).stream().map(Program::query)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSeedGivesTheSamePrograms() {
+    assertThat(programs(3, 600, 100))
+        .isEqualTo(programs(3, 600, 100))
+        .isNotEqualTo(programs(4, 600, 100));
+  }
+
+  @Test
+  void theFirstThirtyHaveEachFamilyInItsShare() {
+    for (int seed = 0; seed < 10; seed++) {
+      List<Program> all = programs(seed, 600, 3_000);
+      assertThat(all.stream().filter(one -> !one.shape().family().isMonotone()).count())
+          .isBetween(950L, 1_050L);
+      for (Shape.Family family : Shape.Family.values()) {
+        Predicate<Program> in = one -> one.shape().family() == family;
+        double share = all.stream().filter(in).count() / 100.0;
+        assertThat(Math.abs(all.stream().limit(30).filter(in).count() - share)).isLessThan(2);
+      }
+    }
+  }
+}
