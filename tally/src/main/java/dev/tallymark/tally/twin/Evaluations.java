@@ -15,6 +15,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Finished;
+import dev.tallymark.tally.share.Sharing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -47,6 +48,7 @@ final class Evaluations {
   /** Those that may have something to do. A turn visits no others. */
   private final Set<Long> awake = new TreeSet<>();
 
+  private final Sharing sharing = new Sharing();
   private final Kennel kennel;
   private final Clock clock;
   private final Runnable again;
@@ -119,13 +121,20 @@ final class Evaluations {
       return false;
     }
     for (Item item : items) {
-      if (item instanceof Item.Derived derived
-          && running.get(derived.program()) instanceof Evaluation evaluation) {
-        evaluation.take(derived);
-        awake.add(derived.program());
+      if (item instanceof Item.Derived derived) {
+        take(derived);
+      } else if (item instanceof Item.Shared shared) {
+        sharing.take(shared, this::take);
       }
     }
     return true;
+  }
+
+  private void take(Item.Derived derived) {
+    if (running.get(derived.program()) instanceof Evaluation evaluation) {
+      evaluation.take(derived);
+      awake.add(derived.program());
+    }
   }
 
   void sealed(int shard, List<Finished> stages) {
@@ -258,7 +267,9 @@ final class Evaluations {
   private void start(Deployment program, Iterator<InputStream> saved) throws IOException {
     long id = program.id();
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
-    running.put(id, new Evaluation(plans.apply(program), leash, outlet, saved));
+    Planned planned = plans.apply(program);
+    running.put(id, new Evaluation(planned, leash, outlet, saved));
+    sharing.add(planned);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));
   }
@@ -272,6 +283,7 @@ final class Evaluations {
 
   private void drop(long program) {
     requireNonNull(running.remove(program)).leash().release();
+    sharing.remove(program);
     awake.remove(program);
     changed = true;
   }
