@@ -2,6 +2,7 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
@@ -28,6 +29,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char PROGRAM = 'p';
   private static final char TOKEN = 't';
   private static final String SHARDS = "h";
+  private static final String RETENTION = "k";
 
   static Delta whole(Fleet genesis, Fleet fleet) {
     return new Delta(WHOLE, fleet.version(), differences(genesis, fleet));
@@ -45,13 +47,15 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
 
   Fleet over(Fleet base) {
     byte[] shards = items.get(SHARDS);
+    byte[] retention = items.get(RETENTION);
     return new Fleet(
         to,
         patch(base.sites(), SITE, Forms::readSite),
         base.tallies(),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
         patch(base.programs(), PROGRAM, Deployment::read),
-        patch(base.tokens(), TOKEN, Forms::readGrant));
+        patch(base.tokens(), TOKEN, Forms::readGrant),
+        retention == null ? base.retention() : Retention.read(new In(retention)));
   }
 
   static boolean removesFoundingProgram(Fleet genesis, String item) {
@@ -75,7 +79,15 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   @Override
   public String toString() {
     Fleet shown =
-        over(new Fleet(0, new TreeMap<>(), List.of(), List.of(), new TreeMap<>(), new TreeMap<>()));
+        over(
+            new Fleet(
+                0,
+                new TreeMap<>(),
+                List.of(),
+                List.of(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                Retention.FOR_EVER));
     List<String> removed =
         items.entrySet().stream()
             .filter(item -> item.getValue().length == 0)
@@ -99,6 +111,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     compare(before.tokens(), after.tokens(), TOKEN, Forms::writeGrant, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
+    }
+    if (!before.retention().equals(after.retention())) {
+      items.put(RETENTION, Forms.bytes(after.retention(), Retention::write));
     }
     return items;
   }

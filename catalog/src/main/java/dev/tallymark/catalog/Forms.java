@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -77,6 +78,9 @@ final class Forms {
               .text(c.depot())
               .list(c.nodes(), (node, o) -> o.text(node))
               .text(c.tokenHash());
+      case Change.Retain c ->
+          out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
+      case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
       case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
       case Change.ReplaceTwin c ->
           out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
@@ -93,6 +97,8 @@ final class Forms {
       case 5 -> new Change.Admit(in.text(), in.signed());
       case 6 -> new Change.ReplaceTwin((int) in.signed(), in.text(), in.text());
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
+      case 20 -> new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()));
+      case 21 -> new Change.Expire(in.signed(), in.natural());
       default -> throw new In.Malformed("not a change");
     };
   }

@@ -53,7 +53,8 @@ final class Ledger {
               found.tallies(),
               found.shards(),
               found.programs(),
-              found.tokens());
+              found.tokens(),
+              found.retention());
     }
   }
 
@@ -76,7 +77,8 @@ final class Ledger {
             before.programs().values().stream()
                 .filter(program -> program.origin() == id)
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
-        case Change.ReplaceTwin _ -> Proposal.subject(change).ifPresent(this::undone);
+        case Change.ReplaceTwin _, Change.Retain _ ->
+            Proposal.subject(change).ifPresent(this::undone);
         default -> {}
       }
     }

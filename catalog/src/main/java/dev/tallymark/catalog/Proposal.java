@@ -16,7 +16,9 @@ record Proposal(long id, long basis, Change change) {
     return switch (change) {
       case Change.AddProgram add -> Optional.of(programSubject(add.name()));
       case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
+      case Change.Retain _ -> Optional.of("retention");
       case Change.RemoveProgram _,
+          Change.Expire _,
           Change.ResumeProgram _,
           Change.CreateLog _,
           Change.ChangePair _,

@@ -3,6 +3,7 @@ package dev.tallymark.fakes;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class SmallFleet {
                         .distinct()
                         .toList())
             .toList();
-    return new Fleet(0, sites, names, twins, new TreeMap<>(), new TreeMap<>());
+    return new Fleet(0, sites, names, twins, new TreeMap<>(), new TreeMap<>(), Retention.FOR_EVER);
   }
 
   public static String depot(int number) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.FleetConfig;
@@ -78,6 +79,18 @@ final class FleetOptions {
       description = "How far behind the wall clock depots close (default: 5s).")
   private @Nullable String allowance;
 
+  @Option(
+      names = "--retain",
+      paramLabel = "TIME",
+      description = "How long facts are kept once closed, in event time (default: for ever).")
+  private @Nullable String retain;
+
+  @Option(
+      names = "--retain-answers",
+      paramLabel = "TIME",
+      description = "How long answers and their evidence are kept (default: as facts are).")
+  private @Nullable String retainAnswers;
+
   @Mixin private QuotaOptions quotas = new QuotaOptions();
 
   Blueprint blueprint(boolean proxy, List<String> hosts, List<String> tallyHosts) {
@@ -85,6 +98,9 @@ final class FleetOptions {
       throw new BadConfig("A new fleet needs --schema FILE and --depots N.");
     }
     int tallyCount = Objects.requireNonNullElse(tallies, DEFAULT_TALLIES);
+    if (retention().factsMillis().isPresent() && tallyCount < 2) {
+      throw new BadConfig("--retain needs two tally nodes, to hold the effects of expired facts.");
+    }
     return new Blueprint(
         depots,
         Objects.requireNonNullElse(spares, 0),
@@ -117,7 +133,7 @@ final class FleetOptions {
     FleetDir.write(dir.schemaFile(), contentOf(schema));
     quotas.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
-    FleetConfig config = blueprint.place(tokens, nextPort);
+    FleetConfig config = blueprint.place(tokens, nextPort).with(retention());
     FleetDir.writeJson(dir.tokensFile(), tokens);
     FleetDir.writeJson(dir.fleetFile(), config);
   }
@@ -139,6 +155,10 @@ final class FleetOptions {
         dir,
         "--schema",
         schema == null || Arrays.equals(contentOf(schema), contentOf(dir.schemaFile())));
+    if ((retain != null || retainAnswers != null) && !retention().equals(config.retention())) {
+      throw new BadConfig(
+          "This fleet was founded with another retention. Leave that option out to start it, and change it with PUT /v1/retention.");
+    }
     if (statics != null) {
       for (Path kept : Folders.list(dir.statics())) {
         agree(
@@ -164,12 +184,26 @@ final class FleetOptions {
   }
 
   private long allowanceMillis() {
-    if (allowance == null) {
-      return DEFAULT_ALLOWANCE_MILLIS;
+    return allowance == null ? DEFAULT_ALLOWANCE_MILLIS : millis("--allowance", allowance);
+  }
+
+  private Retention retention() {
+    OptionalLong facts = retain == null ? OptionalLong.empty() : span("--retain", retain);
+    return Retention.FOR_EVER.keeping(
+        facts, retainAnswers == null ? facts : span("--retain-answers", retainAnswers));
+  }
+
+  private static OptionalLong span(String option, String time) {
+    if (millis(option, time) == 0) {
+      throw new BadConfig(option + " takes a time above zero. Leave it out to keep all for ever.");
     }
-    Matcher parts = DURATION.matcher(allowance);
+    return OptionalLong.of(millis(option, time));
+  }
+
+  private static long millis(String option, String time) {
+    Matcher parts = DURATION.matcher(time);
     if (!parts.matches()) {
-      throw new BadConfig("--allowance takes a time such as 500ms, 30s or 5m.");
+      throw new BadConfig(option + " takes a time such as 500ms, 30s, 5m or 7d.");
     }
     TimeUnit unit =
         switch (Objects.requireNonNullElse(parts.group(2), "ms")) {

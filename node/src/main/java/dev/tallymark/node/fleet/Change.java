@@ -1,19 +1,23 @@
 package dev.tallymark.node.fleet;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A request to change the catalog. Each is safe to make twice. */
 public sealed interface Change {
   /**
-   * Refused if the name holds another program, or the catalog is full. Without {@code exactSince},
-   * any since is the same.
+   * Refused if the name holds another program, the catalog is full, or facts since then may have
+   * expired. Without {@code exactSince}, any since is the same.
    */
   record AddProgram(String name, String source, long since, boolean exactSince) implements Change {}
 
   /** {@code id} is its origin, so that a resumption meanwhile does not save it. */
   record RemoveProgram(long id) implements Change {}
 
-  /** Evaluates it afresh under a new id. Nothing happens if it no longer has this one. */
+  /**
+   * Evaluates it afresh under a new id. Nothing happens if it no longer has this one. Refused if
+   * its facts may have expired.
+   */
   record ResumeProgram(long id, int quotas) implements Change {}
 
   /** Refused if the depot has had another log. */
@@ -32,4 +36,10 @@ public sealed interface Change {
 
   /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
   record ReplaceTwin(int shard, String lost, String replacement) implements Change {}
+
+  /** Empty means for ever. Refused for facts unless every shard has two twins. */
+  record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
+
+  /** Lets depots drop facts up to a time. Refused unless facts are still kept for so long. */
+  record Expire(long through, long factsMillis) implements Change {}
 }

@@ -22,7 +22,12 @@ public record Fleet(
     List<String> tallies,
     List<List<String>> shards,
     SortedMap<String, Deployment> programs,
-    SortedMap<String, Grant> tokens) {
+    SortedMap<String, Grant> tokens,
+    Retention retention) {
+  public Fleet with(long newVersion, Retention kept) {
+    return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept);
+  }
+
   /** Tests whether the program with an id is gone, rather than running or not yet heard of. */
   public LongPredicate removed() {
     return gone(Deployment::id);

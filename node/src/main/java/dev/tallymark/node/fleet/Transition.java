@@ -23,6 +23,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
+      case Change.Retain retain -> retain(fleet, retain);
+      case Change.Expire expire -> expire(fleet, expire);
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReplaceTwin replace -> replaceTwin(fleet, replace);
     };
@@ -34,6 +36,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(
           fleet,
           held.source().equals(add.source()) && (!add.exactSince() || held.since() == add.since()));
+    }
+    if (!fleet.retention().hasAllSince(add.since())) {
+      return unchanged(fleet, false);
     }
     long used = fleet.programs().values().stream().mapToLong(p -> p.source().length()).sum();
     if (used + add.source().length() > MAX_SOURCE_CHARS) {
@@ -53,6 +58,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume) {
     for (Deployment held : fleet.programs().values()) {
       if (held.id() == resume.id()) {
+        if (!fleet.retention().hasAllSince(held.since())) {
+          return unchanged(fleet, false);
+        }
         var program =
             new Deployment(
                 fleet.version() + 1,
@@ -191,7 +199,29 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.tallies(),
             List.copyOf(shards),
             fleet.programs(),
-            fleet.tokens()));
+            fleet.tokens(),
+            fleet.retention()));
+  }
+
+  private static Transition retain(Fleet fleet, Change.Retain retain) {
+    if (retain.factsMillis().isPresent()
+        && fleet.shards().stream().anyMatch(twins -> twins.size() < 2)) {
+      return unchanged(fleet, false);
+    }
+    Retention next = fleet.retention().keeping(retain.factsMillis(), retain.answersMillis());
+    return next.equals(fleet.retention())
+        ? unchanged(fleet, true)
+        : changed(fleet.with(fleet.version() + 1, next));
+  }
+
+  private static Transition expire(Fleet fleet, Change.Expire expire) {
+    Retention held = fleet.retention();
+    boolean already = expire.through() <= held.expiredThrough();
+    if (already || !held.factsMillis().equals(OptionalLong.of(expire.factsMillis()))) {
+      return unchanged(fleet, already);
+    }
+    var next = new Retention(held.factsMillis(), held.answersMillis(), expire.through());
+    return changed(fleet.with(fleet.version() + 1, next));
   }
 
   private static Transition withPrograms(Fleet fleet, SortedMap<String, Deployment> programs) {
@@ -202,7 +232,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.tallies(),
             fleet.shards(),
             programs,
-            fleet.tokens()));
+            fleet.tokens(),
+            fleet.retention()));
   }
 
   private static Transition withSite(Fleet fleet, Site site, SortedMap<String, Grant> tokens) {
@@ -213,7 +244,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.tallies(),
             fleet.shards(),
             fleet.programs(),
-            tokens));
+            tokens,
+            fleet.retention()));
   }
 
   private static Transition changed(Fleet next) {

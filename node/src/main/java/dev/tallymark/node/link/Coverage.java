@@ -22,6 +22,12 @@ public record Coverage(Reach usual, SortedMap<Long, Reach> exceptions) {
     return exceptions.getOrDefault(program, usual);
   }
 
+  /** The position of the one that is furthest behind, of so many programs. */
+  public long least(int programs) {
+    long least = programs == 0 || exceptions.size() < programs ? usual.position() : Long.MAX_VALUE;
+    return exceptions.values().stream().mapToLong(Reach::position).reduce(least, Math::min);
+  }
+
   /** Whether none of so many programs has gone back. It looks only at the exceptions. */
   public boolean follows(Coverage earlier, int programs) {
     List<Long> unusual =

@@ -19,6 +19,14 @@ public final class Inlink implements Link {
 
     /** The nodes that might speak for the sender, the likeliest first. */
     List<String> speakers();
+
+    /** What the state on its disk has, for a sender that wants to let go of its log (I8). */
+    default byte[] saved() {
+      return new byte[0];
+    }
+
+    /** The sender no longer has what these readers lack. It is asked again, and says so again. */
+    default void expired(List<Long> readers) {}
   }
 
   private static final long FIRST_RETRY_MILLIS = 100;
@@ -58,6 +66,13 @@ public final class Inlink implements Link {
     heardAt = host.clock().steadyMillis();
     switch (message) {
       case Forward.Hello hello -> greeted(from, hello.rank());
+      case Forward.Inquiry(long question) ->
+          say(from, new Reply.Durable(question, receiver.saved()));
+      case Forward.Expired(long half, List<Long> readers) -> {
+        if (flow == null && half == opening.receiverHalf()) {
+          receiver.expired(readers);
+        }
+      }
       case Forward.InFlow inFlow -> receive(from, inFlow);
     }
   }

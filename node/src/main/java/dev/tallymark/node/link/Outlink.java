@@ -8,6 +8,7 @@ import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,11 @@ public final class Outlink implements Link {
     Optional<Cursor> open(byte[] have);
 
     long rank();
+
+    /** The readers of an opening for which the log no longer reaches back far enough. */
+    default List<Long> expired(byte[] have) {
+      return List.of();
+    }
   }
 
   private record Serving(Outflow flow, Cursor cursor) {}
@@ -41,6 +47,8 @@ public final class Outlink implements Link {
   private @Nullable Serving serving;
   private long helloMillis = FIRST_HELLO_MILLIS;
   private long spokeAt;
+  private long question;
+  private byte[] saved = new byte[0];
 
   public Outlink(Host host, String receiver, Route route, Sender sender) {
     this.host = host;
@@ -54,6 +62,8 @@ public final class Outlink implements Link {
   public void receive(Reply reply) {
     switch (reply) {
       case Reply.Open open -> open(open);
+      case Reply.Durable durable ->
+          saved = durable.question() == question ? durable.saved() : saved;
       case Reply.Ack ack when serving != null && serving.flow.name().equals(ack.flow()) ->
           serving.flow.receive(ack, now());
       case Reply.Ack ack -> say(new Forward.Gone(ack.flow()));
@@ -66,6 +76,28 @@ public final class Outlink implements Link {
     if (serving != null) {
       serving.cursor.fill(serving.flow, now());
       alarm.by(serving.flow.due());
+    }
+  }
+
+  /** Asks the receiver what it has saved, and forgets its last answer. */
+  public void inquire() {
+    saved = new byte[0];
+    question = host.random().nextLong();
+    say(new Forward.Inquiry(question));
+  }
+
+  /** The answer to the last inquiry. Empty until it comes. */
+  public byte[] saved() {
+    return saved;
+  }
+
+  /** Ends the flow, so that the receiver opens another. */
+  public void restart() {
+    if (serving != null) {
+      say(new Forward.Gone(serving.flow.name()));
+      serving = null;
+      helloMillis = FIRST_HELLO_MILLIS;
+      alarm.within(helloMillis);
     }
   }
 
@@ -82,6 +114,11 @@ public final class Outlink implements Link {
 
   private void open(Reply.Open open) {
     if (serving != null && serving.flow.name().receiverHalf() == open.receiverHalf()) {
+      return;
+    }
+    List<Long> expired = sender.expired(open.have());
+    if (!expired.isEmpty()) {
+      say(new Forward.Expired(open.receiverHalf(), expired));
       return;
     }
     var name = new FlowName(open.receiverHalf(), host.random().nextLong());

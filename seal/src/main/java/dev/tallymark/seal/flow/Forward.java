@@ -2,6 +2,7 @@ package dev.tallymark.seal.flow;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 
 /** What a sender says. Each statement stays true, so any of them may be repeated or overtaken. */
 public sealed interface Forward {
@@ -29,8 +30,17 @@ public sealed interface Forward {
   /** "I can serve you." Of two nodes that say so for one sender, the higher rank is the newer. */
   record Hello(long rank) implements Forward {}
 
+  /** "What have you saved for good?" The answer repeats the fresh {@code question}. */
+  record Inquiry(long question) implements Forward {}
+
+  /** Refuses an opening: "for these readers, what comes after what you have has expired." */
+  record Expired(long receiverHalf, List<Long> readers) implements Forward {}
+
   default void write(Out out) {
     switch (this) {
+      case Inquiry(long question) -> out.octet(5).fixed(question);
+      case Expired(long half, List<Long> readers) ->
+          out.octet(6).fixed(half).list(readers, (reader, o) -> o.natural(reader));
       case Data(var flow, long number, byte[] body) -> {
         flow.write(out.octet(0));
         out.natural(number).bytes(body);
@@ -55,6 +65,8 @@ public sealed interface Forward {
       case 2 -> new Probe(FlowName.read(in), in.natural());
       case 3 -> new Gone(FlowName.read(in));
       case 4 -> new Hello(in.natural());
+      case 5 -> new Inquiry(in.fixed());
+      case 6 -> new Expired(in.fixed(), in.list(In::natural));
       default -> throw new In.Malformed("not a sender's message");
     };
   }

@@ -21,8 +21,12 @@ public sealed interface Reply {
       FlowName flow, long held, long serial, List<Long> missing, boolean credit, byte[] terms)
       implements Reply {}
 
+  /** "This much is on my disk, and I will not ask for it again unless I lose that." */
+  record Durable(long question, byte[] saved) implements Reply {}
+
   default void write(Out out) {
     switch (this) {
+      case Durable(long question, byte[] saved) -> out.octet(2).fixed(question).bytes(saved);
       case Open(long half, byte[] have) -> out.octet(0).fixed(half).bytes(have);
       case Ack(var flow, long held, long serial, var missing, boolean credit, byte[] terms) -> {
         flow.write(out.octet(1));
@@ -46,6 +50,7 @@ public sealed interface Reply {
               in.list(In::natural),
               in.flag(),
               in.bytes());
+      case 2 -> new Durable(in.fixed(), in.bytes());
       default -> throw new In.Malformed("not a receiver's message");
     };
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.config;
 
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Transport;
 import java.util.ArrayList;
@@ -84,7 +85,8 @@ public record Blueprint(
             ? Optional.of(
                 Endpoint.on(Address.LOOPBACK, Transport.PROXY, Optional.empty(), nextPort))
             : Optional.empty(),
-        nodes);
+        nodes,
+        Retention.FOR_EVER);
   }
 
   /** The node at a place in the ring, and the next on another host, or failing that the next. */

@@ -2,6 +2,7 @@ package dev.tallymark.server.config;
 
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  * @param closeAllowanceMillis empty with a manual clock
  * @param tokenHashes of the founding tokens
  * @param nodes a depot's are in the order owner, replica, spares
+ * @param retention as it was at the founding; the catalog has what it is now
  */
 public record FleetConfig(
     String secret,
@@ -27,7 +29,8 @@ public record FleetConfig(
     Tokens tokenHashes,
     List<List<String>> shards,
     Optional<Endpoint> proxy,
-    List<Endpoint> nodes) {
+    List<Endpoint> nodes,
+    Retention retention) {
 
   /** The proxy, if there is one, and then the nodes. */
   public List<Endpoint> processes() {
@@ -59,7 +62,12 @@ public record FleetConfig(
   /** With the nodes of a depot that joins. That leaves {@link #founding} as it was. */
   public FleetConfig with(List<Endpoint> joining) {
     var all = Stream.concat(nodes.stream(), joining.stream()).toList();
-    return new FleetConfig(secret, closeAllowanceMillis, tokenHashes, shards, proxy, all);
+    return new FleetConfig(
+        secret, closeAllowanceMillis, tokenHashes, shards, proxy, all, retention);
+  }
+
+  public FleetConfig with(Retention kept) {
+    return new FleetConfig(secret, closeAllowanceMillis, tokenHashes, shards, proxy, nodes, kept);
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */
@@ -76,7 +84,7 @@ public record FleetConfig(
     grants.put(tokenHashes.admin(), new Grant.Admin());
     grants.put(tokenHashes.analyst(), new Grant.Analyst());
     tokenHashes.depots().forEach((depot, hash) -> grants.put(hash, new Grant.Depot(depot)));
-    return new Fleet(0, sites, tallies(), shards, new TreeMap<>(), grants);
+    return new Fleet(0, sites, tallies(), shards, new TreeMap<>(), grants, retention);
   }
 
   private static Site foundingSite(String depot, List<String> names) {

@@ -71,6 +71,9 @@ public final class Api {
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
+    var retention = new RetentionCalls(supervisor, bodies);
+    routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));
+    routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
     routes.add("GET", "/v1/depots", gate.forAnalysts(roster::list));
     routes.add("PUT", "/v1/depots/:name", gate.forAdmin(roster::add));
 

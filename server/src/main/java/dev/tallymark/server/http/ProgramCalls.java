@@ -104,6 +104,7 @@ final class ProgramCalls {
           }
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
+            RetentionCalls.requireFactsSince(session, change.since(), "Give a later `since`.");
             throw new Problem(
                 409,
                 "The catalog is full: all programs together may have "
@@ -167,7 +168,7 @@ final class ProgramCalls {
               && change.quotas() == program.quotas()) {
             exchange.reply(200, body);
           } else {
-            resume(session, change, body.without("suspended"));
+            resume(session, program, change, body.without("suspended"));
           }
         });
   }
@@ -182,12 +183,19 @@ final class ProgramCalls {
                 usage -> then.accept(program, usage)));
   }
 
-  private static void resume(Session<Tally> session, Change.ResumeProgram change, ObjectNode body) {
+  private static void resume(
+      Session<Tally> session, Deployment program, Change.ResumeProgram change, ObjectNode body) {
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             throw Problem.noQuorum();
+          }
+          if (outcome == Catalog.Outcome.REFUSED) {
+            RetentionCalls.requireFactsSince(
+                session,
+                program.since(),
+                "Resuming evaluates it afresh, so add it again with a later `since` instead.");
           }
           session.exchange().reply(200, body);
         });

@@ -27,6 +27,9 @@ final class Checkpoints {
     void writeGiven(Out out);
 
     void writeSent(Out out);
+
+    /** The task tells the depots that what has been given by now is saved. */
+    Runnable pledge();
   }
 
   /** {@code leftOut} are the programs that start afresh, and must be given everything again. */
@@ -35,6 +38,7 @@ final class Checkpoints {
   private record Saving(
       long since,
       byte[] given,
+      Runnable pledge,
       long version,
       Blob.Draft draft,
       List<Deployment> left,
@@ -146,6 +150,7 @@ final class Checkpoints {
     return new Saving(
         now(),
         given.toBytes(),
+        places.pledge(),
         evaluations.version(),
         blob.draft(),
         new ArrayList<>(programs),
@@ -169,8 +174,8 @@ final class Checkpoints {
     places.writeSent(all);
     byte[] programs = evaluations.describe(saving.version, saving.saved, saving.left);
     saving.draft.commit(List.of(out -> out.write(all.toBytes()), out -> out.write(programs)));
-    // Nothing waits for this. It bounds what a power cut makes the twin do again.
-    host.disk().sync(() -> {});
+    // One that is left out will be given everything again, so then no fact may expire (I8).
+    host.disk().sync(saving.left.isEmpty() ? saving.pledge : () -> {});
   }
 
   /**

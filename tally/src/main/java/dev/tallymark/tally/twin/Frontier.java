@@ -15,6 +15,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Cut;
@@ -255,6 +256,18 @@ final class Frontier {
     out.list(sources.values(), (source, o) -> source.coverage.write(o.text(source.depot)));
   }
 
+  /**
+   * Notes what each depot has given, under a version of the catalog. The task says so to those that
+   * ask (I8), so it is to be run only when a checkpoint with all that is synced.
+   */
+  Runnable pledge(long version) {
+    var given = new HashMap<Source, Saved>();
+    for (Source source : sources.values()) {
+      given.put(source, new Saved(version, source.coverage.least(programs.size())));
+    }
+    return () -> given.forEach((source, saved) -> source.saved = saved);
+  }
+
   /** Before it follows. */
   void restore(In in) {
     programs = in.list(In::natural);
@@ -282,6 +295,7 @@ final class Frontier {
   private final class Source implements Inlink.Receiver {
     final String depot;
     Coverage coverage = Coverage.nothing();
+    Saved saved = Saved.NOTHING;
     boolean current;
     boolean restrained;
     Set<Long> behind = Set.of();
@@ -313,6 +327,11 @@ final class Frontier {
     @Override
     public byte[] have() {
       return new Order(programs, coverage).encode();
+    }
+
+    @Override
+    public byte[] saved() {
+      return saved.encode();
     }
 
     @Override

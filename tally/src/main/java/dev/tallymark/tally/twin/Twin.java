@@ -230,6 +230,7 @@ public final class Twin {
       frontier.rewind(restored.leftOut());
       inbox.rewind();
     }
+    frontier.pledge(evaluations.version()).run();
   }
 
   private boolean isFirstTwin() {
@@ -374,6 +375,11 @@ public final class Twin {
     public void writeSent(Out out) {
       outboxes().forEach(outbox -> out.natural(outbox.length()));
       notary.write(out);
+    }
+
+    @Override
+    public Runnable pledge() {
+      return frontier.pledge(evaluations.version());
     }
   }
 

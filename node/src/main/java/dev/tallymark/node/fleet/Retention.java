@@ -1,0 +1,43 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.OptionalLong;
+
+/**
+ * How long things are kept, in event time. Nothing expires unless the operator asks.
+ *
+ * @param factsMillis how far behind its depot's close a fact must be before it may go
+ * @param answersMillis the same for answers, and the evidence of their seals
+ * @param expiredThrough no depot has let go of a fact with a later clock. It only rises, and the
+ *     catalog takes no program that would read at or below it, so the two cannot race (I8).
+ */
+public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
+  public static final Retention FOR_EVER =
+      new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
+
+  public Retention keeping(OptionalLong facts, OptionalLong answers) {
+    return new Retention(facts, answers, expiredThrough);
+  }
+
+  /**
+   * Whether every fact that a program with this {@code since} reads is still in its depot's log.
+   */
+  public boolean hasAllSince(long since) {
+    return expiredThrough == Time.NEVER || since > expiredThrough;
+  }
+
+  public void write(Out out) {
+    out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
+  }
+
+  public static Retention read(In in) {
+    return new Retention(span(in.natural()), span(in.natural()), in.signed());
+  }
+
+  /** Zero stands for no limit. */
+  public static OptionalLong span(long millis) {
+    return millis == 0 ? OptionalLong.empty() : OptionalLong.of(millis);
+  }
+}

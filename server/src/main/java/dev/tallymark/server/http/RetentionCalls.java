@@ -1,0 +1,101 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.OptionalLong;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** How long facts and answers are kept. */
+final class RetentionCalls {
+  private static final int MAX_BYTES = 1 << 10;
+  private static final String FACTS = "facts_ms";
+  private static final String ANSWERS = "answers_ms";
+
+  private final Supervisor<Tally> supervisor;
+  private final Bodies bodies;
+
+  RetentionCalls(Supervisor<Tally> supervisor, Bodies bodies) {
+    this.supervisor = supervisor;
+    this.bodies = bodies;
+  }
+
+  void get(Exchange exchange) {
+    var session = new Session<>(exchange, supervisor);
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done), _ -> reply(session));
+  }
+
+  void put(Exchange exchange) {
+    bodies.object(
+        exchange,
+        MAX_BYTES,
+        body -> put(exchange, new Change.Retain(span(body, FACTS), span(body, ANSWERS))));
+  }
+
+  /** Refuses a program whose facts are gone. */
+  static void requireFactsSince(Session<Tally> session, long since, String advice) {
+    Retention retention = retention(session);
+    if (!retention.hasAllSince(since)) {
+      String detail =
+          "Facts with a clock up to %d have expired, and this program reads those since %d. %s"
+              .formatted(retention.expiredThrough(), since, advice);
+      ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
+      throw new Problem(422, detail)
+          .with("expired_through", retention.expiredThrough())
+          .with("diagnostics", List.of(diagnostic));
+    }
+  }
+
+  private void put(Exchange exchange, Change.Retain change) {
+    var session = new Session<>(exchange, supervisor);
+    session.<Catalog.Outcome>await(
+        (machines, done) -> machines.catalog().propose(change, done),
+        outcome -> {
+          switch (outcome) {
+            case CHANGED, ALREADY_SO -> reply(session);
+            case UNKNOWN -> throw Problem.noQuorum();
+            case REFUSED ->
+                throw new Problem(
+                    409,
+                    "Facts may expire only once their effects are on two tally nodes, and this fleet has one.");
+          }
+        });
+  }
+
+  private static void reply(Session<Tally> session) {
+    Retention retention = retention(session);
+    ObjectNode body = Json.object().putNull(FACTS).putNull(ANSWERS).putNull("expired_through");
+    retention.factsMillis().ifPresent(millis -> body.put(FACTS, millis));
+    retention.answersMillis().ifPresent(millis -> body.put(ANSWERS, millis));
+    if (retention.expiredThrough() != Time.NEVER) {
+      body.put("expired_through", retention.expiredThrough());
+    }
+    session.exchange().reply(200, body);
+  }
+
+  private static Retention retention(Session<Tally> session) {
+    return session.ask(machines -> machines.catalog().current().retention());
+  }
+
+  private static OptionalLong span(JsonNode body, String member) {
+    JsonNode value = body.path(member);
+    if (value.isNull()) {
+      return OptionalLong.empty();
+    }
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || value.longValue() < 1
+        || value.longValue() > Times.MAX_CLOCK) {
+      throw new Problem(
+          400, "`" + member + "` must be a positive number of milliseconds, or null for ever.");
+    }
+    return OptionalLong.of(value.longValue());
+  }
+}
