@@ -5,10 +5,12 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.link.LinkText;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -18,12 +20,14 @@ final class Meter {
 
   private final Vertx vertx;
   private final boolean atDepot;
+  private final Path data;
   private long messages;
   private long bytes;
   private long seals;
   private long bytesOffSite;
 
-  Meter(Vertx vertx, boolean atDepot) {
+  Meter(Vertx vertx, boolean atDepot, Path data) {
+    this.data = data;
     this.vertx = vertx;
     this.atDepot = atDepot;
   }
@@ -52,10 +56,17 @@ final class Meter {
                         .totalCpuDuration()
                         .orElse(Duration.ZERO)
                         .toMillis())
+                .put("disk_bytes", bytesUnder(data.toFile()))
                 .put("pss_bytes", proportionalBytes())
                 .put(
                     "heap_used_bytes",
                     Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+  }
+
+  /** A file that is deleted meanwhile counts as empty. */
+  private static long bytesUnder(File file) {
+    File[] inside = file.listFiles();
+    return inside == null ? file.length() : Stream.of(inside).mapToLong(Meter::bytesUnder).sum();
   }
 
   /** Memory, with each shared page divided among those who share it. 0 where nothing tells. */

@@ -44,7 +44,7 @@ final class NodeServer {
     var board =
         new Switchboard(
             loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
-    meter = new Meter(loop.vertx(), self.depot().isPresent());
+    meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
     transport = new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), meter::sent);
   }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -38,6 +39,14 @@ public final class Programs {
     constants = new Constants(new Traffic(profile));
     random = new SplittableRandom(profile.seed());
     position = random.nextDouble();
+  }
+
+  /** One of the programs that are a burden: runaway, product, regex or backfill. */
+  public static Optional<Program> intruder(String name) {
+    return Shape.read("intruders.shapes", Shape.Family.SEALED_FLEET)
+        .filter(shape -> shape.name().equals(name))
+        .map(shape -> new Program(name, shape, Map.of(), shape.source(), shape.query()))
+        .findFirst();
   }
 
   public List<Program> take(int count) {

@@ -50,7 +50,10 @@ public record Shape(String name, Family family, int weight, String source, Strin
   }
 
   private static Stream<Shape> of(Family family) {
-    String file = family.name().toLowerCase(Locale.ROOT).replace('_', '-') + ".shapes";
+    return read(family.name().toLowerCase(Locale.ROOT).replace('_', '-') + ".shapes", family);
+  }
+
+  static Stream<Shape> read(String file, Family family) {
     try (InputStream in = requireNonNull(Shape.class.getResourceAsStream(file))) {
       return FORM.matcher(new String(in.readAllBytes(), UTF_8))
           .results()

@@ -16,11 +16,9 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 
 /** One run, against a fleet that is up, has a manual clock, and has never been given a fact. */
 public final class Bench {
-  private static final int DEPOT_CONNECTIONS = 8;
 
   static final long DRAIN = 120 * Timetable.SECOND;
 
@@ -50,18 +48,25 @@ public final class Bench {
     Future<Meter> first;
     Future<Meter> last;
     Optional<Recovery> recovery = Optional.empty();
+    Optional<Analysts> analysts =
+        settings.crowd().map(crowd -> new Analysts(crowd, settings, cluster, this::thread));
+    Future<List<Footprint>> growth;
     try (ledger;
         var beside = Executors.newCachedThreadPool()) {
       Http control = thread(1);
       workloads.forEach(workload -> deploy(control, workload));
       Map<String, List<Listener>> listeners = listen();
+      analysts.ifPresent(Analysts::deploy);
       traffic.peek();
       var timetable = new Timetable(settings);
       run = new Run(settings, cluster, timetable, pauses, ledger, totals);
       // A reading costs each node more than a close does, so neither falls in the measured time.
-      first = beside.submit(() -> meter(control, timetable.meteredFrom()));
-      last = beside.submit(() -> meter(control, timetable.measuredUntil()));
-      Map<String, Gateway> gateways = gateways(run);
+      first = beside.submit(() -> Meter.readAt(timetable.meteredFrom(), control, cluster));
+      last = beside.submit(() -> Meter.readAt(timetable.measuredUntil(), control, cluster));
+      growth = beside.submit(() -> Footprint.watch(control, run));
+      Optional<Future<?>> changing =
+          analysts.map(crowd -> beside.submit(() -> crowd.comeAndGo(timetable)));
+      Map<String, Gateway> gateways = Gateway.forEachDepot(run, this::thread);
       var uplinks = new LinkedHashMap<String, Uplink>(gateways);
       Optional<Future<Recovery>> recovering = Optional.empty();
       if (settings.outage().isPresent()) {
@@ -74,6 +79,10 @@ public final class Bench {
       }
       List<Future<Incident>> incidents = run.play(traffic, uplinks, beside);
       drain(listeners, timetable.through(timetable.lastClose()));
+      if (analysts.isPresent()) {
+        changing.orElseThrow().get();
+        analysts.get().drain(timetable.through(timetable.lastClose()));
+      }
       for (Future<Incident> incident : incidents) {
         incident.get();
       }
@@ -82,14 +91,24 @@ public final class Bench {
       }
       // A large fleet takes longer to ask than to drain, and a closed client never replies.
       last.get();
+      growth.get();
       threads.forEach(Http::close);
     }
-    return run.report(
-            workloads,
-            coordination,
-            last.get().since(first.get(), node -> node.depot().isPresent()),
-            last.get().since(first.get(), node -> node.depot().isEmpty()))
-        .with(recovery);
+    try (Judge judge = run.judge()) {
+      Optional<CrowdJudge> crowd = analysts.map(all -> new CrowdJudge(run, all));
+      Report report =
+          run.report(
+              judge,
+              workloads,
+              coordination,
+              last.get().since(first.get(), Cluster.Node::isAtDepot),
+              last.get().since(first.get(), Cluster.Node::isTally),
+              answer -> crowd.ifPresent(one -> one.ofMainJob(answer)));
+      return report.with(
+          recovery,
+          crowd.isPresent() ? Optional.of(crowd.get().check(judge)) : Optional.empty(),
+          growth.get());
+    }
   }
 
   private Http thread(int connections) {
@@ -114,29 +133,16 @@ public final class Bench {
     for (Cluster.Node node : cluster.tallies().stream().limit(settings.attach()).toList()) {
       for (Workload workload : workloads) {
         // A thread each, so that reading one program's answers is not another's wait.
-        var listener = new Listener(thread(1), node, workload.name(), ledger);
+        var listener =
+            new Listener(
+                thread(1),
+                List.of(node),
+                workload.name(),
+                answer -> ledger.add(Ledger.answersOf(workload.name()), answer.line()));
         listeners.computeIfAbsent(workload.name(), _ -> new ArrayList<>()).add(listener);
       }
     }
     return listeners;
-  }
-
-  private Map<String, Gateway> gateways(Run run) {
-    int count = settings.senders();
-    List<Http> senders = Stream.generate(() -> thread(DEPOT_CONNECTIONS)).limit(count).toList();
-    var gateways = new LinkedHashMap<String, Gateway>();
-    cluster
-        .sites()
-        .forEach(
-            (depot, members) ->
-                gateways.put(
-                    depot, new Gateway(senders.get(gateways.size() % count), members, run)));
-    return gateways;
-  }
-
-  private Meter meter(Http http, long moment) throws InterruptedException {
-    Timetable.sleepUntil(moment);
-    return Meter.read(http, cluster);
   }
 
   /** How far every program has said that there is nothing more, at one node at least. */

@@ -22,7 +22,15 @@ public record Cluster(
       String token,
       Optional<Path> data,
       Optional<Path> pidFile,
-      List<String> start) {}
+      List<String> start) {
+    boolean isAtDepot() {
+      return depot.isPresent();
+    }
+
+    boolean isTally() {
+      return depot.isEmpty();
+    }
+  }
 
   public static Cluster read(Path file) {
     JsonNode json = JsonMapper.shared().readTree(file);

@@ -4,10 +4,13 @@ import dev.tallymark.bench.traffic.Fact;
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +18,7 @@ import java.util.stream.IntStream;
  * and again until the reply is definite. A close waits only for batches that it would make late.
  */
 final class Gateway implements Uplink {
+  private static final int CONNECTIONS = 8;
   private static final long RETRY_MILLIS = 50;
   private static final long RETRIES_SHOWN = 3;
 
@@ -34,6 +38,21 @@ final class Gateway implements Uplink {
     this.run = run;
     timetable = run.timetable();
     totals = run.totals();
+  }
+
+  /** {@code threads} makes a thread that has so many connections to a node. */
+  static Map<String, Gateway> forEachDepot(Run run, IntFunction<Http> threads) {
+    int count = run.settings().senders();
+    List<Http> senders =
+        IntStream.range(0, count).mapToObj(_ -> threads.apply(CONNECTIONS)).toList();
+    var gateways = new LinkedHashMap<String, Gateway>();
+    run.cluster()
+        .sites()
+        .forEach(
+            (depot, members) ->
+                gateways.put(
+                    depot, new Gateway(senders.get(gateways.size() % count), members, run)));
+    return gateways;
   }
 
   /** How many batches are under way. */

@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,6 +25,8 @@ final class Http implements AutoCloseable {
   }
 
   private static final long SILENCE_MILLIS = 15_000;
+  private static final long RETRY_MILLIS = 50;
+  private static final long PATIENCE = 600 * Timetable.SECOND;
 
   private final Vertx vertx =
       Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
@@ -67,6 +70,37 @@ final class Http implements AutoCloseable {
   CompletableFuture<Reply> ask(HttpMethod method, String url, String body) {
     var reply = new CompletableFuture<Reply>();
     run(() -> call(method, url, body).onSuccess(reply::complete));
+    return reply;
+  }
+
+  /** Asks one node after another until one agrees, and fails if one refuses. From any thread. */
+  CompletableFuture<Reply> insist(
+      HttpMethod method, List<Cluster.Node> nodes, String path, String body) {
+    var reply = new CompletableFuture<Reply>();
+    long deadline = Timetable.now() + PATIENCE;
+    run(
+        new Runnable() {
+          private int node;
+
+          @Override
+          public void run() {
+            call(method, nodes.get(node).url() + path, body)
+                .onSuccess(
+                    got -> {
+                      if (got.status / 100 == 2) {
+                        reply.complete(got);
+                      } else if ((got.status == 0 || got.status == 429 || got.status == 503)
+                          && Timetable.now() < deadline) {
+                        node = got.status == 429 ? node : (node + 1) % nodes.size();
+                        after(RETRY_MILLIS, this);
+                      } else {
+                        reply.completeExceptionally(
+                            new IllegalStateException(
+                                method + " " + path + " gave " + got.status + ": " + got.body));
+                      }
+                    });
+          }
+        });
     return reply;
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.duckdb.DuckDBConnection;
 
 /**
  * Checks every answer with DuckDB, over the facts that were acknowledged. It shares nothing with
@@ -82,6 +83,11 @@ final class Judge implements AutoCloseable {
         count("heard h JOIN expected e USING (answer) WHERE h.need IS DISTINCT FROM e.need"),
         count("(SELECT 1 FROM heard GROUP BY link, answer HAVING count(*) > 1)"),
         0);
+  }
+
+  /** Another connection to the same tables, for another thread. */
+  Connection duplicate() throws SQLException {
+    return connection.unwrap(DuckDBConnection.class).duplicate();
   }
 
   @Override

@@ -2,21 +2,30 @@ package dev.tallymark.bench.run;
 
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.parsetools.RecordParser;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * One program's subscription at one node. It resumes if it is cut, and notes when each answer came.
- */
+/** One program's subscription. If it is cut, it resumes at the next of its nodes. */
 final class Listener {
+  /** Is told what comes, on the listener's thread. */
+  interface Ear {
+    void answer(Heard answer);
+
+    default void progress(long through) {}
+
+    default void suspended(String reason) {}
+  }
+
   private static final long RETRY_MILLIS = 100;
 
   private final Http http;
-  private final Cluster.Node node;
+  private final List<Cluster.Node> nodes;
   private final String program;
-  private final Ledger ledger;
+  private final Ear ear;
+  private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private String link = "";
   private String cursor = "";
   private String event = "";
   private String id = "";
@@ -25,12 +34,16 @@ final class Listener {
   private volatile long progress = Long.MIN_VALUE;
   private volatile boolean stopped;
 
-  Listener(Http http, Cluster.Node node, String program, Ledger ledger) {
+  Listener(Http http, List<Cluster.Node> nodes, String program, Ear ear) {
     this.http = http;
-    this.node = node;
+    this.nodes = nodes;
     this.program = program;
-    this.ledger = ledger;
+    this.ear = ear;
     http.run(this::connect);
+  }
+
+  CompletableFuture<Void> connected() {
+    return connected;
   }
 
   long progress() {
@@ -42,12 +55,14 @@ final class Listener {
   }
 
   private void connect() {
-    connection++;
+    Cluster.Node node = nodes.get(connection++ % nodes.size());
+    link = node.name() + "#" + connection;
     event = "";
     http.open(HttpMethod.GET, node.url() + "/v1/programs/" + program + "/answers")
         .compose(
             request ->
                 (cursor.isEmpty() ? request : request.putHeader("Last-Event-ID", cursor)).send())
+        .onSuccess(_ -> connected.complete(null))
         .compose(
             response ->
                 response
@@ -71,46 +86,16 @@ final class Listener {
     } else if (line.isEmpty() && !event.isEmpty() && !stopped) {
       JsonNode json = JsonMapper.shared().readTree(data);
       switch (event) {
-        case "answer" -> note(json);
-        case "progress" -> progress = json.get("through").asLong();
+        case "answer" -> ear.answer(Heard.of(Timetable.now(), link, json));
+        case "progress" -> {
+          progress = json.get("through").asLong();
+          ear.progress(progress);
+        }
+        case "suspended" -> ear.suspended(json.get("reason").asString());
         default -> {}
       }
       cursor = id;
       event = "";
     }
-  }
-
-  private void note(JsonNode answer) {
-    var line =
-        new StringBuilder()
-            .append(Timetable.now())
-            .append('\t')
-            .append(node.name())
-            .append('#')
-            .append(connection)
-            .append('\t');
-    JsonNode needs = answer.get("seal").get("needs");
-    needs
-        .valueStream()
-        .mapToLong(need -> need.get("through").asLong())
-        .max()
-        .ifPresent(line::append);
-    line.append('\t')
-        .append(
-            needs
-                .valueStream()
-                .map(need -> need.get("depots"))
-                .flatMap(depots -> depots.isArray() ? depots.valueStream() : Stream.of(depots))
-                .map(JsonNode::asString)
-                .distinct()
-                .collect(Collectors.joining(",")));
-    line.append('\t')
-        .append(
-            answer
-                .get("row")
-                .valueStream()
-                .map(JsonNode::asString)
-                .collect(Collectors.joining(" ")));
-    ledger.add(Ledger.answersOf(program), line.append('\n'));
   }
 }

@@ -19,6 +19,11 @@ record Meter(Map<Cluster.Node, Reading> readings) {
 
   private static final long BETWEEN_NODES = 1_000;
 
+  static Meter readAt(long moment, Http http, Cluster cluster) throws InterruptedException {
+    Timetable.sleepUntil(moment);
+    return read(http, cluster);
+  }
+
   static Meter read(Http http, Cluster cluster) throws InterruptedException {
     var asked = new LinkedHashMap<Cluster.Node, CompletableFuture<Optional<Reading>>>();
     for (Cluster.Node node : cluster.nodes()) {
@@ -66,6 +71,14 @@ record Meter(Map<Cluster.Node, Reading> readings) {
         sum(rates.apply("seals")),
         sum(rates.apply("bytes")),
         sum(rates.apply("bytes_off_site")));
+  }
+
+  /** The sum of one figure over some nodes. */
+  long total(String name, Predicate<Cluster.Node> which) {
+    return readings.entrySet().stream()
+        .filter(entry -> which.test(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().stats.path(name).asLong(0))
+        .sum();
   }
 
   private double rate(Meter earlier, Cluster.Node node, String name) {

@@ -25,9 +25,12 @@ public record Report(
     Cost depotNodes,
     Cost tallyNodes,
     SortedMap<String, SortedMap<Long, Long>> worstMsBySecond,
-    Optional<Recovery> recovery) {
-
-  Report with(Optional<Recovery> afterOutage) {
+    Optional<Recovery> recovery,
+    Optional<CrowdReport> analysts,
+    List<Footprint> growth,
+    Optional<HistoryReport> history) {
+  Report with(
+      Optional<Recovery> afterOutage, Optional<CrowdReport> crowd, List<Footprint> footprints) {
     return new Report(
         settings,
         tallies,
@@ -38,7 +41,27 @@ public record Report(
         depotNodes,
         tallyNodes,
         worstMsBySecond,
-        afterOutage);
+        afterOutage,
+        crowd,
+        footprints,
+        history);
+  }
+
+  Report with(HistoryReport onHistory) {
+    return new Report(
+        settings,
+        tallies,
+        shards,
+        ingest,
+        Map.of("missing", onHistory.missing()),
+        Map.of(),
+        depotNodes,
+        tallyNodes,
+        worstMsBySecond,
+        recovery,
+        analysts,
+        growth,
+        Optional.of(onHistory));
   }
 
   public record Spread(long count, double p50Ms, double p99Ms, double maxMs) {
@@ -59,6 +82,16 @@ public record Report(
       long expected, long wrong, long missing, long mislabeled, long repeated, long early) {
     boolean isRight() {
       return wrong + missing + mislabeled + repeated + early == 0;
+    }
+
+    Verdict plus(Verdict other) {
+      return new Verdict(
+          expected + other.expected,
+          wrong + other.wrong,
+          missing + other.missing,
+          mislabeled + other.mislabeled,
+          repeated + other.repeated,
+          early + other.early);
     }
 
     Verdict withEarly(long count) {
@@ -117,6 +150,7 @@ public record Report(
 
   public boolean isRight() {
     return ingest.unanswered == 0
+        && analysts.stream().allMatch(crowd -> crowd.verdict().isRight())
         && programs.values().stream().allMatch(outcome -> outcome.verdict.isRight());
   }
 
@@ -145,6 +179,7 @@ public record Report(
     byNeed.forEach(
         (need, wait) ->
             addWait(lines, need.equals("none") ? "fact to answer" : "need: " + need, wait));
+    analysts.ifPresent(crowd -> crowd.waits().forEach((name, wait) -> addWait(lines, name, wait)));
     lines.add("%-40s%s".formatted("close acked", ingest.close.text()));
     lines.add("%-40s%s".formatted("  the slowest of each second", ingest.slowestClose.text()));
     lines.add("%-40s%s".formatted("ack", ingest.ack.text()));
@@ -158,13 +193,21 @@ public record Report(
         "depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
     lines.add("tally: " + tallyNodes.text());
     recovery.ifPresent(outage -> lines.add(outage.text()));
+    if (!growth.isEmpty()) {
+      lines.add(Footprint.HEADING);
+      growth.forEach(footprint -> lines.add(footprint.text()));
+    }
+    analysts.ifPresent(crowd -> lines.addAll(crowd.lines()));
+    history.ifPresent(figures -> lines.addAll(figures.lines()));
     programs.forEach(
         (name, outcome) -> {
           if (!outcome.verdict.isRight()) {
             lines.add("WRONG: " + name + " " + outcome.verdict);
           }
         });
-    long checked = programs.values().stream().mapToLong(outcome -> outcome.verdict.expected).sum();
+    long checked =
+        programs.values().stream().mapToLong(outcome -> outcome.verdict.expected).sum()
+            + analysts.map(crowd -> crowd.verdict().expected).orElse(0L);
     lines.add(checked + " answers checked: " + (isRight() ? "all right" : "FAILED"));
     return String.join("\n", lines);
   }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /**
  * All of a run that does not depend on what is measured: the traffic, the faults and the verdict.
@@ -82,26 +83,43 @@ public record Run(
       Report.Cost depotNodes,
       Report.Cost tallyNodes)
       throws SQLException {
+    try (Judge judge = judge()) {
+      return report(judge, workloads, coordination, depotNodes, tallyNodes, _ -> {});
+    }
+  }
+
+  Judge judge() throws SQLException {
+    return new Judge(ledger, timetable.through(timetable.lastClose()));
+  }
+
+  /** {@code each} is also given every answer that should have come. */
+  Report report(
+      Judge judge,
+      List<Workload> workloads,
+      Map<String, String> coordination,
+      Report.Cost depotNodes,
+      Report.Cost tallyNodes,
+      Consumer<Judge.Expected> each)
+      throws SQLException {
     var outcomes = new LinkedHashMap<String, Report.Outcome>();
     var byNeed = new TreeMap<String, Waits>();
-    try (var judge = new Judge(ledger, timetable.through(timetable.lastClose()))) {
-      for (Workload workload : workloads) {
-        String kind = requireNonNull(coordination.get(workload.name()));
-        var waits = new Waits(timetable, pauses, cluster, totals.timeline());
-        Waits ofKind =
-            byNeed.computeIfAbsent(
-                kind, _ -> new Waits(timetable, pauses, cluster, totals.timeline()));
-        Report.Verdict verdict =
-            judge.check(
-                workload,
-                answer -> {
-                  waits.add(answer);
-                  ofKind.add(answer);
-                });
-        outcomes.put(
-            workload.name(),
-            new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
-      }
+    for (Workload workload : workloads) {
+      String kind = requireNonNull(coordination.get(workload.name()));
+      var waits = new Waits(timetable, pauses, cluster, totals.timeline());
+      Waits ofKind =
+          byNeed.computeIfAbsent(
+              kind, _ -> new Waits(timetable, pauses, cluster, totals.timeline()));
+      Report.Verdict verdict =
+          judge.check(
+              workload,
+              answer -> {
+                waits.add(answer);
+                ofKind.add(answer);
+                each.accept(answer);
+              });
+      outcomes.put(
+          workload.name(),
+          new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
     }
     var summaries = new TreeMap<String, Report.Wait>();
     byNeed.forEach((kind, waits) -> summaries.put(kind, waits.summary()));
@@ -126,6 +144,9 @@ public record Run(
         depotNodes,
         tallyNodes,
         totals.timeline().summary(),
+        Optional.empty(),
+        Optional.empty(),
+        List.of(),
         Optional.empty());
   }
 

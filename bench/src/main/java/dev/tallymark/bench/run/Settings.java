@@ -12,6 +12,8 @@ import java.util.Optional;
  * @param speed how much faster than the clock event time runs
  * @param attach how many tally nodes each program is subscribed to; the first copy counts
  * @param incidents what is done to nodes during the measured seconds
+ * @param watchSeconds between readings of memory and disk, or 0 for none
+ * @param origin the event time at which the run starts. Above 0, the fleet holds the traffic so far
  */
 public record Settings(
     long seed,
@@ -25,9 +27,12 @@ public record Settings(
     Pauses.Mode pauses,
     List<Incident> incidents,
     Hot hot,
-    Optional<Outage> outage) {
+    Optional<Outage> outage,
+    Optional<Crowd> crowd,
+    int watchSeconds,
+    long origin) {
 
-  /** With no hot key and no outage. */
+  /** With no hot key, outage, crowd, watch or history. */
   public Settings(
       long seed,
       int depots,
@@ -51,7 +56,30 @@ public record Settings(
         pauses,
         incidents,
         Hot.NONE,
-        Optional.empty());
+        Optional.empty(),
+        Optional.empty(),
+        0,
+        0);
+  }
+
+  /** The same, on top of a history of this length. */
+  public Settings from(long time) {
+    return new Settings(
+        seed,
+        depots,
+        rate,
+        speed,
+        warmupSeconds,
+        seconds,
+        programs,
+        attach,
+        pauses,
+        incidents,
+        hot,
+        outage,
+        crowd,
+        watchSeconds,
+        time);
   }
 
   /** How many threads send for the depots. */
@@ -61,6 +89,8 @@ public record Settings(
   }
 
   public Profile profile() {
-    return Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat().with(hot);
+    Profile profile = Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat().with(hot);
+    // With no late uploads, the seed alone says which facts a history holds.
+    return origin > 0 ? profile.withLateShare(0) : profile;
   }
 }

@@ -86,13 +86,15 @@ public final class Timetable {
     return Math.min(lastClose(), Math.floorDiv(moment - start, SECOND));
   }
 
-  /** The first close that is above every fact. */
+  /** The first close that is above every fact. A history is left open, for the next run. */
   public long lastClose() {
-    return closeFor(eventTime(measuredUntil()));
+    return settings.origin() > 0
+        ? settings.warmupSeconds() + settings.seconds()
+        : closeFor(eventTime(measuredUntil()));
   }
 
   long eventTime(long moment) {
-    return Math.floorDiv((moment - start) * settings.speed(), 1000);
+    return settings.origin() + Math.floorDiv((moment - start) * settings.speed(), 1000);
   }
 
   public long through(long close) {

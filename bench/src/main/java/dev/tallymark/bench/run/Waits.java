@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,23 +25,35 @@ final class Waits {
   private final Latency all = new Latency();
   private final Latency unpaused = new Latency();
   private final Latency pastFloor = new Latency();
+  private final LongPredicate counted;
   private long early;
 
   Waits(Timetable timetable, Pauses pauses, Cluster cluster, Timeline timeline) {
+    this(timetable, pauses, cluster, timeline, timetable::measures);
+  }
+
+  /** Of only the answers that were due at the {@code counted} moments. */
+  Waits(
+      Timetable timetable,
+      Pauses pauses,
+      Cluster cluster,
+      Timeline timeline,
+      LongPredicate counted) {
+    this.counted = counted;
     this.timeline = timeline;
     this.timetable = timetable;
     this.pauses = pauses;
     sites = cluster.sites();
   }
 
-  void add(Judge.Expected answer) {
+  synchronized void add(Judge.Expected answer) {
     long due =
         answer.need().isPresent()
             ? timetable.second(timetable.closeFor(answer.need().getAsLong()))
             : answer.sent();
     long arrival = answer.arrival().orElse(due + Latency.FOR_EVER);
     early += answer.need().isPresent() && arrival < due ? 1 : 0;
-    if (timetable.measures(due)) {
+    if (counted.test(due)) {
       long floor =
           answer.depots().isEmpty()
               ? due

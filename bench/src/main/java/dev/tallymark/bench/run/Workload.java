@@ -48,7 +48,7 @@ public record Workload(String name, String source, String query) {
         query);
   }
 
-  private static Optional<String> resource(String file) throws IOException {
+  static Optional<String> resource(String file) throws IOException {
     try (InputStream in = Workload.class.getResourceAsStream(file)) {
       return in == null ? Optional.empty() : Optional.of(new String(in.readAllBytes(), UTF_8));
     }

@@ -26,6 +26,7 @@ public final class Traffic {
   private record Pending(long time, boolean late, Journey journey, int step, int bag, long until) {}
 
   private final Profile profile;
+  private final Selection selection;
   private final Dice dice;
   private final Geography geography;
   private final Labels labels;
@@ -40,6 +41,12 @@ public final class Traffic {
   private @Nullable Upload next;
 
   public Traffic(Profile profile) {
+    this(profile, Selection.ALL);
+  }
+
+  /** Only some of the uploads, each the same as in the whole. The others cost next to nothing. */
+  public Traffic(Profile profile, Selection selection) {
+    this.selection = selection;
     this.profile = profile;
     dice = new Dice(profile.seed()).at("traffic");
     geography = new Geography(dice.at("geography"), profile.depots(), profile.hot());
@@ -124,7 +131,8 @@ public final class Traffic {
 
   private void schedule(Journey journey, int first) {
     for (int step = first; step < journey.steps(); step++) {
-      if (journey.times()[step] + Journey.STEP >= profile.start()) {
+      if (journey.times()[step] + Journey.STEP >= profile.start()
+          && selection.depots().test(journey.depot(step))) {
         steps.add(new Step(journey.times()[step], journey, step));
         return;
       }
@@ -133,12 +141,17 @@ public final class Traffic {
 
   private void begin(Step step) {
     for (int bag = 0; bag < step.journey().bags(); bag++) {
+      if (step.journey().dice().at("selected").at(bag).below(selection.oneBagIn()) > 0) {
+        continue;
+      }
       Dice own = step.journey().dice().at("upload").at(step.step()).at(bag);
       long until = step.time() + own.at("until").between(handling, Journey.STEP);
       long sent = until + own.at("delay").between(0, profile.disorder() - handling);
       boolean late = own.at("late").chance(profile.lateShare());
       long offline = late ? profile.disorder() + own.at("offline").between(HOUR, 6 * HOUR) : 0;
-      pending.add(new Pending(sent + offline, late, step.journey(), step.step(), bag, until));
+      if (sent + offline > selection.after()) {
+        pending.add(new Pending(sent + offline, late, step.journey(), step.step(), bag, until));
+      }
     }
     schedule(step.journey(), step.step() + 1);
   }

@@ -1,9 +1,8 @@
 package dev.tallymark.cli.bench;
 
-import dev.tallymark.bench.programs.Program;
-import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.run.Bench;
 import dev.tallymark.bench.run.Cluster;
+import dev.tallymark.bench.run.Crowd;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Outage;
 import dev.tallymark.bench.run.Pauses;
@@ -19,13 +18,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tallymark bench}. Its options stay as they are, so that commits can be compared. */
@@ -49,11 +49,6 @@ public final class BenchCommand implements Callable<Integer> {
   private long rate = 11_112;
 
   @Option(
-      names = "--speed",
-      description = "How much faster than the clock event time runs. At 3600 a day takes 24 s.")
-  private long speed = 3_600;
-
-  @Option(
       names = "--warmup",
       description =
           "Seconds that are checked but not measured. Alerts start after a day of event time.")
@@ -66,8 +61,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--programs",
       split = ",",
       description =
-          "Programs by name, or `all` for Northgate's eleven. There are also steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
-  private List<String> programs = List.of("all");
+          "Programs by name, or `all` for Northgate's eleven, the default. There are also steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
+  private @Nullable List<String> programs;
 
   @Option(
       names = "--attach",
@@ -94,9 +89,6 @@ public final class BenchCommand implements Callable<Integer> {
           "Such as d007@10+180: the depot whose scanners cannot reach it, from which measured second, and for how long.")
   private @Nullable String outage;
 
-  @Option(names = "--seed", description = "Chooses the traffic (default: a new one).")
-  private @Nullable Long seed;
-
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the figures there.")
   private @Nullable Path json;
 
@@ -107,33 +99,22 @@ public final class BenchCommand implements Callable<Integer> {
   private List<String> upOptions = List.of();
 
   @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      description =
-          "The cluster.json of a new fleet with a manual clock, in place of starting one. See --write-statics.")
-  private @Nullable Path existing;
-
-  @Option(
-      names = "--write-statics",
-      paramLabel = "DIR",
-      description =
-          "Only writes the static data of this --seed and --depots, to found a fleet with.")
-  private @Nullable Path statics;
-
-  @Option(
       names = "--only-pauses",
       description =
           "Only carries out --pauses, on this machine's nodes of --cluster, for --seconds.")
   private boolean onlyPauses;
 
-  @Option(names = "--analysts", description = "How many analysts' programs run beside --programs.")
-  private int analysts;
+  @Mixin private LoadOptions load = new LoadOptions();
+
+  @Mixin private CrowdOptions analysts = new CrowdOptions();
+
+  @Mixin private HistoryOptions history = new HistoryOptions();
 
   @Option(
-      names = "--write-programs",
-      paramLabel = "DIR",
-      description = "Only writes the programs of these --analysts, --seed and --depots.")
-  private @Nullable Path written;
+      names = "--watch",
+      paramLabel = "SECONDS",
+      description = "Reads the memory and disk of each role this often.")
+  private int watch;
 
   @Override
   public Integer call() throws Exception {
@@ -144,22 +125,22 @@ public final class BenchCommand implements Callable<Integer> {
       System.err.println(e.getMessage());
       return ExitCode.USAGE;
     }
-    if (statics != null) {
-      writeStatics(statics, settings);
+    if (load.statics != null) {
+      writeStatics(load.statics, settings);
       return ExitCode.OK;
     }
-    if (written != null) {
-      Files.createDirectories(written);
-      for (Program program : new Programs(settings.profile()).take(analysts)) {
-        Files.writeString(written.resolve(program.name() + ".dl"), program.source());
-      }
+    if (analysts.writePrograms(settings.profile())) {
       return ExitCode.OK;
     }
-    if (onlyPauses && existing != null) {
-      new Pauses(settings.pauses(), settings.seed(), Cluster.read(existing)).carryOut(seconds);
+    if (onlyPauses && load.existing != null) {
+      new Pauses(settings.pauses(), settings.seed(), Cluster.read(load.existing)).carryOut(seconds);
       return ExitCode.OK;
     }
-    Report report = run(settings);
+    Optional<Report> report = run(settings);
+    return report.isPresent() ? tell(report.get()) : ExitCode.OK;
+  }
+
+  private int tell(Report report) throws IOException {
     if (json != null) {
       Files.writeString(json, report.json() + "\n");
     }
@@ -167,10 +148,10 @@ public final class BenchCommand implements Callable<Integer> {
     return report.isRight() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private Report run(Settings settings) throws Exception {
+  private Optional<Report> run(Settings settings) throws Exception {
     Path home = Path.of(System.getProperty("tallymark.home"));
     try (var scratch = new ScratchFleet("bench")) {
-      Path cluster = existing;
+      Path cluster = load.existing;
       if (cluster == null) {
         Path written = writeStatics(scratch.directory("static"), settings);
         var options =
@@ -185,9 +166,12 @@ public final class BenchCommand implements Callable<Integer> {
         options.addAll(upOptions);
         cluster = scratch.up(options);
       }
-      Report report =
-          new Bench(settings, Cluster.read(cluster), home, scratch.directory("records")).run();
-      if (!report.isRight()) {
+      Path records = scratch.directory("records");
+      Optional<Report> report =
+          settings.origin() > 0
+              ? history.run(settings, Cluster.read(cluster), home, records)
+              : Optional.of(new Bench(settings, Cluster.read(cluster), home, records).run());
+      if (!report.stream().allMatch(Report::isRight)) {
         scratch.keep();
       }
       return report;
@@ -195,18 +179,30 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Settings settings() {
-    if (depots < 1 || rate < 1 || speed < 1 || warmup < 0 || seconds < 3 || attach < 1) {
+    if (depots < 1 || rate < 1 || load.speed < 1 || warmup < 0 || seconds < 3 || attach < 1) {
       throw new IllegalArgumentException(
           "--depots, --rate, --speed and --attach must be positive, and --seconds at least 3");
     }
+    Optional<Crowd> crowd = analysts.crowd(seconds);
+    long origin = history.origin(depots);
+    if (origin > 0
+        && (crowd.isPresent()
+            || programs != null
+            || outage != null
+            || watch > 0
+            || !hot.equals("none"))) {
+      throw new IllegalArgumentException(
+          "--history runs `missing` alone: not with --analysts, --programs, --outage, --watch or --hot");
+    }
+    String usual = crowd.isPresent() || origin > 0 ? "missing" : "all";
     return new Settings(
-        seed == null ? new Random().nextInt(1_000_000) : seed,
+        load.seedOrNew(),
         depots,
         rate,
-        speed,
+        load.speed,
         warmup,
         seconds,
-        programs.stream()
+        Objects.requireNonNullElse(programs, List.of(usual)).stream()
             .flatMap(name -> name.equals("all") ? Workload.NORTHGATE.stream() : Stream.of(name))
             .distinct()
             .toList(),
@@ -214,7 +210,10 @@ public final class BenchCommand implements Callable<Integer> {
         Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
         incidents.stream().map(Incident::parse).toList(),
         Hot.valueOf(hot.toUpperCase(Locale.ROOT)),
-        Optional.ofNullable(outage).map(text -> Outage.parse(text, depots, seconds)));
+        Optional.ofNullable(outage).map(text -> Outage.parse(text, depots, seconds)),
+        crowd,
+        watch,
+        origin);
   }
 
   private static Path writeStatics(Path directory, Settings settings) throws IOException {

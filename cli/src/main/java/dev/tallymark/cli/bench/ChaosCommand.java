@@ -14,11 +14,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tallymark chaos}. */
@@ -29,11 +29,6 @@ import picocli.CommandLine.Option;
     description =
         "Runs a fleet under load and faults, and checks what clients saw against each promise. Exits 1 if one is broken.")
 public final class ChaosCommand implements Callable<Integer> {
-  @Option(
-      names = "--seed",
-      description = "Chooses the traffic and the faults (default: a new one).")
-  private @Nullable Long seed;
-
   @Option(names = "--seconds", description = "How long traffic is sent.")
   private int seconds = 120;
 
@@ -69,28 +64,9 @@ public final class ChaosCommand implements Callable<Integer> {
   private long rate = 1_000;
 
   @Option(
-      names = "--speed",
-      description = "How much faster than the clock event time runs. At 3600 a day takes 24 s.")
-  private long speed = 3_600;
-
-  @Option(
       names = "--no-faults",
       description = "Only acts as a client: faults, if any, are caused from outside.")
   private boolean noFaults;
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      description =
-          "The cluster.json of a new fleet with a manual clock, in place of starting one. See --write-statics.")
-  private @Nullable Path existing;
-
-  @Option(
-      names = "--write-statics",
-      paramLabel = "DIR",
-      description =
-          "Only writes the static data of this --seed and --depots, to found a fleet with.")
-  private @Nullable Path statics;
 
   @Option(
       names = "--record",
@@ -105,6 +81,8 @@ public final class ChaosCommand implements Callable<Integer> {
       description = "Only checks a record that was kept.")
   private @Nullable Path kept;
 
+  @Mixin private LoadOptions load = new LoadOptions();
+
   @Override
   public Integer call() throws InterruptedException, SQLException {
     Path home = Path.of(System.getProperty("tallymark.home"));
@@ -113,14 +91,14 @@ public final class ChaosCommand implements Callable<Integer> {
         return tell(Checker.check(kept, home));
       }
       require(
-          depots > 0 && rate > 0 && speed > 0 && patience > 0,
+          depots > 0 && rate > 0 && load.speed > 0 && patience > 0,
           "--depots, --rate, --speed and --patience must be positive");
       require(0 <= calm && calm < seconds, "--calm must be less than --seconds");
       require(
-          seed != null || (statics == null && existing == null),
+          load.seed != null || (load.statics == null && load.existing == null),
           "--write-statics and --cluster need the same --seed");
-      if (statics != null) {
-        writeStatics(statics, scenario(depots));
+      if (load.statics != null) {
+        writeStatics(load.statics, scenario(depots));
         return ExitCode.OK;
       }
       return run(home);
@@ -134,7 +112,7 @@ public final class ChaosCommand implements Callable<Integer> {
   }
 
   private int run(Path home) throws IOException, InterruptedException, SQLException {
-    Optional<Cluster> given = Optional.ofNullable(existing).map(Cluster::read);
+    Optional<Cluster> given = Optional.ofNullable(load.existing).map(Cluster::read);
     require(
         noFaults || given.stream().allMatch(ChaosCommand::isWithinReach),
         "Faults need a fleet on this machine, with --proxy. Add --no-faults.");
@@ -172,10 +150,10 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private Scenario scenario(int fleetSize) {
     return new Scenario(
-        seed == null ? new Random().nextInt(1_000_000) : seed,
+        load.seedOrNew(),
         fleetSize,
         rate,
-        speed,
+        load.speed,
         Duration.ofSeconds(seconds),
         Duration.ofSeconds(calm),
         Duration.ofSeconds(patience),

@@ -1,0 +1,33 @@
+package dev.tallymark.bench.run;
+
+import dev.tallymark.bench.programs.Programs;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The analysts of a run: how many programs they have, and what they do meanwhile. */
+public record Crowd(int programs, int replacedAMinute, Optional<Intruder> intruder) {
+  /**
+   * A program that is a burden, added at one of the measured seconds. Written like {@code
+   * runaway@30}.
+   */
+  public record Intruder(String kind, int second) {
+    private static final Pattern FORM = Pattern.compile("(\\w+)@(\\d{1,6})");
+
+    public static Intruder parse(String text, int seconds) {
+      Matcher parts = FORM.matcher(text);
+      if (!parts.matches()
+          || Programs.intruder(parts.group(1)).isEmpty()
+          || Integer.parseInt(parts.group(2)) >= seconds) {
+        throw new IllegalArgumentException(
+            "an intruder is runaway, product, regex or backfill, and a measured second, as in runaway@30");
+      }
+      return new Intruder(parts.group(1), Integer.parseInt(parts.group(2)));
+    }
+
+    /** Otherwise it is a runaway, which can only be suspended. */
+    boolean isBackfill() {
+      return kind.equals("backfill");
+    }
+  }
+}

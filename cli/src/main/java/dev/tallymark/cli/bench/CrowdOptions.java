@@ -1,0 +1,61 @@
+package dev.tallymark.cli.bench;
+
+import dev.tallymark.bench.programs.Program;
+import dev.tallymark.bench.programs.Programs;
+import dev.tallymark.bench.run.Crowd;
+import dev.tallymark.bench.traffic.Profile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bench} for many analysts' programs. */
+final class CrowdOptions {
+  @Option(
+      names = "--analysts",
+      description =
+          "Also runs this many analysts' programs, each with a subscriber. --programs is then `missing`, unless given.")
+  private int analysts;
+
+  @Option(names = "--replace", description = "How many of those are replaced each minute.")
+  private int replace = 10;
+
+  @Option(
+      names = "--intruder",
+      description =
+          "Such as runaway@30: adds a runaway, product, regex or backfill program at that measured second.")
+  private @Nullable String intruder;
+
+  @Option(
+      names = "--write-programs",
+      paramLabel = "DIR",
+      description = "Only writes the programs of these --analysts, --seed and --depots.")
+  private @Nullable Path written;
+
+  Optional<Crowd> crowd(int seconds) {
+    if (analysts < 0 || replace < 0) {
+      throw new IllegalArgumentException("--analysts and --replace must not be negative");
+    }
+    return analysts == 0 && intruder == null
+        ? Optional.empty()
+        : Optional.of(
+            new Crowd(
+                analysts,
+                replace,
+                Optional.ofNullable(intruder).map(text -> Crowd.Intruder.parse(text, seconds))));
+  }
+
+  /** Returns whether that was asked for. */
+  boolean writePrograms(Profile profile) throws IOException {
+    if (written == null) {
+      return false;
+    }
+    Files.createDirectories(written);
+    for (Program program : new Programs(profile).take(analysts)) {
+      Files.writeString(written.resolve(program.name() + ".dl"), program.source());
+    }
+    return true;
+  }
+}

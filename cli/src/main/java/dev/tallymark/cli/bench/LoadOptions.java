@@ -1,0 +1,39 @@
+package dev.tallymark.cli.bench;
+
+import java.nio.file.Path;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options that {@code bench} and {@code chaos} have in common: which traffic, and which fleet.
+ */
+final class LoadOptions {
+  @Option(
+      names = "--seed",
+      description = "Chooses the traffic and any faults (default: a new one).")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--speed",
+      description = "How much faster than the clock event time runs. At 3600 a day takes 24 s.")
+  long speed = 3_600;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description =
+          "The cluster.json of a new fleet with a manual clock, in place of starting one. See --write-statics.")
+  @Nullable Path existing;
+
+  @Option(
+      names = "--write-statics",
+      paramLabel = "DIR",
+      description =
+          "Only writes the static data of this --seed and --depots, to found a fleet with.")
+  @Nullable Path statics;
+
+  long seedOrNew() {
+    return seed == null ? new Random().nextInt(1_000_000) : seed;
+  }
+}
