@@ -29,6 +29,10 @@ public final class Due {
     return 1 + 2 * streams;
   }
 
+  public int dials() {
+    return times.length;
+  }
+
   public static long reading(Cut cut, int dial) {
     if (dial == TICKS) {
       return cut.ticksKnownThrough();

@@ -156,7 +156,7 @@ public final class Cut {
   }
 
   public Cut meet(Cut other) {
-    if (this == other) {
+    if (roster.equals(other.roster) && horizon <= other.horizon && other.includes(this)) {
       return this;
     }
     Roster both = roster.and(other.roster);

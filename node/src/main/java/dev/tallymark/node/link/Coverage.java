@@ -30,6 +30,9 @@ public record Coverage(Reach usual, SortedMap<Long, Reach> exceptions) {
 
   /** Whether none of so many programs has gone back. It looks only at the exceptions. */
   public boolean follows(Coverage earlier, int programs) {
+    if (exceptions.isEmpty() && earlier.exceptions.isEmpty()) {
+      return programs == 0 || usual.position() >= earlier.usual.position();
+    }
     List<Long> unusual =
         Stream.concat(exceptions.keySet().stream(), earlier.exceptions.keySet().stream())
             .distinct()

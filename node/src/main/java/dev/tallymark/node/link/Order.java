@@ -10,13 +10,13 @@ import java.util.List;
  */
 public record Order(List<Long> programs, Coverage have) {
   public byte[] encode() {
-    var out = new Out().list(programs, (program, o) -> o.natural(program));
+    var out = ProgramSet.of(programs).write(new Out());
     have.write(out);
     return out.toBytes();
   }
 
   public static Order decode(byte[] bytes) {
     var in = new In(bytes);
-    return new Order(in.list(In::natural), Coverage.read(in));
+    return new Order(ProgramSet.read(in), Coverage.read(in));
   }
 }

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Suspended;
+import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
@@ -21,6 +22,7 @@ import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Report;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +46,9 @@ public final class Answers {
 
   /** By the id that each program has now. */
   private final Map<Long, AnswerLog> logs = new TreeMap<>();
+
+  /** What each twin said last. It is forgotten when there is a new log, which has heard nothing. */
+  private final Map<TwinName, Report> reports = new HashMap<>();
 
   private final Suspensions suspensions = new Suspensions();
   private final Consumer<Suspended> whenSuspended;
@@ -86,6 +91,7 @@ public final class Answers {
         logs.put(program.id(), open(program));
       } else if (logs.put(program.id(), log) == null) {
         log.setSuspended(Optional.empty());
+        reports.clear();
       }
     }
     for (AnswerLog log : before.values()) {
@@ -155,6 +161,7 @@ public final class Answers {
   }
 
   private AnswerLog open(Deployment program) {
+    reports.clear();
     return new AnswerLog(
         host.disk(),
         program.origin(),
@@ -206,18 +213,23 @@ public final class Answers {
 
     @Override
     public void sealed(int shard, String node, In statement) {
-      Report report = Report.read(statement);
+      var twin = new TwinName(shard, node);
+      Report before = reports.getOrDefault(twin, Report.NOTHING);
+      Report report = Report.read(statement, before);
+      reports.put(twin, report);
       if (placesMoved) {
         placesMoved = false;
         var places = new Out();
         inbox.write(places);
         host.disk().write(new Batch().put(PLACES, places.toBytes()));
       }
-      for (Report.Progress progress : report.progress()) {
-        if (logs.get(progress.program()) instanceof AnswerLog log) {
-          log.progressed(shard, progress.through());
-        }
-      }
+      report.since(
+          before,
+          (program, through) -> {
+            if (logs.get(program) instanceof AnswerLog log) {
+              log.progressed(shard, through);
+            }
+          });
       if (suspensions.reported(shard, node, report.suspended())) {
         noteSuspensions();
       }

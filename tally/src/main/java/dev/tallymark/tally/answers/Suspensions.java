@@ -1,6 +1,7 @@
 package dev.tallymark.tally.answers;
 
 import dev.tallymark.node.link.Suspended;
+import dev.tallymark.node.link.TwinName;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,13 +10,12 @@ import java.util.Map;
 
 /** What each twin last said of the programs that it has stopped. */
 final class Suspensions {
-  private record Twin(int shard, String node) {}
 
-  private final Map<Twin, List<Suspended>> byTwin = new HashMap<>();
+  private final Map<TwinName, List<Suspended>> byTwin = new HashMap<>();
 
   /** Says whether that is news. */
   boolean reported(int shard, String node, List<Suspended> suspended) {
-    return !suspended.equals(byTwin.put(new Twin(shard, node), suspended));
+    return !suspended.equals(byTwin.put(new TwinName(shard, node), suspended));
   }
 
   List<Tally.Stop> of(long program, List<List<String>> shards) {
@@ -49,6 +49,6 @@ final class Suspensions {
   }
 
   private List<Suspended> at(int shard, String node) {
-    return byTwin.getOrDefault(new Twin(shard, node), List.of());
+    return byTwin.getOrDefault(new TwinName(shard, node), List.of());
   }
 }

@@ -1,33 +1,67 @@
 package dev.tallymark.tally.exchange;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
-/** What a twin states to other shards: it has sent all that one stage derives under this cut. */
-public record Finished(long program, int stage, Cut cut) {
+/**
+ * What a twin states to other shards: for these programs and no others (I3), it has sent all that
+ * each stage derives under that stage's cut.
+ */
+public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
+  public static final Finished NOTHING =
+      new Finished(ProgramSet.NONE, new Mostly<>(StageCuts.NONE));
 
-  /** Each cut is written once, and of its roster only the depots that are not founders (I6). */
-  public static byte[] encode(List<Finished> stages, Roster founders) {
-    var cuts = new LinkedHashMap<Cut, Integer>();
-    stages.forEach(stage -> cuts.putIfAbsent(stage.cut, cuts.size()));
+  /**
+   * Of the stages through {@code last}. Each cut is written once, and of its roster only the depots
+   * that are not founders (I6).
+   */
+  public byte[] encode(int last, Roster founders) {
+    var distinct = new LinkedHashMap<Cut, Integer>();
+    var rows = new LinkedHashMap<List<Integer>, Integer>();
+    ToLongFunction<StageCuts> rowOf =
+        stages -> {
+          var row = new ArrayList<Integer>();
+          for (int stage = 1; stage <= last; stage++) {
+            Cut cut = stages.at(stage);
+            row.add(cut == null ? 0 : distinct.computeIfAbsent(cut, _ -> distinct.size() + 1));
+          }
+          return rows.computeIfAbsent(row, _ -> rows.size());
+        };
+    Out tail = programs.write(new Out()).natural(rowOf.applyAsLong(cuts.usual()));
+    tail.list(
+        cuts.exceptions().entrySet(),
+        (one, out) -> out.natural(one.getKey()).natural(rowOf.applyAsLong(one.getValue())));
     return new Out()
-        .list(cuts.keySet(), (cut, out) -> write(cut, founders, out))
-        .list(
-            stages,
-            (s, out) ->
-                out.natural(s.program).natural(s.stage).natural(requireNonNull(cuts.get(s.cut))))
+        .list(distinct.keySet(), (cut, out) -> write(cut, founders, out))
+        .list(rows.keySet(), (row, out) -> out.list(row, (cut, o) -> o.natural(cut)))
+        .raw(tail.toBytes())
         .toBytes();
   }
 
-  public static List<Finished> read(In in, Roster founders) {
-    List<Cut> cuts = in.list(_ -> readCut(in, founders));
-    return in.list(_ -> new Finished(in.natural(), in.index(), cuts.get(in.index())));
+  /** {@code before} is what the same twin stated last. */
+  public static Finished read(In in, Roster founders, Finished before) {
+    List<Cut> distinct = in.list(_ -> readCut(in, founders));
+    List<StageCuts> rows =
+        in.list(
+            _ -> {
+              List<Integer> row = in.list(In::index);
+              return StageCuts.of(
+                  row.size(),
+                  stage -> row.get(stage - 1) == 0 ? null : distinct.get(row.get(stage - 1) - 1));
+            });
+    ProgramSet programs = ProgramSet.read(in, before.programs);
+    var cuts = new Mostly<>(rows.get(in.index()));
+    for (int left = in.index(); left > 0; left--) {
+      cuts.exceptions().put(in.natural(), rows.get(in.index()));
+    }
+    return new Finished(programs, cuts);
   }
 
   private static void write(Cut cut, Roster founders, Out out) {

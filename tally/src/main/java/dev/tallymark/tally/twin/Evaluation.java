@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.node.Blob;
@@ -13,16 +14,14 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
-import dev.tallymark.tally.exchange.Finished;
+import dev.tallymark.tally.exchange.StageCuts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One program on one twin: an engine for each of the plan's stages after the depots'. */
 final class Evaluation {
@@ -35,16 +34,17 @@ final class Evaluation {
   private static final long WORK_A_WEIGHING = 256;
 
   private final Planned planned;
-  private final List<Integer> streams;
+  private final Gauge gauge;
   private final Leash leash;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
   private long backlog;
   private long weighAt;
   private boolean rested;
   private boolean resting;
+  private long workAtRest;
   private long received;
   private long bytesFromDepots;
-  private @Nullable Cut fromDepots;
+
   private boolean finishedMore = true;
 
   /** {@code saved} has a section for each stage, or is empty for a new program. */
@@ -52,10 +52,7 @@ final class Evaluation {
       throws IOException {
     this.planned = planned;
     this.leash = leash;
-    streams =
-        planned.streams().isEmpty()
-            ? IntStream.range(0, planned.genesis().schema().streams().size()).boxed().toList()
-            : planned.streams();
+    gauge = Gauge.of(planned);
     boolean restoring = saved.hasNext();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -67,7 +64,7 @@ final class Evaluation {
           restoring
               ? Optional.of(Engines.restore(planned.setup(stage), sink, saved.next()))
               : leash.create(planned.setup(stage), sink);
-      engine.ifPresent(made -> stages.put(stage, new TallyStage(planned, stage, made)));
+      engine.ifPresent(made -> stages.put(stage, new TallyStage(made)));
     }
     if (restoring) {
       leash.restored(stateBytes());
@@ -89,28 +86,38 @@ final class Evaluation {
     leash.fed(1);
   }
 
-  void sealed(int shard, Finished finished) {
-    stages.values().forEach(stage -> stage.sealed(shard, finished));
+  Gauge gauge() {
+    return gauge;
   }
 
-  /** Says whether the cut is news. */
-  @SuppressWarnings("ReferenceEquality") // A new object is the news; comparing would cost as much.
-  boolean sealed(Cut cut) {
-    if (cut == fromDepots) {
-      return false;
+  /** At rest: whether these cuts would give it something to do. */
+  boolean awaits(StageCuts cuts) {
+    for (var stage : stages.entrySet()) {
+      if (stage.getValue().awaits(cuts.at(stage.getKey()))) {
+        return true;
+      }
     }
-    fromDepots = cut;
-    stages.values().forEach(stage -> stage.sealed(cut));
-    return true;
+    return false;
   }
 
-  /** Works for a while, and says whether it has come to rest. */
-  boolean work() {
+  /** At rest: what each stage waits for. */
+  List<Due> dues() {
+    return stages.values().stream().map(stage -> stage.engine().due()).toList();
+  }
+
+  void sleptThrough(StageCuts cuts) {
+    stages.forEach((number, stage) -> stage.sleptThrough(cuts.at(number)));
+  }
+
+  /** Works for a while, and says whether it has come to rest with these cuts finished. */
+  @SuppressWarnings("ReferenceEquality") // A new cut is a new object.
+  boolean work(StageCuts cuts) {
     boolean done = true;
-    for (TallyStage stage : stages.values()) {
-      Optional<Cut> before = stage.engine().finished();
-      done &= stage.work(leash);
-      finishedMore |= stage.hasFinishedSince(before);
+    for (var entry : stages.entrySet()) {
+      TallyStage stage = entry.getValue();
+      Cut before = stage.finished();
+      done &= stage.work(leash, cuts.at(entry.getKey()));
+      finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || leash.work() >= weighAt) {
       leash.weigh(stateBytes());
@@ -118,6 +125,7 @@ final class Evaluation {
     }
     if (done) {
       leash.rest();
+      workAtRest = leash.work();
       backlog = 0;
     }
     rested |= done;
@@ -159,23 +167,13 @@ final class Evaluation {
         leash.work(), stateBytes(), received, bytesFromDepots, undefined, 0, Time.FOR_EVER);
   }
 
-  /** The cuts that later stages wait for. */
-  Stream<Finished> finished() {
-    return stages.keySet().stream()
-        .filter(stage -> sendsOf(stage).anyMatch(send -> !(send instanceof Send.Answer)))
-        .flatMap(
-            stage -> finished(stage).map(cut -> new Finished(planned.id(), stage, cut)).stream());
+  /** Out of date while it sleeps. */
+  StageCuts finished() {
+    return StageCuts.of(stages.size(), stage -> requireNonNull(stages.get(stage)).finished());
   }
 
-  /** Every answer with a derivation stamped up to this time has left. */
-  long progress() {
-    long through = Time.FOR_EVER;
-    for (int stage : stages.keySet()) {
-      if (stage == stages.lastKey() || sendsOf(stage).anyMatch(Send.Answer.class::isInstance)) {
-        through = Math.min(through, finished(stage).map(this::levelOf).orElse(Time.NEVER));
-      }
-    }
-    return through;
+  long workSinceRest() {
+    return leash.work() - workAtRest;
   }
 
   Stream<Engine.Holdup> holdups(Cut cut) {
@@ -184,21 +182,5 @@ final class Evaluation {
 
   Stream<Blob.Section> sections() {
     return stages.values().stream().map(stage -> stage.engine()::save);
-  }
-
-  private long levelOf(Cut cut) {
-    long through = planned.plan().ticks() ? cut.ticksKnownThrough() : Time.FOR_EVER;
-    for (int stream : streams) {
-      through = Math.min(through, cut.through(stream));
-    }
-    return through;
-  }
-
-  private Optional<Cut> finished(int stage) {
-    return requireNonNull(stages.get(stage)).engine().finished();
-  }
-
-  private Stream<Send> sendsOf(int stage) {
-    return planned.plan().stages().get(stage).sends().stream();
   }
 }

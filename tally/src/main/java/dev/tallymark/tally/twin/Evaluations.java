@@ -9,12 +9,13 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Suspended;
-import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.Meters;
-import dev.tallymark.tally.exchange.Finished;
+import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.share.Sharing;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,21 +24,28 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The programs of one twin, as of one version of the catalog. */
+/**
+ * The programs of one twin, as of one version of the catalog. A program sleeps while it is at rest
+ * and awaits none of its cuts. It counts as having finished them, so they cost it nothing.
+ */
 final class Evaluations {
   private static final Logger LOG = LoggerFactory.getLogger(Evaluations.class);
+
+  /** Some tenth of a second. A program that works this long without a rest gives way to others. */
+  private static final long LONG_WORK = 2_000_000;
 
   private final Function<Deployment, Planned> plans;
   private final Evaluation.Outlet outlet;
@@ -46,12 +54,18 @@ final class Evaluations {
   private final Map<Long, Meters> lastMeters = new HashMap<>();
 
   /** Those that may have something to do. A turn visits no others. */
-  private final Set<Long> awake = new TreeSet<>();
+  private final Lanes awake = new Lanes();
+
+  private final Sleepers sleepers = new Sleepers();
+
+  /** Those that have come to rest since the last cut, and may wait for something else now. */
+  private final Set<Long> unfiled = new LinkedHashSet<>();
 
   private final Sharing sharing = new Sharing();
   private final Kennel kennel;
   private final Clock clock;
   private final Runnable again;
+  private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
   private long version;
   private boolean changed = true;
 
@@ -73,8 +87,8 @@ final class Evaluations {
     return version;
   }
 
-  List<Long> ids() {
-    return List.copyOf(running.keySet());
+  ProgramSet ids() {
+    return ProgramSet.of(running.keySet());
   }
 
   Collection<Evaluation> all() {
@@ -133,49 +147,55 @@ final class Evaluations {
   private void take(Item.Derived derived) {
     if (running.get(derived.program()) instanceof Evaluation evaluation) {
       evaluation.take(derived);
-      awake.add(derived.program());
+      rouse(evaluation);
     }
   }
 
-  void sealed(int shard, List<Finished> stages) {
-    for (Finished stage : stages) {
-      if (running.get(stage.program()) instanceof Evaluation evaluation) {
-        evaluation.sealed(shard, stage);
-        awake.add(stage.program());
-      }
-    }
-  }
-
-  void sealed(LongFunction<Cut> fromDepots) {
+  /** Each stage has now been given all the tuples that follow from its cut. */
+  void sealed(Mostly<StageCuts> newer) {
     changed = true;
-    running.forEach(
-        (program, evaluation) -> {
-          if (evaluation.sealed(fromDepots.apply(program))) {
-            awake.add(program);
-          }
-        });
+    for (long program : unfiled) {
+      atRest(program).ifPresent(evaluation -> sleepers.file(program, evaluation.dues()));
+    }
+    unfiled.clear();
+    SortedSet<Long> reached = sleepers.reachedBy(newer.usual());
+    reached.addAll(newer.exceptions().keySet());
+    for (long program : reached) {
+      atRest(program).filter(one -> one.awaits(newer.of(program))).ifPresent(this::rouse);
+    }
+    inputs = newer;
+  }
+
+  /** The cuts for which each program has sent all that follows. */
+  Mostly<StageCuts> finished() {
+    var finished = new Mostly<>(inputs.usual(), new TreeMap<>(inputs.exceptions()));
+    awake.all().forEach(program -> finished.exceptions().put(program, finished(program)));
+    return finished;
+  }
+
+  /** The same, for one program that runs. */
+  StageCuts finished(long program) {
+    return awake.has(program)
+        ? requireNonNull(running.get(program)).finished()
+        : inputs.of(program);
+  }
+
+  Stream<Long> awake() {
+    return awake.all();
   }
 
   /**
-   * Gives a slice to each program that has work, and says whether any got one and wants another.
+   * Gives slices to programs that have work, and says whether any could use another now.
    *
    * @param crowded whether receivers are behind, so that a program which floods them must wait
    */
   boolean work(boolean crowded) {
-    boolean more = false;
-    for (long program : List.copyOf(awake)) {
-      Evaluation evaluation = requireNonNull(running.get(program));
-      if (!crowded || !evaluation.leash().floods()) {
-        if (evaluation.work()) {
-          awake.remove(program);
-        } else {
-          more = true;
-        }
-        changed |= evaluation.hasFinishedMore();
-      }
-      evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
-    }
-    return more;
+    return awake.turn(program -> !crowded || !mustWait(program), this::slice);
+  }
+
+  private boolean mustWait(long program) {
+    Leash leash = requireNonNull(running.get(program)).leash();
+    return leash.floods() && leash.stopped().isEmpty();
   }
 
   /** Drops its state. Nothing happens unless it runs. */
@@ -198,7 +218,7 @@ final class Evaluations {
 
   /** Whether all are at rest but those that may never be. */
   boolean areSettled() {
-    return awake.stream().allMatch(this::strains);
+    return awake.all().allMatch(this::strains);
   }
 
   boolean strains(long program) {
@@ -222,7 +242,8 @@ final class Evaluations {
    * Without those that strain, which must not take the credit of the others. Memory bounds them.
    */
   long backlog() {
-    return awake.stream()
+    return awake
+        .all()
         .filter(program -> !strains(program))
         .flatMap(program -> get(program).stream())
         .mapToLong(Evaluation::backlog)
@@ -231,7 +252,7 @@ final class Evaluations {
 
   /** Only a program at rest can be saved. */
   Optional<Evaluation> atRest(long program) {
-    return awake.contains(program) ? Optional.empty() : get(program);
+    return awake.has(program) ? Optional.empty() : get(program);
   }
 
   /** The section that {@link #restore} reads before those of the saved programs. */
@@ -270,18 +291,42 @@ final class Evaluations {
     Planned planned = plans.apply(program);
     running.put(id, new Evaluation(planned, leash, outlet, saved));
     sharing.add(planned);
+    inputs.exceptions().put(id, StageCuts.NONE);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));
   }
 
   private void wake(long program) {
-    if (running.containsKey(program)) {
-      awake.add(program);
+    if (running.get(program) instanceof Evaluation evaluation) {
+      rouse(evaluation);
       again.run();
     }
   }
 
+  private void rouse(Evaluation evaluation) {
+    long program = evaluation.program().id();
+    if (awake.add(program)) {
+      evaluation.sleptThrough(inputs.of(program));
+    }
+  }
+
+  private long slice(long program) {
+    Evaluation evaluation = requireNonNull(running.get(program));
+    long before = evaluation.leash().work();
+    if (evaluation.work(inputs.of(program))) {
+      awake.remove(program);
+      unfiled.add(program);
+    } else if (evaluation.workSinceRest() > LONG_WORK) {
+      awake.slowDown(program);
+    }
+    changed |= evaluation.hasFinishedMore();
+    evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
+    return evaluation.leash().work() - before;
+  }
+
   private void drop(long program) {
+    sleepers.forget(program);
+    unfiled.remove(program);
     requireNonNull(running.remove(program)).leash().release();
     sharing.remove(program);
     awake.remove(program);

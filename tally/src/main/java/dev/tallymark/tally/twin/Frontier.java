@@ -13,6 +13,7 @@ import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
@@ -27,6 +28,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.exchange.Mostly;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,7 +37,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +61,17 @@ final class Frontier {
   private final Receiver receiver;
   private final TreeMap<String, Source> sources = new TreeMap<>();
   private final Map<String, Source> byNode = new HashMap<>();
-  private final Map<Long, Cut> ownCuts = new HashMap<>();
-  private List<Long> programs = List.of();
+
+  private ProgramSet programs = ProgramSet.NONE;
   private Fleet fleet;
   private @Nullable Roster roster;
-  private @Nullable Cut usualCut;
+  private @Nullable Mostly<Cut> cuts;
+  private boolean cutsAreOld;
   private byte[] terms = Pace.FREE.encode();
-  private int backfilling;
+
+  /** For each program, how many depots are far behind with it. */
+  private final Map<Long, Integer> backfilling = new TreeMap<>();
+
   private int suspensions;
 
   Frontier(Host host, int shard, Genesis genesis, Receiver receiver) {
@@ -78,14 +83,12 @@ final class Frontier {
   }
 
   /** New programs start at the start of every log. */
-  void follow(Fleet newer, List<Long> running) {
+  void follow(Fleet newer, ProgramSet running) {
     fleet = newer;
     if (!running.equals(programs)) {
-      var before = new HashSet<>(programs);
-      var after = new HashSet<>(running);
-      List<Long> added = running.stream().filter(program -> !before.contains(program)).toList();
+      List<Long> added = running.without(programs);
       programs = running;
-      sources.values().forEach(source -> source.reorder(after, added));
+      sources.values().forEach(source -> source.reorder(added));
     }
     byNode.clear();
     for (Site site : fleet.sites().values()) {
@@ -97,13 +100,13 @@ final class Frontier {
       }
     }
     sources.values().forEach(Source::link);
-    usualCut = null;
+    cuts = null;
   }
 
   /** These programs have lost what they had. */
   void rewind(List<Long> afresh) {
-    var running = new HashSet<>(programs);
-    sources.values().forEach(source -> source.reorder(running, afresh));
+    sources.values().forEach(source -> source.reorder(afresh));
+    cuts = null;
   }
 
   void receive(String from, Forward message) {
@@ -112,18 +115,20 @@ final class Frontier {
     }
   }
 
-  /** The cut under which the twin has all that the depots derive for the program. */
-  Cut cutOf(long program) {
-    if (usualCut == null) {
-      usualCut = cut(source -> source.coverage.usual());
-      ownCuts.clear();
-      for (Source source : sources.values()) {
-        for (long behind : source.coverage.exceptions().keySet()) {
-          ownCuts.computeIfAbsent(behind, _ -> cut(each -> each.coverage.of(behind)));
-        }
-      }
+  /** The cuts under which the twin has all that the depots derive for each program. */
+  Mostly<Cut> cuts() {
+    if (cuts == null || cutsAreOld) {
+      cuts =
+          DepotCuts.of(
+              sources.values().stream().map(source -> source.coverage).toList(), this::cut);
+      cutsAreOld = false;
     }
-    return ownCuts.getOrDefault(program, usualCut);
+    return cuts;
+  }
+
+  /** As of the last {@link #cuts}, since making them anew after each seal would cost too much. */
+  Cut cutOf(long program) {
+    return (cuts == null ? cuts() : cuts).of(program);
   }
 
   Roster roster() {
@@ -215,7 +220,11 @@ final class Frontier {
   }
 
   boolean isBackfilling() {
-    return backfilling > 0;
+    return !backfilling.isEmpty();
+  }
+
+  Set<Long> backfilling() {
+    return backfilling.keySet();
   }
 
   /** The earliest close among the depots that are heard, and are far behind for this program. */
@@ -252,7 +261,7 @@ final class Frontier {
   }
 
   void write(Out out) {
-    out.list(programs, (program, o) -> o.natural(program));
+    programs.write(out);
     out.list(sources.values(), (source, o) -> source.coverage.write(o.text(source.depot)));
   }
 
@@ -270,7 +279,7 @@ final class Frontier {
 
   /** Before it follows. */
   void restore(In in) {
-    programs = in.list(In::natural);
+    programs = ProgramSet.read(in);
     for (int left = in.index(); left > 0; left--) {
       enrol(in.text()).coverage = Coverage.read(in);
     }
@@ -285,8 +294,7 @@ final class Frontier {
         });
   }
 
-  private Cut cut(Function<Source, Reach> reachOf) {
-    List<Reach> reaches = sources.values().stream().map(reachOf).toList();
+  private Cut cut(List<Reach> reaches) {
     long horizon = reaches.stream().mapToLong(Reach::horizon).max().orElseThrow();
     return new Cut(
         roster(), streams, horizon, (stream, depot) -> reaches.get(depot).mark(stream).through());
@@ -315,8 +323,8 @@ final class Frontier {
       return link;
     }
 
-    void reorder(Set<Long> running, List<Long> added) {
-      coverage.exceptions().keySet().retainAll(running);
+    void reorder(List<Long> added) {
+      coverage.exceptions().keySet().retainAll(programs);
       added.forEach(program -> coverage.exceptions().put(program, Reach.START));
       current &= added.isEmpty();
       if (link != null) {
@@ -352,8 +360,10 @@ final class Frontier {
           claim.coverage().follows(coverage, programs.size()), "a depot's seals never go back");
       coverage = claim.coverage();
       current |= claim.current();
-      backfilling += claim.backfilling().size() - behind.size();
-      behind = new HashSet<>(claim.backfilling());
+      behind.forEach(
+          program -> backfilling.computeIfPresent(program, (_, n) -> n > 1 ? n - 1 : null));
+      behind = claim.backfilling().isEmpty() ? Set.of() : new HashSet<>(claim.backfilling());
+      behind.forEach(program -> backfilling.merge(program, 1, Integer::sum));
       undefined = claim.undefined();
       holding = claim.holding();
       suspensions += claim.suspended().size() - suspended.size();
@@ -365,7 +375,7 @@ final class Frontier {
       if (sources.size() > known) {
         follow(fleet, programs);
       }
-      usualCut = null;
+      cutsAreOld = true;
       receiver.moved();
     }
 

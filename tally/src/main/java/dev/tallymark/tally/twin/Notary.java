@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Lets an answer leave only behind its evidence: the closes that cover its need, with their counts.
@@ -30,21 +31,26 @@ final class Notary {
   private final Frontier frontier;
   private final Outbox answers;
   private final Map<Long, List<Held>> held = new TreeMap<>();
-  private final Map<Long, Long> reached = new HashMap<>();
+  private final LongUnaryOperator reached;
 
   // How far the evidence in the outbox goes: for one depot, and for all depots of a roster.
   private final Map<Close, Long> shown = new HashMap<>();
   private final Map<Integer, Long> shownForAll = new HashMap<>();
   private int rosterSize;
 
-  Notary(Frontier frontier, Outbox answers) {
+  /**
+   * {@code reached} gives the progress that a program's engines had made when it was last stated.
+   */
+  Notary(Frontier frontier, Outbox answers, LongUnaryOperator reached) {
+    this.reached = reached;
     this.frontier = frontier;
     this.answers = answers;
   }
 
   void add(Item.Derived answer) {
     if (!release(answer)) {
-      hold(new Held(answer, reached.getOrDefault(answer.program(), Time.NEVER)));
+      // Not what was reported: each held answer would hand its limit on to the next, for ever.
+      hold(new Held(answer, reached.applyAsLong(answer.program())));
     }
   }
 
@@ -54,18 +60,15 @@ final class Notary {
     held.values().removeIf(List::isEmpty);
   }
 
-  /** How much of its engines' progress a program may report. */
-  long progress(long program, long evaluated) {
-    // Not what is reported: each held answer would hand its limit on to the next, for ever.
-    reached.merge(program, evaluated, Math::max);
-    return held.get(program) instanceof List<Held> waiting
-        ? Math.min(evaluated, waiting.getFirst().progress)
-        : evaluated;
+  /** The most progress that may be reported, for the programs that have answers here. */
+  Map<Long, Long> limits() {
+    var limits = new TreeMap<Long, Long>();
+    held.forEach((program, waiting) -> limits.put(program, waiting.getFirst().progress));
+    return limits;
   }
 
   void forget(long program) {
     held.remove(program);
-    reached.remove(program);
   }
 
   /** Shows every newest close that it has not shown yet. */

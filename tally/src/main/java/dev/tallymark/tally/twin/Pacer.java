@@ -34,7 +34,16 @@ final class Pacer {
     this.frontier = frontier;
   }
 
-  Pace paceFor(Collection<Evaluation> evaluations, long now) {
+  /** Unless memory is short, it looks only at the programs that are busy, or were, or backfill. */
+  Pace paceFor(Evaluations evaluations, boolean crowded, long now) {
+    var watched = new TreeSet<>(crowded ? evaluations.ids() : frontier.backfilling());
+    watched.addAll(busySince.keySet());
+    evaluations.awake().forEach(watched::add);
+    return paceFor(
+        watched.stream().flatMap(program -> evaluations.get(program).stream()).toList(), now);
+  }
+
+  private Pace paceFor(Collection<Evaluation> evaluations, long now) {
     var limits = new TreeMap<Long, Long>();
     stops = new TreeMap<>();
     for (Evaluation evaluation : evaluations) {

@@ -1,39 +1,22 @@
 package dev.tallymark.tally.twin;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Leash;
-import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.tally.exchange.Finished;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One stage of one program on one twin, and the cuts under which earlier stages have fed it. */
+/** One stage of one program on one twin. */
+@SuppressWarnings("ReferenceEquality") // A new cut is a new object; comparing would cost as much.
 final class TallyStage {
-  private record Feeder(int shard, int stage) {}
-
   private final Engine engine;
-  private final Map<Feeder, Optional<Cut>> feeders = new LinkedHashMap<>();
-  private @Nullable Cut depots;
-  private boolean news;
-  private Optional<Cut> given;
+  private @Nullable Cut given;
+  private @Nullable Cut finished;
 
-  TallyStage(Planned planned, int number, Engine engine) {
+  TallyStage(Engine engine) {
     this.engine = engine;
-    given = engine.finished();
-    for (int earlier = 1; earlier < number; earlier++) {
-      if (planned.plan().stages().get(earlier).sends().stream()
-          .anyMatch(send -> targetOf(send) == number)) {
-        for (int shard = 0; shard < planned.genesis().fleet().shards().size(); shard++) {
-          feeders.put(new Feeder(shard, earlier), Optional.empty());
-        }
-      }
-    }
+    given = last();
+    finished = given;
   }
 
   /** The stage that a send leads to, or -1 for answers. */
@@ -49,45 +32,35 @@ final class TallyStage {
     return engine;
   }
 
-  /** One twin's cut stands for its shard until a twin has one that is ahead somewhere (I3). */
-  void sealed(int shard, Finished finished) {
-    var feeder = new Feeder(shard, finished.stage());
-    Optional<Cut> known = feeders.get(feeder);
-    if (known != null && known.filter(cut -> cut.includes(finished.cut())).isEmpty()) {
-      feeders.put(feeder, Optional.of(finished.cut()));
-      news = true;
-    }
+  @Nullable Cut finished() {
+    return finished;
   }
 
-  @SuppressWarnings("ReferenceEquality") // A new object is the news; comparing would cost as much.
-  void sealed(Cut fromDepots) {
-    news |= fromDepots != depots;
-    depots = fromDepots;
+  boolean awaits(@Nullable Cut cut) {
+    return cut != null && cut != given && engine.awaits(cut);
+  }
+
+  /** The engine was at rest, and did not await this cut. */
+  void sleptThrough(@Nullable Cut cut) {
+    finished = cut;
   }
 
   /**
-   * Works for a while, and says whether it has come to rest. The engine is given one cut at a time,
-   * so a busy one skips those that were overtaken meanwhile.
+   * Works for a while, and says whether it has come to rest under the cut. The engine is given one
+   * at a time, so a busy one skips those that were overtaken meanwhile.
    */
-  boolean work(Leash leash) {
-    if (isDue() && engine.finished().equals(given)) {
-      news = false;
-      given =
-          Optional.of(
-              feeders.values().stream()
-                  .flatMap(Optional::stream)
-                  .reduce(requireNonNull(depots), Cut::meet));
-      engine.advance(given.get());
+  boolean work(Leash leash, @Nullable Cut cut) {
+    Cut before = last();
+    if (cut != null && cut != given && before == given) {
+      given = cut;
+      engine.advance(cut);
     }
-    return leash.run(engine) && !isDue();
+    boolean done = leash.run(engine);
+    finished = last() == before ? finished : last();
+    return done && (cut == null || cut == given);
   }
 
-  @SuppressWarnings("ReferenceEquality") // As above.
-  boolean hasFinishedSince(Optional<Cut> before) {
-    return engine.finished().orElse(null) != before.orElse(null);
-  }
-
-  private boolean isDue() {
-    return news && depots != null && feeders.values().stream().allMatch(Optional::isPresent);
+  private @Nullable Cut last() {
+    return engine.finished().orElse(null);
   }
 }

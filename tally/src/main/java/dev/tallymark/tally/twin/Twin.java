@@ -13,7 +13,9 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -23,12 +25,9 @@ import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
-import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
-import dev.tallymark.tally.exchange.Report;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -49,8 +48,10 @@ public final class Twin {
   /** Hundreds of seals come at once, and one cut can serve for many of them. */
   private static final long CUT_MILLIS = 2;
 
-  /** Every program has to see a cut, so with many of them cuts come less often. */
-  private static final int PROGRAMS_A_MILLI = 50;
+  /**
+   * When many programs are at places of their own, cuts are dear, and then they are spaced more.
+   */
+  private static final int CUT_REST = 4;
 
   private static final long HEARTBEAT_MILLIS = 1_000;
 
@@ -66,7 +67,8 @@ public final class Twin {
   private final Host host;
   private final int shard;
   private final Genesis genesis;
-  private final Roster founders;
+  private final Neighbours neighbours;
+  private final Statements statements;
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
@@ -84,7 +86,7 @@ public final class Twin {
   private final List<Runnable> leaving = new ArrayList<>();
 
   private Fleet fleet;
-  private List<Long> programs = List.of();
+  private ProgramSet programs = ProgramSet.NONE;
 
   private byte[] finished = new byte[0];
   private byte[] report = new byte[0];
@@ -104,7 +106,9 @@ public final class Twin {
     this.shard = shard;
     this.genesis = genesis;
     this.fleet = fleet;
-    founders = new Roster(genesis.fleet().sites().keySet());
+    var founders = new Roster(genesis.fleet().sites().keySet());
+    neighbours = new Neighbours(fleet.shards().size(), founders);
+    statements = new Statements(founders);
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
     frontier = new Frontier(host, shard, genesis, new FromDepots());
@@ -128,7 +132,7 @@ public final class Twin {
     }
     toAnswers =
         new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
-    notary = new Notary(frontier, toAnswers);
+    notary = new Notary(frontier, toAnswers, statements::reached);
     restored.ifPresent(this::resume);
     programs = evaluations.ids();
 
@@ -240,10 +244,11 @@ public final class Twin {
   private void turn() {
     if (sealsMoved && now() >= cutDue) {
       sealsMoved = false;
-      cutDue = now() + CUT_MILLIS + programs.size() / PROGRAMS_A_MILLI;
+      long start = now();
       frontier.suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
-      evaluations.sealed(frontier::cutOf);
+      evaluations.sealed(neighbours.inputs(frontier.cuts()));
       notary.retry();
+      cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
     boolean more = evaluations.work(outboxes().anyMatch(Outbox::isCrowded));
     boolean atRest = evaluations.areAtRest();
@@ -302,32 +307,24 @@ public final class Twin {
   }
 
   private void restate() {
+    statements.finish(evaluations.finished());
     if (!toShards.isEmpty()) {
-      finished =
-          Finished.encode(
-              evaluations.all().stream().flatMap(Evaluation::finished).toList(), founders);
-    }
-
-    var progress = new ArrayList<Report.Progress>();
-    for (Evaluation evaluation : evaluations.all()) {
-      long program = evaluation.program().id();
-      progress.add(new Report.Progress(program, notary.progress(program, evaluation.progress())));
+      finished = statements.toShards();
     }
     report =
-        new Report(evaluations.version(), caughtUp, progress, List.copyOf(evaluations.suspended()))
-            .encode();
+        statements.toAnswers(
+            evaluations.version(), caughtUp, notary.limits(), List.copyOf(evaluations.suspended()));
   }
 
   private void reorder() {
-    List<Long> running = evaluations.ids();
-    programs.stream()
-        .filter(program -> evaluations.get(program).isEmpty())
-        .forEach(
-            program -> {
-              notary.forget(program);
-              pacer.forget(program);
-            });
-    caughtUp &= new HashSet<>(programs).containsAll(running);
+    ProgramSet running = evaluations.ids();
+    for (long program : programs.without(running)) {
+      notary.forget(program);
+      pacer.forget(program);
+    }
+    caughtUp &= running.without(programs).isEmpty();
+    statements.follow(evaluations.all());
+    neighbours.follow(statements.staged(), statements.deepest());
     programs = running;
     frontier.follow(fleet, programs);
   }
@@ -357,7 +354,7 @@ public final class Twin {
   }
 
   private void pace() {
-    frontier.setPace(pacer.paceFor(evaluations.all(), now()));
+    frontier.setPace(pacer.paceFor(evaluations, kennel.isCrowded(), now()));
   }
 
   private long now() {
@@ -404,7 +401,7 @@ public final class Twin {
 
     @Override
     public void sealed(int sender, String node, In statement) {
-      evaluations.sealed(sender, Finished.read(statement, founders));
+      neighbours.sealed(new TwinName(sender, node), statement);
       moved();
     }
 

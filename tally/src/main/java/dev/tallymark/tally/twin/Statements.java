@@ -1,0 +1,112 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.exchange.Finished;
+import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.exchange.Report;
+import dev.tallymark.tally.exchange.StageCuts;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Words what a twin has finished, for the other shards and for the answers. */
+final class Statements {
+  private final Roster founders;
+  private final Map<Gauge, ProgramSet> groups = new LinkedHashMap<>();
+  private final Map<Long, Gauge> gauges = new HashMap<>();
+  private ProgramSet staged = ProgramSet.NONE;
+  private int deepest = 1;
+  private Mostly<StageCuts> finished = new Mostly<>(StageCuts.NONE);
+
+  Statements(Roster founders) {
+    this.founders = founders;
+  }
+
+  void follow(Collection<Evaluation> running) {
+    var members = new LinkedHashMap<Gauge, List<Long>>();
+    var several = new ArrayList<Long>();
+    gauges.keySet().clear();
+    deepest = 1;
+    for (Evaluation evaluation : running) {
+      long program = evaluation.program().id();
+      Gauge gauge = evaluation.gauge();
+      gauges.put(program, gauge);
+      members.computeIfAbsent(gauge, _ -> new ArrayList<>()).add(program);
+      deepest = Math.max(deepest, gauge.lastStage());
+      if (gauge.lastStage() > 1) {
+        several.add(program);
+      }
+    }
+    groups.clear();
+    members.forEach((gauge, programs) -> groups.put(gauge, ProgramSet.of(programs)));
+    staged = ProgramSet.of(several);
+    // What was usual is not true of a new program.
+    finished = new Mostly<>(StageCuts.NONE);
+  }
+
+  /** The programs with more than one stage here. */
+  ProgramSet staged() {
+    return staged;
+  }
+
+  int deepest() {
+    return deepest;
+  }
+
+  /** All that follows from these cuts has left the engines. */
+  void finish(Mostly<StageCuts> cuts) {
+    finished = cuts;
+  }
+
+  /** The progress of its engines at the last {@link #finish}. */
+  long reached(long program) {
+    return gauges.get(program) instanceof Gauge gauge
+        ? gauge.read(finished.of(program))
+        : Time.NEVER;
+  }
+
+  byte[] toShards() {
+    var cuts = new Mostly<>(finished.usual());
+    finished
+        .exceptions()
+        .forEach(
+            (program, own) -> {
+              if (gauges.get(program) instanceof Gauge gauge
+                  && !own.agreesThrough(gauge.lastStage() - 1, cuts.usual())) {
+                cuts.exceptions().put(program, own);
+              }
+            });
+    return new Finished(staged, cuts).encode(deepest - 1, founders);
+  }
+
+  /** {@code limits} are for the programs whose answers are held back. */
+  byte[] toAnswers(
+      long version, boolean current, Map<Long, Long> limits, List<Suspended> suspended) {
+    var usual = new HashMap<Gauge, Long>();
+    var stated = new ArrayList<Report.Group>();
+    groups.forEach(
+        (gauge, programs) -> {
+          stated.add(new Report.Group(programs, gauge.read(finished.usual())));
+          usual.put(gauge, stated.getLast().through());
+        });
+    var exceptions = new TreeMap<Long, Long>();
+    Stream.concat(finished.exceptions().keySet().stream(), limits.keySet().stream())
+        .forEach(
+            program -> {
+              long through =
+                  Math.min(reached(program), limits.getOrDefault(program, Time.FOR_EVER));
+              if (usual.get(gauges.get(program)) instanceof Long ofGroup && through != ofGroup) {
+                exceptions.put(program, through);
+              }
+            });
+    return new Report(version, current, stated, exceptions, suspended).encode();
+  }
+}
