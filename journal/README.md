@@ -30,7 +30,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Compressing what leaves a depot](compressing-what-leaves-a-depot.md): 3.4 times fewer bytes, and a check that nearly went blind.
 - [A runaway is known by proportion](a-runaway-is-known-by-proportion.md): telling a runaway program from a busy one.
 - [What unshared programs cost](what-unshared-programs-cost.md): the figures that sharing has to beat.
-- [What sharing between programs will need](what-sharing-will-need.md): a design set aside before it was built.
+- [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
 
 ## The depot
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
