@@ -13,7 +13,7 @@ final class Audit {
 
   /** The first page fixes where the last one ends, so an audit finishes while facts keep coming. */
   static Response page(Log log, Request.Audit request) {
-    long from = 0;
+    long from = log.start();
     long end = log.committed();
     if (request.cursor().length > 0) {
       try {
@@ -24,13 +24,14 @@ final class Audit {
         from = -1;
       }
     }
-    if (from < 0 || from > end || end > log.committed()) {
+    if (from < log.start() || from > end || end > log.committed()) {
       return new Response.Replied(new Depot.Refused("that is no place in this depot's log"));
     }
     var rows = new ArrayList<byte[]>();
     List<Entry> entries = log.chunk(from, end);
     for (Entry entry : entries) {
-      if (entry instanceof Entry.Facts facts && facts.stream() == request.stream()) {
+      Entry held = entry instanceof Entry.Carried carried ? carried.facts() : entry;
+      if (held instanceof Entry.Facts facts && facts.stream() == request.stream()) {
         rows.addAll(facts.rows());
       }
     }

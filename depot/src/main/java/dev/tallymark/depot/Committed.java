@@ -2,8 +2,10 @@ package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** The committed part of a log, as its readers see it. */
@@ -30,7 +32,44 @@ final class Committed implements CommittedLog {
   @Override
   public Entry read(long position) {
     Invariant.check(position < length(), "only committed entries are read");
-    return log.read(position);
+    Entry entry = log.read(position);
+    return entry instanceof Entry.Carried carried ? carried.facts() : entry;
+  }
+
+  @Override
+  public boolean repeats(long position) {
+    return log.read(position) instanceof Entry.Carried;
+  }
+
+  @Override
+  public long start() {
+    return log.start();
+  }
+
+  @Override
+  public boolean hasAllSince(long since) {
+    return log.base().hasAllSince(since);
+  }
+
+  @Override
+  public long carriedAt() {
+    return log.base().carriedAt();
+  }
+
+  @Override
+  public long firstFor(long since) {
+    return Math.min(log.firstFor(since), length());
+  }
+
+  @Override
+  public Optional<Readers.Snapshot> state(long program) {
+    return log.state(program, log.start())
+        .map(
+            last -> {
+              var whole = new Out();
+              last.earlier().forEach(at -> whole.raw(((Entry.State) log.read(at)).piece()));
+              return new Readers.Snapshot(last.position(), whole.raw(last.piece()).toBytes());
+            });
   }
 
   @Override

@@ -2,8 +2,12 @@ package dev.tallymark.depot;
 
 import dev.tallymark.seal.Mark;
 import java.util.List;
+import java.util.Optional;
 
-/** The part of a depot's log that is durable on both members. It only grows. */
+/**
+ * The part of a depot's log that is durable on both members. It grows at the end, and its start may
+ * expire.
+ */
 public interface CommittedLog {
   /**
    * The first {@code position} entries, summed up.
@@ -20,10 +24,46 @@ public interface CommittedLog {
   /** How many entries are committed. Only while it leads, as with the reads below. */
   long length();
 
-  /** The entry at a position, counted from 0. Recent entries are in memory. */
+  /** The entries before this one have expired. It moves only with a commit. */
+  default long start() {
+    return 0;
+  }
+
+  /** Whether the log still has every fact that a program with this {@code since} reads. */
+  default boolean hasAllSince(long since) {
+    return true;
+  }
+
+  /** The start that the log was given when facts were last carried on, or 0. */
+  default long carriedAt() {
+    return 0;
+  }
+
+  /**
+   * The first position, from the start on, that can matter to a program with this {@code since}: no
+   * earlier entry has a fact or a close that late. The length if there is none yet.
+   */
+  default long firstFor(long since) {
+    return start();
+  }
+
+  /** A program's earliest state in the log that the log goes on from. */
+  default Optional<Readers.Snapshot> state(long program) {
+    return Optional.empty();
+  }
+
+  /** Whether the facts at a position were in an earlier entry too, which has expired. */
+  default boolean repeats(long position) {
+    return false;
+  }
+
+  /**
+   * The entry at a position, counted from 0. Recent entries are in memory. Carried facts are just
+   * facts.
+   */
   Entry read(long position);
 
-  /** Cheap for any position from 0 to the length. */
+  /** Cheap for any position from the start to the length. */
   Prefix prefix(long position);
 
   /** Called when the log has grown, or {@link #leads} has changed. */

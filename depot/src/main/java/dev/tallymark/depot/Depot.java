@@ -17,6 +17,12 @@ public interface Depot {
   /** Nothing was stored, because the facts at these positions are late. */
   record Late(List<Integer> late) implements Reply {}
 
+  /**
+   * Nothing was stored, because the facts at these positions are no later than {@code through}, and
+   * the depot has forgotten which of those it held.
+   */
+  record Expired(List<Integer> lines, long through) implements Reply {}
+
   /** Durable on both members: each stream asked for is closed through at least this time. */
   record Closed(long through) implements Reply {}
 

@@ -132,7 +132,7 @@ public final class DepotNode implements Depot {
     for (Site listed : catalog.current().sites().values()) {
       if (listed.nodes().contains(host.name())) {
         site = new AtSite(listed);
-        new Feed(host, genesis, catalog, listed.depot(), committed);
+
         site.member.start();
         return;
       }
@@ -144,11 +144,13 @@ public final class DepotNode implements Depot {
     final String depot;
     final Member member;
     final Forwarded forwarded;
+    final Feed feed;
 
     AtSite(Site listed) {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
+      feed = new Feed(host, genesis, catalog, depot, committed);
     }
 
     Optional<String> trouble() {
@@ -178,7 +180,10 @@ public final class DepotNode implements Depot {
       }
       boolean led = owner != null;
       forwarded.sessionEnded();
-      owner = lead == null ? null : new Owner(host.clock(), genesis, catalog, listed(), log, lead);
+      owner =
+          lead == null
+              ? null
+              : new Owner(host, genesis, catalog, listed(), log, lead, feed.readers());
       if (owner != null) {
         owner.start(listed().joinedAt().orElse(Time.NEVER));
       }

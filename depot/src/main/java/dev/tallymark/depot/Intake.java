@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Decides what a call adds to the log, and what its reply is. It goes by the whole log, committed
@@ -28,6 +29,18 @@ final class Intake {
   Decision append(Request.Append call, long now) {
     int stream = call.stream();
     long closed = log.marks().get(stream).through();
+    // Taken for a late one, the retry of an expired fact would be kept, and counted twice.
+    long forgotten = log.base().forgotten().get(stream);
+    if (forgotten != Time.NEVER) {
+      List<Integer> expired =
+          IntStream.range(0, call.rows().size())
+              .filter(line -> streams.clock(stream, call.rows().get(line)) <= forgotten)
+              .boxed()
+              .toList();
+      if (!expired.isEmpty()) {
+        return new Decision(List.of(), new Depot.Expired(expired, forgotten));
+      }
+    }
     var seen = HashSet.<ByteBuffer>newHashSet(call.rows().size());
     var fresh = new ArrayList<byte[]>();
     var freshLate = new ArrayList<byte[]>();

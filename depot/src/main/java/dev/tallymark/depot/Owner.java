@@ -3,7 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
-import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
@@ -29,19 +29,24 @@ final class Owner {
   private final Lead lead;
   private final Intake intake;
   private final Sponsor sponsor;
+  private final Reaper reaper;
 
   /** Only with a wall clock. */
   private final @Nullable Closer closer;
 
-  Owner(Clock clock, Genesis genesis, Catalog catalog, Site site, Log log, Lead lead) {
+  Owner(
+      Host host, Genesis genesis, Catalog catalog, Site site, Log log, Lead lead, Readers readers) {
     this.log = log;
     this.lead = lead;
     streams = new Streams(genesis.schema());
     intake = new Intake(log, streams);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
+    reaper = new Reaper(host, catalog, log, streams, lead, readers);
     OptionalLong allowance = genesis.closeAllowanceMillis();
     closer =
-        allowance.isEmpty() ? null : new Closer(clock, lead, allowance.getAsLong(), this::closeAll);
+        allowance.isEmpty()
+            ? null
+            : new Closer(host.clock(), lead, allowance.getAsLong(), this::closeAll);
   }
 
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
@@ -50,7 +55,7 @@ final class Owner {
     if (closer != null) {
       closer.start(log.prefix(log.length()).horizon());
     }
-    sponsor.lookForNewcomers();
+    catalogChanged();
   }
 
   boolean uses(Lead session) {
@@ -58,6 +63,7 @@ final class Owner {
   }
 
   void catalogChanged() {
+    reaper.catalogChanged();
     sponsor.lookForNewcomers();
   }
 

@@ -18,6 +18,8 @@ sealed interface Response {
           out.octet(0).natural(count).list(late, (line, o) -> o.natural(line));
       case Replied(Depot.Late(List<Integer> late)) ->
           out.octet(1).list(late, (line, o) -> o.natural(line));
+      case Replied(Depot.Expired(List<Integer> lines, long through)) ->
+          out.octet(7).list(lines, (line, o) -> o.natural(line)).signed(through);
       case Replied(Depot.Closed(long through)) -> out.octet(2).signed(through);
       case Replied(Depot.Refused(String reason)) -> out.octet(3).text(reason);
       case Replied(Depot.Overloaded()) -> out.octet(4);
@@ -43,6 +45,7 @@ sealed interface Response {
           new Paged(
               new Depot.Page(
                   in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
+      case 7 -> new Replied(new Depot.Expired(in.list(In::index), in.signed()));
       default -> throw new In.Malformed("not a response");
     };
   }

@@ -144,7 +144,7 @@ final class DepotRecord {
           closes.get(stream).putIfAbsent(mark.through(), world.steps());
         }
       }
-      case Entry.Join _ -> {}
+      default -> {}
     }
   }
 }

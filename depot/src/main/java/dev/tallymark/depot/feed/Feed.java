@@ -1,6 +1,7 @@
 package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Readers;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -56,6 +57,11 @@ public final class Feed {
     catalog.watch(_ -> turn.within(0));
     log.watch(this::logChanged);
     turn.within(0);
+  }
+
+  /** For expiry. */
+  public Readers readers() {
+    return new Tenants(links.values());
   }
 
   private void logChanged() {

@@ -185,7 +185,7 @@ final class StatefulPart implements Part {
         cut = cutOf(marks);
         engine.advance(cut);
       }
-      case Entry.Join _ -> {}
+      default -> {}
     }
   }
 

@@ -11,6 +11,9 @@ public final class Entries {
   private static final int FACTS = 0;
   private static final int CLOSE = 1;
   private static final int JOIN = 2;
+  private static final int STATE = 3;
+  private static final int CARRIED = 4;
+  private static final int EXPIRE = 5;
 
   /** What the heap spends on a small object. */
   private static final int OVERHEAD = 24;
@@ -23,6 +26,21 @@ public final class Entries {
           out.octet(FACTS).natural(stream).list(rows, (row, o) -> o.bytes(row));
       case Entry.Close(List<Mark> marks) -> out.octet(CLOSE).list(marks, Mark::write);
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
+      case Entry.State state ->
+          out.octet(STATE)
+              .natural(state.program())
+              .natural(state.position())
+              .flag(state.last())
+              .list(state.earlier(), (at, o) -> o.natural(at))
+              .bytes(state.piece());
+      case Entry.Carried(Entry.Facts facts) -> write(facts, out.octet(CARRIED));
+      case Entry.Expire expiry ->
+          out.octet(EXPIRE)
+              .natural(expiry.start())
+              .signed(expiry.through())
+              .list(expiry.forgotten(), (time, o) -> o.signed(time))
+              .list(expiry.facts(), (count, o) -> o.natural(count))
+              .flag(expiry.carries());
     }
   }
 
@@ -31,6 +49,12 @@ public final class Entries {
       case FACTS -> new Entry.Facts(in.index(), in.list(In::bytes));
       case CLOSE -> new Entry.Close(in.list(Mark::read));
       case JOIN -> new Entry.Join(in.text(), in.signed());
+      case STATE ->
+          new Entry.State(in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes());
+      case CARRIED -> new Entry.Carried((Entry.Facts) read(in));
+      case EXPIRE ->
+          new Entry.Expire(
+              in.natural(), in.signed(), in.list(In::signed), in.list(In::natural), in.flag());
       default -> throw new In.Malformed("not an entry");
     };
   }
@@ -42,6 +66,9 @@ public final class Entries {
           case Entry.Facts facts -> weight(facts.rows());
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
+          case Entry.State state -> state.piece().length;
+          case Entry.Carried carried -> weight(carried.facts().rows());
+          case Entry.Expire expiry -> 2L * OVERHEAD * expiry.facts().size();
         };
   }
 

@@ -95,6 +95,15 @@ public final class FactIndex {
 
   void add(List<Entry> entries, Batch batch) {
     change(entries, 1, batch);
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Carried(Entry.Facts(int stream, List<byte[]> rows))) {
+        // A copy that began after their first entry has counted them, but does not know them.
+        List<byte[]> unknown =
+            rows.stream().filter(row -> !holds(stream, streams.clock(stream, row), row)).toList();
+        change(List.of(new Entry.Facts(stream, unknown)), 1, batch);
+        totals[stream] -= unknown.size();
+      }
+    }
     if (!entries.isEmpty() && entries.getLast() instanceof Entry.Close(List<Mark> marks)) {
       for (int stream = 0; stream < open.length; stream++) {
         open[stream].forgetThrough(Math.floorDiv(marks.get(stream).through(), SECOND));
@@ -104,6 +113,35 @@ public final class FactIndex {
 
   void remove(Entry entry, Batch batch) {
     change(List.of(entry), -1, batch);
+  }
+
+  /** Drops what it knows of the facts up to a time for each stream. They are closed. */
+  void forget(List<Long> through, Batch batch) {
+    for (int stream = 0; stream < totals.length; stream++) {
+      long time = through.get(stream);
+      if (totals[stream] > 0 && time != Time.NEVER) {
+        forget(Kind.FACT, stream, time, batch);
+        forget(Kind.SECOND, stream, Math.floorDiv(time, SECOND), batch);
+      }
+      if (!Streams.isCompanion(stream) && totals[Streams.companionOf(stream)] > 0) {
+        forget(Kind.KEPT_LATE, stream, time, batch);
+      }
+    }
+  }
+
+  /** Knows no fact, but that there were so many. */
+  void restart(List<Long> facts, Batch batch) {
+    batch.deletePrefix(Space.FACTS.key().toBytes());
+    Arrays.setAll(totals, facts::get);
+    Arrays.fill(newest, Time.NEVER);
+    Arrays.setAll(open, _ -> new OpenSeconds(Long.MIN_VALUE));
+    latest = new LatestFacts(newest);
+  }
+
+  private static void forget(Kind kind, int stream, long through, Batch batch) {
+    batch.deleteRange(
+        prefix(kind, stream, Long.MIN_VALUE, 0).array(),
+        Space.after(prefix(kind, stream, through, 0).array()));
   }
 
   void write(Out out) {

@@ -11,13 +11,17 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * One member's copy of the depot's log. Every change is one batch with its index and the head, so
  * whatever a power cut leaves is a whole log, and opening one reads only a few keys.
+ *
+ * <p>A prefix of it may have expired. Positions stay as they were, and a {@link Base} sums it up.
  */
 public final class Log {
   /** The name of a log that has not been created. */
@@ -29,13 +33,20 @@ public final class Log {
   private static final byte[] HEAD = Space.LOG.key().octet(0).toBytes();
   private static final byte[] JOINS = Space.LOG.key().octet(1).toBytes();
   private static final int ENTRY = 2;
+  private static final byte[] BASE = Space.LOG.key().octet(4).toBytes();
 
   private final Disk disk;
   private final FactIndex index;
-  private final List<Mark> open;
+  private final Streams streams;
+  private final States states;
   private final Hasher hasher = new Hasher();
   private final Recent recent = new Recent();
   private final TreeMap<Long, Entry.Join> joins = new TreeMap<>();
+
+  /** The positions of the expiries that this process does not know to be committed. */
+  private final TreeSet<Long> expiries = new TreeSet<>();
+
+  private Base base;
   private long name = UNNAMED;
   private long length;
   private long committed;
@@ -43,14 +54,19 @@ public final class Log {
   public Log(Disk disk, Streams streams) {
     this.disk = disk;
     index = new FactIndex(disk, streams, this::name);
-    open = Collections.nCopies(streams.count(), Mark.NONE);
+    this.streams = streams;
+    states = new States(disk);
     byte[] head = disk.get(HEAD);
     if (head != null) {
       var in = new In(head);
       name = in.fixed();
       length = in.natural();
       index.read(in);
+      expiries.addAll(in.list(In::natural));
     }
+    byte[] expired = disk.get(BASE);
+    base = expired == null ? Base.none(name, streams.count()) : Base.read(new In(expired));
+    committed = start();
     byte[] positions = disk.get(JOINS);
     if (positions != null) {
       for (long position : new In(positions).list(In::natural)) {
@@ -61,6 +77,15 @@ public final class Log {
 
   public long name() {
     return name;
+  }
+
+  /** The entries before this one have expired. */
+  public long start() {
+    return base.prefix().position();
+  }
+
+  public Base base() {
+    return base;
   }
 
   public long length() {
@@ -81,15 +106,40 @@ public final class Log {
   }
 
   public Point point(long position) {
-    return new Point(position, position == 0 ? name : stored(position - 1).digest());
+    return new Point(
+        position, position == start() ? base.prefix().digest() : stored(position - 1).digest());
   }
 
   public Point end() {
     return point(length);
   }
 
+  /** Only what was committed expires, and of that there is one history. */
   public boolean passesThrough(Point point) {
-    return point.position() <= length && point(point.position()).equals(point);
+    return point.position() < start()
+        || (point.position() <= length && point(point.position()).equals(point));
+  }
+
+  /** The first position whose entry has a fact or a close at or after a time, or the length. */
+  public long firstFor(long since) {
+    long low = newest(length) < since ? length : start();
+    for (long high = length; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (stored(middle).newest() >= since) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** The last piece of a program's earliest committed state that is of a position from this on. */
+  public Optional<Entry.State> state(long program, long position) {
+    return states.earliest(program, position).stream()
+        .filter(at -> at < committed)
+        .mapToObj(at -> (Entry.State) read(at))
+        .findFirst();
   }
 
   /** The closes at its end, whether committed or not. */
@@ -103,7 +153,11 @@ public final class Log {
         point(position).digest(),
         marks(position),
         horizon(position),
-        List.copyOf(joins.headMap(position).values()));
+        joins.isEmpty()
+            ? base.prefix().joins()
+            : Stream.concat(
+                    base.prefix().joins().stream(), joins.headMap(position).values().stream())
+                .toList());
   }
 
   /** As many of the entries in a range as suit one message: at least one, unless it is empty. */
@@ -125,20 +179,74 @@ public final class Log {
   public void rename(long newName) {
     Invariant.check(length == 0, "only an empty log takes another name");
     name = newName;
+    base = Base.none(name, streams.count());
     write(new Batch());
   }
 
   public void commit(long position) {
     Invariant.check(position <= length, "a member holds what is committed");
     committed = Math.max(committed, position);
+    while (!expiries.isEmpty() && expiries.first() < committed) {
+      expire((Entry.Expire) read(expiries.removeFirst()));
+    }
+  }
+
+  /** Gives up all that it has, which has expired or was never committed, to go on from a base. */
+  public void restart(Base from) {
+    Invariant.check(
+        from.log() == name && !passesThrough(from.point()), "only a log that is behind");
+    var batch = new Batch().deleteRange(key(start()), key(length));
+    states.dropBefore(Long.MAX_VALUE, batch);
+    index.restart(from.facts(), batch);
+    joins.clear();
+    expiries.clear();
+    length = from.prefix().position();
+    committed = length;
+    rebase(from, batch);
+  }
+
+  private void expire(Entry.Expire expiry) {
+    if (expiry.start() <= start()) {
+      write(new Batch()); // this copy began after it
+      return;
+    }
+    Base next = base.after(expiry, prefix(expiry.start()), newest(expiry.start()));
+    var batch = new Batch().deleteRange(key(start()), key(expiry.start()));
+    states.dropBefore(expiry.start(), batch);
+    index.forget(expiry.forgotten(), batch);
+    joins.headMap(expiry.start()).clear();
+    rebase(next, batch);
+  }
+
+  private void rebase(Base next, Batch batch) {
+    base = next;
+    recent.clear();
+    putJoins(batch);
+    var out = new Out();
+    next.write(out);
+    write(batch.put(BASE, out.toBytes()));
   }
 
   /** Adds all of the entries or, after a power cut, perhaps none. */
   public void append(List<Entry> entries) {
     Invariant.check(name != UNNAMED, "a log is created before it is written");
+    // The index looks carried facts up, so it must have been told of all that comes before them.
+    int from = 0;
+    for (int to = 1; to <= entries.size(); to++) {
+      if (to == entries.size()
+          || (entries.get(to) instanceof Entry.Carried
+              && !(entries.get(to - 1) instanceof Entry.Carried))) {
+        appendAtOnce(entries.subList(from, to));
+        from = to;
+      }
+    }
+  }
+
+  private void appendAtOnce(List<Entry> entries) {
     var batch = new Batch();
     long digest = end().digest();
-    long closed = length == 0 ? 0 : stored(length - 1).closed();
+    long closed = closed(length);
+    long newest = newest(length);
     long horizon = horizon(length);
     for (Entry entry : entries) {
       if (entry instanceof Entry.Close(List<Mark> marks)) {
@@ -149,11 +257,22 @@ public final class Log {
       } else if (entry instanceof Entry.Join join) {
         joins.put(length, join);
         putJoins(batch);
+      } else if (entry instanceof Entry.Facts(int stream, List<byte[]> rows)) {
+        for (byte[] row : rows) {
+          newest = Math.max(newest, streams.clock(stream, row));
+        }
+      } else if (entry instanceof Entry.State state
+          && state.last()
+          && state.position() >= start()) {
+        states.add(state, length, batch);
+      } else if (entry instanceof Entry.Expire) {
+        expiries.add(length);
       }
+      newest = Math.max(newest, horizon);
       byte[] encoded = encode(entry);
       digest = hasher.chain(digest, encoded);
-      var stored = new Stored(digest, closed, horizon, entry);
-      batch.put(key(length), stored.encode(encoded));
+      var stored = new Stored(digest, closed, horizon, newest, entry);
+      batch.put(key(length), stored.encode(length, encoded));
       recent.put(length++, stored);
     }
     index.add(entries, batch);
@@ -180,7 +299,11 @@ public final class Log {
     while (length > newLength) {
       var batch = new Batch().delete(key(length - 1));
       index.remove(read(length - 1), batch);
+      if (read(length - 1) instanceof Entry.State state) {
+        states.remove(state, length - 1, batch);
+      }
       recent.remove(--length);
+      expiries.remove(length);
       if (joins.remove(length) != null) {
         putJoins(batch);
       }
@@ -188,12 +311,16 @@ public final class Log {
     }
   }
 
-  /** Facts and the late ones among them are all or nothing, so they travel together. */
+  /**
+   * Facts and the late ones among them are all or nothing, so they travel together. So do carried
+   * facts and their expiry.
+   */
   private static boolean sameCall(Entry first, Entry second) {
-    return first instanceof Entry.Facts onTime
-        && second instanceof Entry.Facts late
-        && Streams.isCompanion(late.stream())
-        && late.stream() == Streams.companionOf(onTime.stream());
+    return first instanceof Entry.Carried
+        || (first instanceof Entry.Facts onTime
+            && second instanceof Entry.Facts late
+            && Streams.isCompanion(late.stream())
+            && late.stream() == Streams.companionOf(onTime.stream()));
   }
 
   private boolean holdsAt(long position, Entry entry) {
@@ -202,23 +329,31 @@ public final class Log {
   }
 
   private List<Mark> marks(long position) {
-    long closed = position == 0 ? 0 : stored(position - 1).closed();
-    return closed == 0 ? open : ((Entry.Close) read(closed - 1)).marks();
+    long closed = closed(position);
+    return closed <= start() ? base.prefix().marks() : ((Entry.Close) read(closed - 1)).marks();
+  }
+
+  private long closed(long position) {
+    return position == start() ? 0 : stored(position - 1).closed();
+  }
+
+  private long newest(long position) {
+    return position == start() ? base.newest() : stored(position - 1).newest();
   }
 
   private long horizon(long position) {
-    return position == 0 ? Time.NEVER : stored(position - 1).horizon();
+    return position == start() ? base.prefix().horizon() : stored(position - 1).horizon();
   }
 
   private Stored stored(long position) {
-    Invariant.check(position >= 0 && position < length, "the position is in the log");
+    Invariant.check(position >= start() && position < length, "the position is in the log");
     Stored stored = recent.get(position);
     if (stored == null) {
       byte[] bytes = disk.get(key(position));
       if (bytes == null) {
         throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "the log lacks entry " + position);
       }
-      stored = Stored.decode(bytes);
+      stored = Stored.decode(position, bytes);
       recent.put(position, stored);
     }
     return stored;
@@ -231,6 +366,7 @@ public final class Log {
   private void write(Batch batch) {
     var head = new Out().fixed(name).natural(length);
     index.write(head);
+    head.list(expiries, (at, out) -> out.natural(at));
     disk.write(batch.put(HEAD, head.toBytes()));
   }
 

@@ -26,6 +26,11 @@ final class Recent {
     }
   }
 
+  void clear() {
+    entries.clear();
+    weight = 0;
+  }
+
   void remove(long position) {
     Stored removed = entries.remove(position);
     if (removed != null) {

@@ -7,17 +7,28 @@ import dev.tallymark.seal.Out;
 /**
  * An entry, with enough about the log up to it that no question needs a replay.
  *
- * @param closed the length of the log just after its newest close, or 0 if it has none
+ * @param closed the length of the log just after its newest close. If that is not above the log's
+ *     start, the base has the close.
  * @param horizon the greatest finite close so far
+ * @param newest the same, or the latest clock of a fact so far
  */
-record Stored(long digest, long closed, long horizon, Entry entry) {
-
-  byte[] encode(byte[] encodedEntry) {
-    return new Out().fixed(digest).natural(closed).signed(horizon).raw(encodedEntry).toBytes();
+record Stored(long digest, long closed, long horizon, long newest, Entry entry) {
+  byte[] encode(long position, byte[] encodedEntry) {
+    return new Out()
+        .fixed(digest)
+        .natural(position + 1 - closed)
+        .signed(newest - horizon)
+        .signed(horizon)
+        .raw(encodedEntry)
+        .toBytes();
   }
 
-  static Stored decode(byte[] bytes) {
+  static Stored decode(long position, byte[] bytes) {
     var in = new In(bytes);
-    return new Stored(in.fixed(), in.natural(), in.signed(), Entries.read(in));
+    long digest = in.fixed();
+    long closed = position + 1 - in.natural();
+    long ahead = in.signed();
+    long horizon = in.signed();
+    return new Stored(digest, closed, horizon, horizon + ahead, Entries.read(in));
   }
 }

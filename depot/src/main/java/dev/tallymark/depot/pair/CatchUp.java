@@ -1,6 +1,7 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.seal.Invariant;
@@ -28,12 +29,14 @@ final class CatchUp {
     this.target = target;
     this.done = done;
     log = session.self.log;
-    position = Math.min(log.length(), target.position());
+    position = Math.clamp(target.position(), log.start(), log.length());
   }
 
   /** Answers another node's catching up, from the first {@code limit} entries. */
   static void serve(Self self, String to, Message.Fetch fetch, long limit) {
-    if (fetch.from() <= fetch.to() && fetch.to() <= limit) {
+    if (fetch.from() < self.log.start()) {
+      self.send(to, new Message.Rebase(fetch.session(), self.log.base()));
+    } else if (fetch.from() <= fetch.to() && fetch.to() <= limit) {
       List<Entry> entries = self.log.chunk(fetch.from(), fetch.to());
       self.send(to, new Message.Chunk(fetch.session(), self.log.point(fetch.from()), entries));
     }
@@ -54,8 +57,8 @@ final class CatchUp {
       return;
     }
     if (!log.passesThrough(chunk.from())) {
-      Invariant.check(position > 0, "copies of one log start alike");
-      position = Math.max(0, position - stride);
+      Invariant.check(position > log.start(), "copies of one log start alike");
+      position = Math.max(log.start(), position - stride);
       stride *= STRIDE_GROWTH;
       proceed();
     } else if (!chunk.entries().isEmpty()) {
@@ -64,6 +67,19 @@ final class CatchUp {
       session.afterSync(() -> {}); // so that a power cut does not undo a long copy
       proceed();
     }
+  }
+
+  void receive(Base base) {
+    if (finished || base.log() != log.name() || base.point().position() <= position) {
+      return;
+    }
+    if (!log.passesThrough(base.point())) {
+      // Until the copy is finished it must not pass for one that was ever whole.
+      session.self.save(session.self.standing().syncedIn(0));
+      log.restart(base);
+    }
+    position = base.point().position();
+    proceed();
   }
 
   private void ask(long askingStep, long patience) {

@@ -123,6 +123,10 @@ final class Failover {
     if (!whole || self.fencedOff() || self.site().epoch() != self.pair().epoch()) {
       return Optional.empty();
     }
+    // Its partner's copy is not given up for one that may yet turn out to be damaged.
+    if (!self.host.disk().isChecked()) {
+      return Optional.empty();
+    }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
     boolean due = outOfStep.lasted(slack() + (partnerSilent() ? PARTNER_SILENCE_MILLIS : patience));
     return peers.all().stream()

@@ -60,6 +60,7 @@ final class Follow extends Session {
       case Message.Fetch fetch -> CatchUp.serve(self, peer, fetch, self.log.length());
       case Message.Adopt adopt when catchUp == null -> adopt(adopt.claim());
       case Message.Adopt _ when adopted -> acknowledge();
+      case Message.Rebase rebase when catchUp != null -> catchUp.receive(rebase.base());
       case Message.Chunk chunk when catchUp != null -> catchUp.receive(chunk);
       case Message.Append append when adopted -> take(append);
       default -> {}

@@ -331,7 +331,7 @@ public final class Member {
     if (!owner.serving || owner.silence.lasted(IN_STEP_MILLIS)) {
       return Optional.of("a spare, waiting for the owner " + owner.name);
     }
-    boolean warm = self.log.committed() > 0 || peers.committed() == 0;
+    boolean warm = self.log.committed() > self.log.start() || peers.committed() == 0;
     return warm ? Optional.empty() : Optional.of("a spare, catching up with " + owner.name);
   }
 

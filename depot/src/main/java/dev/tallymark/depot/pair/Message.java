@@ -1,6 +1,7 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Point;
 import java.util.List;
 
@@ -58,6 +59,9 @@ sealed interface Message {
   record Fetch(long session, long from, long to) implements InSession {}
 
   record Chunk(long session, Point from, List<Entry> entries) implements InSession {}
+
+  /** Answers a fetch of entries that have expired: go on from here. */
+  record Rebase(long session, Base base) implements InSession {}
 
   /** More entries, or with none a question: are you still there? */
   record Append(

@@ -75,6 +75,7 @@ final class Reconcile extends Session {
   @Override
   void receive(Message.InSession message) {
     switch (message) {
+      case Message.Rebase rebase when catchUp != null -> catchUp.receive(rebase.base());
       case Message.Chunk chunk when catchUp != null -> catchUp.receive(chunk);
       case Message.Fetch fetch -> CatchUp.serve(self, peer, fetch, self.log.length());
       case Message.Ack ack when phase == Phase.OFFERING -> adopted(ack);

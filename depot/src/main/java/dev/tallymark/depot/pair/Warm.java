@@ -28,6 +28,8 @@ final class Warm extends Session {
   void receive(Message.InSession message) {
     if (message instanceof Message.Chunk chunk) {
       catchUp.receive(chunk);
+    } else if (message instanceof Message.Rebase rebase) {
+      catchUp.receive(rebase.base());
     }
   }
 }

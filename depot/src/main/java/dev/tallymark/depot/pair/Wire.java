@@ -1,5 +1,6 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Point;
 import dev.tallymark.seal.In;
@@ -24,6 +25,7 @@ final class Wire {
         m.claim().write(out);
       }
       case Message.Heavy m -> out.octet(11).natural(m.weight());
+      case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
       case Message.Gone m -> out.octet(3).fixed(m.session());
       case Message.Call m -> out.octet(4).fixed(m.id()).raw(m.request());
       case Message.Answer m -> out.octet(5).fixed(m.id()).raw(m.result());
@@ -85,6 +87,7 @@ final class Wire {
               in.signed());
       case 10 -> new Message.Ack(in.fixed(), in.natural(), in.natural(), in.natural(), in.signed());
       case 11 -> new Message.Heavy(in.natural());
+      case 12 -> new Message.Rebase(in.fixed(), Base.read(in));
       default -> throw new In.Malformed("not a message of the pair");
     };
   }

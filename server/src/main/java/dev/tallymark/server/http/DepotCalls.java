@@ -60,6 +60,9 @@ final class DepotCalls {
               if (reply instanceof Depot.Late(var late)) {
                 throw late(facts.linesOf(late));
               }
+              if (reply instanceof Depot.Expired(var lines, long through)) {
+                throw expired(facts.linesOf(lines), through);
+              }
               if (!(reply instanceof Depot.Acked(int count, var late))) {
                 throw problem(reply);
               }
@@ -76,6 +79,13 @@ final class DepotCalls {
         "The facts on the lines in `late` are at or before the stream's close. Nothing was stored."
             + " Send the others again, or all of them with `?late=keep`.";
     return new Problem(409, detail).with("late", lines);
+  }
+
+  private static Problem expired(List<Integer> lines, long through) {
+    String detail =
+        "The facts on the lines in `late` are older than the retention, so the depot no longer knows"
+            + " whether it held them. Nothing was stored. Send the others again.";
+    return new Problem(409, detail).with("late", lines).with("expired_through", through);
   }
 
   void close(Exchange exchange) {
@@ -173,7 +183,7 @@ final class DepotCalls {
               "It may or may not have taken effect: "
                   + reason
                   + ". Send it again, to either member.");
-      case Depot.Acked _, Depot.Late _, Depot.Closed _ ->
+      case Depot.Acked _, Depot.Late _, Depot.Expired _, Depot.Closed _ ->
           throw new IllegalStateException("the reply to another call: " + reply);
     };
   }

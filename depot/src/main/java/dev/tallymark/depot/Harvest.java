@@ -1,0 +1,132 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.log.Entries;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.seal.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Finds the longest prefix of the log that is closed and no later than a time, a slice at a time.
+ *
+ * <p>A scanner with a wrong clock can send a fact of the year 2099, which would keep all that comes
+ * after it. So a few facts that are not closed yet are carried on to the log's end. That is safe
+ * because no close before their new place covers them.
+ */
+final class Harvest {
+  private static final long WEIGHT_A_SLICE = 256 << 10;
+  private static final long MAX_CARRIED_WEIGHT = 256 << 10;
+
+  private final Log log;
+  private final Streams streams;
+  private final long through;
+  private final List<Long> facts;
+  private final SortedMap<Integer, List<byte[]>> carried = new TreeMap<>();
+  private long carriedWeight;
+  private long end;
+  private boolean worthwhile;
+  private boolean done;
+
+  Harvest(Log log, Streams streams, long through) {
+    this.log = log;
+    this.streams = streams;
+    this.through = through;
+    facts = new ArrayList<>(log.base().facts());
+    end = log.start();
+  }
+
+  long through() {
+    return through;
+  }
+
+  /** The position that the log would start at. */
+  long end() {
+    return end;
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  /** Not if it has only what an earlier expiry wrote, or expiry would never come to rest. */
+  boolean isWorthwhile() {
+    return worthwhile;
+  }
+
+  void proceed() {
+    List<Mark> marks = log.prefix(log.committed()).marks();
+    for (long weight = 0; weight < WEIGHT_A_SLICE && !done; ) {
+      done = end == log.committed() || !takes(log.read(end), marks);
+      weight += done ? 0 : Entries.weight(log.read(end++));
+    }
+  }
+
+  /** Whether a fact that it would carry has been closed meanwhile. */
+  boolean isOvertaken() {
+    List<Mark> marks = log.marks();
+    return carried.entrySet().stream()
+        .anyMatch(
+            rows -> rows.getValue().stream().anyMatch(row -> isClosed(rows.getKey(), row, marks)));
+  }
+
+  /** They are appended, and committed, all together. */
+  List<Entry> entries() {
+    var entries = new ArrayList<Entry>();
+    carried.forEach(
+        (stream, rows) -> entries.add(new Entry.Carried(new Entry.Facts(stream, rows))));
+    List<Long> forgotten = log.marks().stream().map(m -> Math.min(m.through(), through)).toList();
+    entries.add(new Entry.Expire(end, through, forgotten, facts, !carried.isEmpty()));
+    return entries;
+  }
+
+  private boolean takes(Entry entry, List<Mark> marks) {
+    switch (entry) {
+      case Entry.Facts taken -> {
+        if (!takes(taken, marks)) {
+          return false;
+        }
+        facts.set(taken.stream(), facts.get(taken.stream()) + taken.rows().size());
+      }
+      case Entry.Close _ -> {
+        if (log.prefix(end + 1).horizon() > through) {
+          return false;
+        }
+      }
+      case Entry.Carried(Entry.Facts again) -> {
+        worthwhile |= again.rows().stream().allMatch(row -> isDue(again.stream(), row, marks));
+        return takes(again, marks);
+      }
+      case Entry.Join _, Entry.State _, Entry.Expire _ -> {
+        return true;
+      }
+    }
+    worthwhile = true;
+    return true;
+  }
+
+  private boolean takes(Entry.Facts entry, List<Mark> marks) {
+    int stream = entry.stream();
+    List<byte[]> kept = entry.rows().stream().filter(row -> !isDue(stream, row, marks)).toList();
+    if (kept.isEmpty()) {
+      return true;
+    }
+    if (kept.stream().anyMatch(row -> isClosed(stream, row, marks))
+        || carriedWeight + Entries.weight(kept) > MAX_CARRIED_WEIGHT) {
+      return false;
+    }
+    carriedWeight += Entries.weight(kept);
+    carried.computeIfAbsent(stream, _ -> new ArrayList<>()).addAll(kept);
+    return true;
+  }
+
+  private boolean isDue(int stream, byte[] row, List<Mark> marks) {
+    return streams.clock(stream, row) <= Math.min(through, marks.get(stream).through());
+  }
+
+  private boolean isClosed(int stream, byte[] row, List<Mark> marks) {
+    return streams.clock(stream, row) <= marks.get(stream).through();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.node.link.Saved;
+import java.util.Optional;
+
+/** Those who read a depot's log, as one who wants to shorten it sees them. */
+public interface Readers {
+  /** A stateful part, as it is after the entries before a position. */
+  record Snapshot(long position, byte[] state) {}
+
+  /** Asks every twin of every shard what it has saved. Earlier answers are forgotten. */
+  void inquire();
+
+  /** The least of their answers, each of which is nothing until it has come. */
+  Saved saved();
+
+  /** The depot's own parts have read the entries before this one. */
+  long position();
+
+  /** Whether a program keeps state at this depot. If that is not known yet, it does. */
+  boolean keepsState(long program);
+
+  /** Empty if it cannot be had just now. */
+  Optional<Snapshot> snapshot(long program);
+}

@@ -1,0 +1,201 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.Saved;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets old facts go, once their effects are durable on two nodes (I8). It runs at the owner, and
+ * all it does is append entries: first the states of programs, and then an {@link Entry.Expire}.
+ */
+final class Reaper {
+  private static final long TICK_MILLIS = 1000;
+
+  /** Facts go in steps of this part of the retention, so that few changes reach the catalog. */
+  private static final int STEPS = 16;
+
+  /** All depots are due at once, and one proposal is enough. About so many make it in a tick. */
+  private static final int PROPOSERS = 8;
+
+  private static final int PIECE_BYTES = 256 << 10;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Log log;
+  private final Streams streams;
+  private final Lead lead;
+  private final Readers readers;
+  private @Nullable Harvest harvest;
+  private long lookedAtLength = -1;
+  private long lookedThrough = Time.NEVER;
+  private boolean ticking;
+  private boolean proposing;
+  private boolean writing;
+
+  Reaper(Host host, Catalog catalog, Log log, Streams streams, Lead lead, Readers readers) {
+    this.host = host;
+    this.catalog = catalog;
+    this.log = log;
+    this.streams = streams;
+    this.lead = lead;
+    this.readers = readers;
+  }
+
+  /** It costs nothing while facts are kept for ever. */
+  void catalogChanged() {
+    if (!ticking && catalog.current().retention().factsMillis().isPresent()) {
+      ticking = true;
+      lead.later(TICK_MILLIS / 2 + host.random().nextLong(TICK_MILLIS), this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    catalogChanged();
+    Fleet fleet = catalog.current();
+    if (fleet.retention().factsMillis().isEmpty() || writing) {
+      return;
+    }
+    long millis = fleet.retention().factsMillis().getAsLong();
+    long due = due(millis, fleet.retention().expiredThrough());
+    // The catalog hears first, so that it takes no program that would need what goes.
+    if (due > fleet.retention().expiredThrough()) {
+      propose(new Change.Expire(due, millis), fleet.sites().size());
+    }
+    long through = Math.min(due, fleet.retention().expiredThrough());
+    if (harvest == null || harvest.through() > through) {
+      look(through);
+    } else if (harvest.isDone()) {
+      reap(harvest, fleet);
+    }
+  }
+
+  /** Facts up to this time are older than the retention, by this depot's closes. */
+  private long due(long millis, long elsewhere) {
+    List<Mark> marks = log.prefix(log.committed()).marks();
+    if (marks.stream().allMatch(mark -> mark.through() == Time.FOR_EVER)) {
+      return elsewhere; // its time stands still, so it goes by the fleet's
+    }
+    long closed =
+        marks.stream()
+            .mapToLong(Mark::through)
+            .filter(time -> time != Time.FOR_EVER && time > Time.NEVER / 2)
+            .min()
+            .orElse(Time.NEVER);
+    long step = Math.max(1, millis / STEPS);
+    return closed == Time.NEVER ? Time.NEVER : Math.floorDiv(closed - millis, step) * step;
+  }
+
+  private void propose(Change.Expire change, int depots) {
+    if (!proposing && host.random().nextInt(depots) < PROPOSERS) {
+      proposing = true;
+      catalog.propose(change, _ -> proposing = false);
+    }
+  }
+
+  private void look(long through) {
+    harvest = null;
+    boolean news = through != lookedThrough || (log.committed() != lookedAtLength && isQuiet());
+    if (news && through != Time.NEVER && through >= log.base().through()) {
+      lookedThrough = through;
+      lookedAtLength = log.committed();
+      harvest = new Harvest(log, streams, through);
+      proceed(harvest);
+    }
+  }
+
+  /** Whether no close stands in the way, so that a longer log may have more to give. */
+  private boolean isQuiet() {
+    return log.prefix(log.start()).horizon() == log.prefix(log.committed()).horizon();
+  }
+
+  private void proceed(Harvest mine) {
+    if (mine.equals(harvest)) {
+      mine.proceed();
+      if (!mine.isDone()) {
+        lead.later(1, () -> proceed(mine));
+      } else if (mine.isWorthwhile()) {
+        readers.inquire();
+      } else {
+        harvest = null;
+      }
+    }
+  }
+
+  private void reap(Harvest ripe, Fleet fleet) {
+    if (ripe.isOvertaken()) {
+      harvest = null;
+      lookedThrough = Time.NEVER;
+      return;
+    }
+    // The others read nothing that goes. So neither does a program that is newer than this fleet.
+    List<Deployment> touched =
+        fleet.programs().values().stream().filter(one -> one.since() <= ripe.through()).toList();
+    Saved saved = readers.saved();
+    boolean safe =
+        saved.position() >= ripe.end()
+            && touched.stream().allMatch(program -> program.id() <= saved.version())
+            && readers.position() >= ripe.end()
+            && host.disk().isChecked();
+    var unsaved = new ArrayDeque<Long>();
+    for (Deployment program : touched) {
+      if (readers.keepsState(program.id())) {
+        Optional<Entry.State> state = log.state(program.id(), ripe.end());
+        // A member that starts from this state can serve only the twins that are past it.
+        safe &= state.isPresent() && state.get().position() <= saved.position();
+        if (state.isEmpty()) {
+          unsaved.add(program.id());
+        }
+      }
+    }
+    if (safe) {
+      harvest = null;
+      writing = true;
+      lead.append(ripe.entries());
+      lead.whenCommitted(() -> writing = false);
+    } else {
+      readers.inquire();
+      saveNext(unsaved, ripe.end());
+    }
+  }
+
+  private void saveNext(Deque<Long> programs, long atLeast) {
+    writing = !programs.isEmpty();
+    if (writing) {
+      long program = programs.remove();
+      Runnable next = () -> lead.later(1, () -> saveNext(programs, atLeast));
+      readers
+          .snapshot(program)
+          .filter(snapshot -> snapshot.position() >= atLeast)
+          .ifPresentOrElse(snapshot -> save(program, snapshot, new ArrayList<>(), next), next);
+    }
+  }
+
+  /** One piece at a time, so that facts are never far behind one. */
+  private void save(long program, Readers.Snapshot snapshot, List<Long> written, Runnable done) {
+    int from = written.size() * PIECE_BYTES;
+    int to = Math.min(from + PIECE_BYTES, snapshot.state().length);
+    boolean last = to == snapshot.state().length;
+    byte[] piece = Arrays.copyOfRange(snapshot.state(), from, to);
+    List<Long> earlier = last ? List.copyOf(written) : List.of();
+    written.add(log.length());
+    lead.append(List.of(new Entry.State(program, snapshot.position(), last, earlier, piece)));
+    lead.whenCommitted(
+        last ? done : () -> lead.later(0, () -> save(program, snapshot, written, done)));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tallymark.depot.log;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What remains of the expired part of a log: enough to go on from, without its entries.
+ *
+ * @param log the log's name
+ * @param prefix the expired part, summed up
+ * @param newest the latest clock of a fact in it, or finite close
+ * @param through its facts have no later clock, but for those that were carried on
+ * @param forgotten for each stream, the index knows no fact up to this time
+ * @param facts for each stream, how many facts it had
+ * @param carriedAt where the log started when facts were last carried on, or 0
+ */
+public record Base(
+    long log,
+    CommittedLog.Prefix prefix,
+    long newest,
+    long through,
+    List<Long> forgotten,
+    List<Long> facts,
+    long carriedAt) {
+  /** Of a log that is whole. */
+  static Base none(long log, int streams) {
+    List<Mark> open = Collections.nCopies(streams, Mark.NONE);
+    return new Base(
+        log,
+        new CommittedLog.Prefix(0, log, open, Time.NEVER, List.of()),
+        Time.NEVER,
+        Time.NEVER,
+        Collections.nCopies(streams, Time.NEVER),
+        Collections.nCopies(streams, 0L),
+        0);
+  }
+
+  public Point point() {
+    return new Point(prefix.position(), prefix.digest());
+  }
+
+  /** Whether the log still has every fact that a program with this {@code since} reads. */
+  public boolean hasAllSince(long since) {
+    return prefix.position() == 0 || since > through;
+  }
+
+  Base after(Entry.Expire expiry, CommittedLog.Prefix gone, long newestGone) {
+    return new Base(
+        log,
+        gone,
+        newestGone,
+        expiry.through(),
+        expiry.forgotten(),
+        expiry.facts(),
+        expiry.carries() ? gone.position() : carriedAt);
+  }
+
+  public void write(Out out) {
+    point().write(out.fixed(log));
+    out.list(prefix.marks(), Mark::write)
+        .signed(prefix.horizon())
+        .list(prefix.joins(), Entries::write)
+        .signed(newest)
+        .signed(through)
+        .list(forgotten, (time, o) -> o.signed(time))
+        .list(facts, (count, o) -> o.natural(count))
+        .natural(carriedAt);
+  }
+
+  public static Base read(In in) {
+    long log = in.fixed();
+    Point point = Point.read(in);
+    var prefix =
+        new CommittedLog.Prefix(
+            point.position(),
+            point.digest(),
+            in.list(Mark::read),
+            in.signed(),
+            in.list(_ -> (Entry.Join) Entries.read(in)));
+    return new Base(
+        log,
+        prefix,
+        in.signed(),
+        in.signed(),
+        in.list(In::signed),
+        in.list(In::natural),
+        in.natural());
+  }
+}
