@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.server.host.Store;
 import org.slf4j.LoggerFactory;
 
 /** Ends the process at once: a node stops rather than go on from a doubtful state. */
@@ -10,6 +11,11 @@ public final class Halt {
   private Halt() {}
 
   public static void now(Throwable cause) {
+    if (cause instanceof Store.Foreign) {
+      LoggerFactory.getLogger(Halt.class).error("cannot start: {}", cause.getMessage());
+      System.out.println("cannot start: " + cause.getMessage());
+      Runtime.getRuntime().halt(1);
+    }
     try {
       LoggerFactory.getLogger(Halt.class).error("HALTING: this process cannot be trusted", cause);
     } finally {

@@ -5,6 +5,7 @@ import dev.tallymark.node.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,17 @@ final class GroupCommitDisk implements Disk {
   private final Store store;
   private final Executor diskThread;
   private final Executor nodeThread;
+  private final BooleanSupplier checked;
   private List<Runnable> waiting = new ArrayList<>();
   private boolean dirty;
   private boolean syncing;
 
   GroupCommitDisk(Store store, Executor diskThread, Executor nodeThread) {
+    this(store, diskThread, nodeThread, () -> true);
+  }
+
+  GroupCommitDisk(Store store, Executor diskThread, Executor nodeThread, BooleanSupplier checked) {
+    this.checked = checked;
     this.store = store;
     this.diskThread = diskThread;
     this.nodeThread = nodeThread;
@@ -51,6 +58,11 @@ final class GroupCommitDisk implements Disk {
       // Not at once: whatever else this turn of the loop writes can share the sync.
       nodeThread.execute(this::begin);
     }
+  }
+
+  @Override
+  public boolean isChecked() {
+    return checked.getAsBoolean();
   }
 
   private void begin() {

@@ -24,7 +24,14 @@ public record RocksPlace(Path data, RocksSettings settings) implements Store.Pla
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, e.toString());
     }
-    return RocksStore.open(store, settings);
+    RocksStore opened = RocksStore.open(store, settings);
+    try {
+      opened.requireFormat(store);
+      return opened;
+    } catch (Failure | Store.Foreign refusal) {
+      opened.close();
+      throw refusal;
+    }
   }
 
   @Override

@@ -3,6 +3,9 @@ package dev.tallymark.server.host;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Format;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,12 +24,16 @@ import org.rocksdb.WriteOptions;
 
 /** One open RocksDB. A write reaches the operating system at once, and the disk with a sync. */
 final class RocksStore implements Store {
+  /** Above every {@code Space}. It is in the store so that it is under a checksum. */
+  static final byte[] FORMAT = {-1, -1};
+
   private final Options options;
   private final RocksDB db;
   private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
 
   private final Pace pace = new Pace();
+  private final Litter litter = new Litter();
 
   private RocksStore(Options options, RocksDB db, RocksSettings settings) {
     this.settings = settings;
@@ -42,6 +49,21 @@ final class RocksStore implements Store {
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);
+    }
+  }
+
+  /** Stamps an empty store with this build's format, and refuses one that it cannot read. */
+  void requireFormat(Path directory) {
+    byte[] stamp = get(FORMAT);
+    if (stamp == null && scan(new byte[0], FORMAT, 1, 1).isEmpty()) {
+      write(new Batch().put(FORMAT, new Out().natural(Format.STORE.version()).toBytes()));
+      return;
+    }
+    long version = stamp == null ? 0 : new In(stamp).natural();
+    if (!Format.STORE.reads(version)) {
+      throw new Foreign(
+          "%s has data in version %d of the stored format, and this build reads %s. Run the build that wrote it, or move the directory away if this node can be refilled from others."
+              .formatted(directory, version, Format.STORE));
     }
   }
 
@@ -99,6 +121,12 @@ final class RocksStore implements Store {
         resizeMemtable();
       }
       db.write(unsynced, edits);
+      for (Batch.Edit edit : batch.edits()) {
+        if (edit instanceof Batch.DeleteRange(var from, var to)
+            && Arrays.compareUnsigned(from, to) < 0) {
+          litter.add(from, to);
+        }
+      }
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -124,6 +152,24 @@ final class RocksStore implements Store {
   public void verify() {
     try {
       db.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public long bytes() {
+    try {
+      return db.getLongProperty("rocksdb.live-sst-files-size");
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void tidy() {
+    try {
+      litter.clear(db);
     } catch (RocksDBException e) {
       throw failure(e);
     }

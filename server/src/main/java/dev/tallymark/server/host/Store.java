@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A store with calls that block. Any of them may throw a {@link Failure}. */
 public interface Store extends AutoCloseable {
+  /** The store is sound, but of a format that this build cannot read. It is left as it is. */
+  final class Foreign extends RuntimeException {
+    Foreign(String message) {
+      super(message);
+    }
+  }
+
   /** Where a node's store is kept. */
   interface Place {
     /** Makes an empty store if there is none. All that is in an opened store is durable. */
@@ -28,6 +35,12 @@ public interface Store extends AutoCloseable {
 
   /** Reads every block, to find damage that no other read meets. May run beside the other calls. */
   void verify();
+
+  /** About how much {@link #verify} has to read. */
+  long bytes();
+
+  /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
+  default void tidy() {}
 
   @Override
   void close();

@@ -36,6 +36,12 @@ public final class Supervisor<R> {
   /** The longest that damage can lie unnoticed on the disk of a running node. */
   private static final long SCRUB_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /**
+   * A store up to this size is checked before the node starts, and a larger one while it serves.
+   */
+  static final long CHECKED_AT_ONCE_BYTES = 128 << 20;
+
+  private static final long TIDY_MILLIS = 5_000;
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long LAST_RETRY_MILLIS = 5_000;
@@ -51,6 +57,7 @@ public final class Supervisor<R> {
   private final Executor diskThread;
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
+  private boolean checked;
   private String whyNot = "it is opening its disk";
   private long retryMillis = FIRST_RETRY_MILLIS;
   private long failedAtNanos = System.nanoTime();
@@ -97,6 +104,11 @@ public final class Supervisor<R> {
     return Optional.ofNullable(running).filter(it -> !it.life().ended());
   }
 
+  /** Whether every block of its store has been read since it started. */
+  public boolean isChecked() {
+    return checked;
+  }
+
   /** Why nothing is running, in words for an operator. */
   public String whyNot() {
     return whyNot;
@@ -115,8 +127,9 @@ public final class Supervisor<R> {
             if (damaged) {
               place.setAside();
             }
-            Store store = verified(place.open());
-            loop.execute(() -> begin(store));
+            Store store = place.open();
+            boolean whole = verifyIfSmall(store);
+            loop.execute(() -> begin(store, whole));
           } catch (Failure failure) {
             loop.execute(() -> retry(failure));
           }
@@ -124,10 +137,13 @@ public final class Supervisor<R> {
   }
 
   /** Nothing reads a replica's old data until its partner's disk is lost, which is too late. */
-  private static Store verified(Store store) {
+  private static boolean verifyIfSmall(Store store) {
     try {
-      store.verify();
-      return store;
+      boolean small = store.bytes() <= CHECKED_AT_ONCE_BYTES;
+      if (small) {
+        store.verify();
+      }
+      return small;
     } catch (Failure failure) {
       store.close();
       throw failure;
@@ -143,15 +159,38 @@ public final class Supervisor<R> {
         });
   }
 
-  private void begin(Store store) {
+  private static void tidyLater(Store store, SideThread scrubber) {
+    scrubber.after(
+        TIDY_MILLIS,
+        () -> {
+          store.tidy();
+          tidyLater(store, scrubber);
+        });
+  }
+
+  private void begin(Store store, boolean whole) {
+    checked = whole;
     var sides = new ArrayList<SideThread>();
     var life = new Life(failure -> drop(store, sides, failure), halt);
-    var disk = new GroupCommitDisk(store, diskThread, task -> loop.execute(() -> life.enter(task)));
+    var disk =
+        new GroupCommitDisk(
+            store, diskThread, task -> loop.execute(() -> life.enter(task)), this::isChecked);
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
     Network network = mailbox;
     sides.add(new SideThread("scrub", clock, network));
     scrubLater(store, sides.getLast());
+    tidyLater(store, sides.getLast());
+    if (!whole) {
+      sides
+          .getLast()
+          .execute(
+              () -> {
+                store.verify();
+                LOG.info("{} has checked every block of its store", name);
+                clock.after(0, () -> checked = true);
+              });
+    }
     Threads threads =
         purpose -> {
           sides.add(new SideThread(purpose, clock, network));

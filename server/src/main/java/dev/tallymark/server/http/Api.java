@@ -100,7 +100,12 @@ public final class Api {
       String name, Supervisor<R> supervisor, Function<R, Health> health) {
     return exchange -> {
       new Session<>(exchange, supervisor).requireServing(health);
-      exchange.reply(200, Json.object().put("status", "serving").put("name", name));
+      exchange.reply(
+          200,
+          Json.object()
+              .put("status", "serving")
+              .put("name", name)
+              .put("checked", supervisor.isChecked()));
     };
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.server.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.Format;
 import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
 import dev.tallymark.server.Halt;
@@ -55,6 +56,7 @@ public final class Connection {
   private State state = State.AWAITING_HELLO;
   private byte[] expectedProof = {};
   private String peer = "";
+  private Format format = Format.WIRE;
   private @Nullable Buffer gathered;
   private long unsentBytes;
   private boolean owesReply;
@@ -170,7 +172,9 @@ public final class Connection {
 
   private void greeted(byte[] theirHello) {
     try {
-      peer = new In(theirHello).text();
+      var in = new In(theirHello);
+      peer = in.text();
+      format = new Format(in.index(), in.index());
     } catch (In.Malformed _) {
       close();
       return;
@@ -181,7 +185,7 @@ public final class Connection {
   }
 
   private void check(byte[] proof) {
-    if (!MessageDigest.isEqual(proof, expectedProof)) {
+    if (!MessageDigest.isEqual(proof, expectedProof) || !board.understands(peer, format)) {
       close();
       return;
     }

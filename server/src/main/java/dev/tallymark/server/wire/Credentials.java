@@ -2,6 +2,7 @@ package dev.tallymark.server.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.node.Format;
 import dev.tallymark.seal.Out;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -14,10 +15,16 @@ public final class Credentials {
   private static final int CHALLENGE_BYTES = 16;
 
   private final String name;
+  private final Format format;
   private final SecretKeySpec key;
   private final SecureRandom random = new SecureRandom();
 
   public Credentials(String name, String secret) {
+    this(name, secret, Format.WIRE);
+  }
+
+  Credentials(String name, String secret, Format format) {
+    this.format = format;
     this.name = name;
     key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
   }
@@ -26,11 +33,20 @@ public final class Credentials {
     return name;
   }
 
-  /** The first frame of a connection: the name, and a challenge that is never used again. */
+  Format format() {
+    return format;
+  }
+
+  /** The first frame of a connection: name, format, and a challenge that is never used again. */
   byte[] hello() {
     byte[] challenge = new byte[CHALLENGE_BYTES];
     random.nextBytes(challenge);
-    return new Out().text(name).raw(challenge).toBytes();
+    return new Out()
+        .text(name)
+        .natural(format.version())
+        .natural(format.oldest())
+        .raw(challenge)
+        .toBytes();
   }
 
   /** The second frame. It says which end made it, so that it cannot be played back to its maker. */

@@ -1,5 +1,6 @@
 package dev.tallymark.server.wire;
 
+import dev.tallymark.node.Format;
 import dev.tallymark.server.Budget;
 import io.vertx.core.Future;
 import io.vertx.core.internal.net.NetSocketInternal;
@@ -8,9 +9,12 @@ import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServer;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /** Makes and accepts the connections of one loop, and keeps their time. */
 public final class Switchboard {
@@ -26,6 +30,7 @@ public final class Switchboard {
   private final Budget unsent;
   private final int tickMillis;
   private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Map<String, Format> refused = new HashMap<>();
   private final NetClient client;
 
   public Switchboard(Loop loop, Credentials credentials, Budget unsent, int tickMillis) {
@@ -65,6 +70,23 @@ public final class Switchboard {
   void abandon(Connection connection, NetSocket socket) {
     connections.remove(connection);
     ((NetSocketInternal) socket).channelHandlerContext().close();
+  }
+
+  /** Says why not, but not again each time that the peer calls. */
+  boolean understands(String peer, Format theirs) {
+    if (credentials.format().talksWith(theirs)) {
+      refused.remove(peer);
+      return true;
+    }
+    if (!theirs.equals(refused.put(peer, theirs))) {
+      LoggerFactory.getLogger(Switchboard.class)
+          .error(
+              "refusing {}: it speaks {} of the wire format, and this build {}. Run builds that share one.",
+              peer,
+              theirs,
+              credentials.format());
+    }
+    return false;
   }
 
   Loop loop() {

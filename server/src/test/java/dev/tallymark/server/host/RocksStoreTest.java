@@ -87,6 +87,44 @@ class RocksStoreTest {
   }
 
   @Test
+  void aStoreOfAnotherFormatIsRefusedAndLeftAlone() {
+    try (Store store = place().open()) {
+      store.write(new Batch().put(RocksStore.FORMAT, bytes(99)));
+    }
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(place()::open)
+          .isInstanceOf(Store.Foreign.class)
+          .hasMessageContaining("version 99 of the stored format");
+    }
+  }
+
+  @Test
+  void dataWithNoVersionIsRefused() {
+    try (Store store = place().open()) {
+      store.write(new Batch().delete(RocksStore.FORMAT).put(bytes(1), bytes(1)));
+    }
+    assertThatThrownBy(place()::open).isInstanceOf(Store.Foreign.class);
+  }
+
+  @Test
+  void anExpiredLogGivesItsRoomBackWithNoFurtherWrites() {
+    var random = new SplittableRandom(1);
+    try (Store store = place().open()) {
+      for (int key = 0; key < 200; key++) {
+        byte[] value = new byte[10_000];
+        random.nextBytes(value);
+        store.write(new Batch().put(bytes(1, key), value));
+      }
+    }
+    try (Store store = place().open()) {
+      assertThat(store.bytes()).isGreaterThan(2_000_000);
+      store.write(new Batch().deleteRange(bytes(1, 0), bytes(1, 150)));
+      store.tidy();
+      assertThat(store.bytes()).isBetween(500_000L, 550_000L);
+    }
+  }
+
+  @Test
   void aMissingFileIsDamage() throws IOException {
     try (Store store = place().open()) {
       store.write(new Batch().put(bytes(1), bytes(1)));

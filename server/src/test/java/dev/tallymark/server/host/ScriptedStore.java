@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** A store that holds nothing, records what is done to it, and fails when told to. */
@@ -18,6 +19,11 @@ public final class ScriptedStore implements Store, Store.Place {
 
   /** Damage that only {@link #verify} finds. */
   public volatile boolean rotten;
+
+  public volatile long bytes;
+
+  /** Whoever holds this makes {@link #verify} wait. */
+  public final Semaphore verifying = new Semaphore(1);
 
   @Override
   public Store open() {
@@ -52,7 +58,14 @@ public final class ScriptedStore implements Store, Store.Place {
   }
 
   @Override
+  public long bytes() {
+    return bytes;
+  }
+
+  @Override
   public void verify() {
+    verifying.acquireUninterruptibly();
+    verifying.release();
     if (rotten) {
       throw new Failure(Failure.Kind.CORRUPT, "a block that nothing reads");
     }

@@ -101,6 +101,18 @@ class SupervisorTest {
   }
 
   @Test
+  void aLargeStoreServesAtOnceAndIsNotCalledCheckedUntilItIs() throws Exception {
+    store.bytes = Supervisor.CHECKED_AT_ONCE_BYTES + 1;
+    store.rotten = true;
+    store.verifying.acquire();
+    assertThat(started().disk().isChecked()).isFalse();
+    store.verifying.release();
+    until(() -> lives.size() == 2);
+    assertThat(store.calls).containsExactly("open", "close", "set aside", "open");
+    until(() -> CompletableFuture.supplyAsync(lives.getLast().disk()::isChecked, loop).join());
+  }
+
+  @Test
   void damageThatNothingReadsIsFoundWhileTheNodeRuns() throws Exception {
     new Supervisor<>("n", loop, (_, _, _) -> {}, store, this::make, halts::add, 20).start();
     until(() -> lives.size() == 1);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Format;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.server.Budget;
@@ -35,7 +36,11 @@ class TransportTest {
     final Transport transport;
 
     Peer(String name, String secret, Address address) throws IOException {
-      var board = new Switchboard(loop, new Credentials(name, secret), unsent, TICK_MILLIS);
+      this(new Credentials(name, secret), address);
+    }
+
+    Peer(Credentials credentials, Address address) throws IOException {
+      var board = new Switchboard(loop, credentials, unsent, TICK_MILLIS);
       transport =
           new Transport(board, peer -> Optional.ofNullable(addresses.get(peer)), (_, _) -> {});
       loop.listen(address, () -> transport.start(address, inbox::add));
@@ -103,6 +108,21 @@ class TransportTest {
     listed("c", "s").reach("a", member);
     assertThat(member.inbox).allMatch(envelope -> envelope.from().equals("c"));
     assertThat(stranger.inbox).isEmpty();
+  }
+
+  @Test
+  void aNewerBuildIsHeardOnlyIfItStillSpeaksThisOnesFormat() throws Exception {
+    Peer old = listed("a", "s");
+    int now = Format.WIRE.version();
+    var foreign =
+        new Peer(new Credentials("b", "s", new Format(now + 1, now + 1)), Waits.freeAddress());
+    for (int i = 0; i < 30; i++) {
+      foreign.send("a", new byte[1]);
+      Thread.sleep(10);
+    }
+    assertThat(old.inbox).isEmpty();
+    new Peer(new Credentials("c", "s", new Format(now + 1, now)), Waits.freeAddress())
+        .reach("a", old);
   }
 
   @Test
