@@ -28,6 +28,9 @@ public final class Bounds {
   /** The most leaves that a bound may have. */
   public static final int MAX_SIZE = 12;
 
+  /** The most buckets within one another. Deeper chains are costly and seldom comparable. */
+  private static final int MAX_DEPTH = 8;
+
   private static final int MAX_BOUNDS = 8;
   private static final int MAX_CHOICES = 32;
 
@@ -233,7 +236,7 @@ public final class Bounds {
 
   /** A long chain of buckets gives up its exactness, and stays a bound. */
   private static Linear shortened(Linear term) {
-    return term.size() <= MAX_SIZE || term.relaxed().equals(term)
+    return (term.size() <= MAX_SIZE && term.depth() <= MAX_DEPTH) || term.relaxed().equals(term)
         ? term
         : shortened(term.relaxed());
   }

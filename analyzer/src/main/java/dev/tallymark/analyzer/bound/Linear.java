@@ -147,6 +147,21 @@ public record Linear(Map<Unit, Long> parts, long constant) {
     return line;
   }
 
+  /** Never less than this, and with at most so many buckets within one another. */
+  public Linear relaxedTo(int depth) {
+    return depth() <= depth ? this : relaxed().relaxedTo(depth);
+  }
+
+  int depth() {
+    int depth = 0;
+    for (Unit unit : parts.keySet()) {
+      if (unit instanceof Floor floor) {
+        depth = Math.max(depth, 1 + floor.inner.depth());
+      }
+    }
+    return depth;
+  }
+
   /** The same with one of its buckets replaced by the line above it. */
   Linear relaxed(Floor floor) {
     long factor = parts.getOrDefault(floor, 0L);

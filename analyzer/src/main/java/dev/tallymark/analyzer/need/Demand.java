@@ -34,6 +34,15 @@ record Demand(Optional<String> stream, Owner owner, List<Linear> through, Litera
     return with(context.lift(owner), bounds.stream().limit(MAX_BOUNDS).toList());
   }
 
+  /** The same demand, or a greater one, with at most so many buckets within one another. */
+  Demand relaxedTo(int depth) {
+    try {
+      return with(owner, Order.least(through.stream().map(t -> t.relaxedTo(depth)).toList()));
+    } catch (ArithmeticException tooLarge) {
+      return this;
+    }
+  }
+
   Demand with(Owner owner, List<Linear> through) {
     return new Demand(stream, owner, through, source);
   }

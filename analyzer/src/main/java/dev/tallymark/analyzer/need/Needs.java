@@ -34,6 +34,12 @@ public final class Needs {
   /** How often a recursive relation's demands may grow before they are widened. */
   private static final int PATIENCE = 6;
 
+  /**
+   * Buckets nest again at each lap of a cycle. Deep chains of them are seldom comparable, so they
+   * would pile up, and each is costly to compare with all the others.
+   */
+  private static final int BUCKETS_ON_A_CYCLE = 4;
+
   private final Program program;
   private final Dependencies dependencies;
   private final InvariantTable invariants;
@@ -166,6 +172,7 @@ public final class Needs {
         dependencies.rules(relation).stream()
             .flatMap(rule -> demands(Columns.bind(columns, rule), ordered(columns)).stream())
             .filter(demand -> !summary.covers(demand))
+            .map(demand -> changes == 0 ? demand : demand.relaxedTo(BUCKETS_ON_A_CYCLE))
             .toList();
     for (Demand demand : uncovered) {
       if (changes < PATIENCE) {

@@ -55,6 +55,14 @@ class LargeProgramsTest {
   }
 
   @Test
+  void aDeepChainOfBucketsIsCutShort() {
+    String rules = "HERE(d, bucket(bucket(t, 7), 11)) :- BELOW(d, t).";
+    assertThat(Analyzed.needs("o", layers(5, rules)))
+        .isNotEmpty()
+        .allMatch(need -> need.startsWith("scan, depot n") && need.split("bucket").length <= 9);
+  }
+
+  @Test
   void hugeConstantsAreRefusedRatherThanWrapped() {
     assertThat(Analyzed.errors(layers(4, "HERE(d, t - 4000000000000000000) :- BELOW(d, t).")))
         .extracting(Diagnostic::code)
