@@ -91,6 +91,17 @@ class OracleTest {
   }
 
   @Test
+  void aMinimumInsideACountHasWitnessesUnlessItUsesTheCountsVariables() {
+    String[] facts = {"a1", "a4", "b2", "b4", "c1"};
+    String latest = "out(k, n) :- m = max t : { e(k, _, t) }, n = count : { e(\"b\", _, u), %s }.";
+    String first = "min v : { e(k, _, v) } <= u";
+    assertThat(answers(latest.formatted(first), 0, 0, facts)).containsExactly("a2");
+    assertThat(answers(latest.formatted(first + ", u < 0"), 0, 0, facts)).containsExactly("a0");
+    assertThat(answers(latest.formatted("min v : { e(k, _, v), v >= u } = u"), 0, 0, facts))
+        .containsExactly("a1", "b2");
+  }
+
+  @Test
   void divisionByZeroDerivesNothing() {
     String rule = "out(k, 6 / t) :- e(k, _, t), (k = \"a\" ; !(t < 3)).";
     assertThat(answers(rule, 0, 0, "a0", "a1", "b2", "b3")).containsExactly("a6", "b2");

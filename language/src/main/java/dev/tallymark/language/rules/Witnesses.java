@@ -37,11 +37,11 @@ record Witnesses(Variables variables, Binding binding, Names names) {
               wanted.isEmpty()
                   ? List.of(fold)
                   : expose(fold, binding.taken(fold, given, body), wanted));
-        } else if (!(item instanceof Item.Fold fold) || loose.isEmpty()) {
-          next.add(item);
         } else {
-          next.add(fold);
-          next.addAll(hoisted(fold, bound, loose));
+          next.add(item);
+        }
+        if (item instanceof Item.Fold fold && !loose.isEmpty()) {
+          next.addAll(hoisted(fold, binding.taken(fold, given, body), Set.of(), loose));
         }
       }
       if (next.size() == body.size()) {
@@ -113,24 +113,24 @@ record Witnesses(Variables variables, Binding binding, Names names) {
   }
 
   /**
-   * Soufflé lets a witness reach out through a {@code count}, {@code sum} or {@code mean}. That has
-   * a meaning when the inner aggregate takes nothing from it, and so could stand beside it.
+   * Soufflé lets a witness reach out through any number of aggregates. That has a meaning when the
+   * inner one takes none of their {@code locals}, and so could stand beside them.
    */
-  private List<Item> hoisted(Item.Fold through, Set<String> bound, Set<String> loose) {
-    Set<String> between = binding.closure(bound, through.body());
-    between.removeAll(bound);
+  private List<Item> hoisted(
+      Item.Fold through, Set<String> taken, Set<String> locals, Set<String> loose) {
+    Set<String> between = binding.closure(taken, through.body());
+    between.removeIf(name -> taken.contains(name) && !locals.contains(name));
     var copies = new ArrayList<Item>();
     for (Item item : through.body()) {
-      if (item instanceof Item.Fold inner
-          && inner.hasWitnesses()
-          && !witnesses(inner, bound, loose).isEmpty()
-          && Collections.disjoint(binding.taken(inner, bound, through.body()), between)) {
-        var result = Variables.rename(inner.result(), names::copyOf);
-        copies.addAll(
-            expose(
-                variables.renameWithin(inner, result, name -> name),
-                binding.taken(inner, bound, through.body()),
-                loose));
+      if (item instanceof Item.Fold inner) {
+        Set<String> passed = binding.taken(inner, taken, through.body());
+        if (inner.hasWitnesses()
+            && Collections.disjoint(passed, between)
+            && !witnesses(inner, passed, loose).isEmpty()) {
+          var result = Variables.rename(inner.result(), names::copyOf);
+          copies.addAll(expose(variables.renameWithin(inner, result, name -> name), passed, loose));
+        }
+        copies.addAll(hoisted(inner, passed, between, loose));
       }
     }
     return copies;

@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which variables the points of one conjunction share with it, and an order to solve it in. */
@@ -23,7 +25,16 @@ final class Scoping {
   private Scoping() {}
 
   /** {@code given} are bound already, and {@code wanted} are used once the body is solved. */
-  static List<Turn> order(List<Subgoal> body, Set<String> given, Collection<String> wanted) {
+  static List<Turn> order(List<Subgoal> written, Set<String> given, Collection<String> wanted) {
+    var body = new ArrayList<>(written);
+    for (Subgoal subgoal : written) {
+      if (subgoal instanceof Subgoal.Fold count && !isExtreme(count)) {
+        Set<String> grounded = grounded(written, given, count);
+        nested(count, grounded, Set.of())
+            .filter(inner -> !witnesses(inner, written, wanted, grounded).isEmpty())
+            .forEach(inner -> body.add(copy(inner, inner.result() + "'")));
+      }
+    }
     var witnesses = new IdentityHashMap<Subgoal, Set<String>>();
     for (Subgoal subgoal : body) {
       witnesses.put(subgoal, witnesses(subgoal, body, wanted, grounded(body, given, subgoal)));
@@ -55,6 +66,54 @@ final class Scoping {
     return order;
   }
 
+  /**
+   * The aggregates within one, at any depth, that use nothing which is bound on the way down to
+   * them. As in Soufflé, a min or max among them has witnesses even inside a count, sum or mean: it
+   * acts as if it also stood beside the count.
+   */
+  private static Stream<Subgoal.Fold> nested(
+      Subgoal.Fold fold, Set<String> grounded, Set<String> locals) {
+    var found = Stream.<Subgoal.Fold>builder();
+    for (List<Subgoal> alternative : fold.body()) {
+      var above = new HashSet<>(grounded);
+      above.addAll(locals);
+      for (Subgoal part : alternative) {
+        if (part instanceof Subgoal.Fold inner) {
+          Set<String> bound = grounded(alternative, above, inner);
+          bound.removeAll(grounded);
+          if (Collections.disjoint(bound, inner.variables())) {
+            found.add(inner);
+          }
+          if (!isExtreme(inner)) {
+            nested(inner, grounded, bound).forEach(found);
+          }
+        }
+      }
+    }
+    return found.build();
+  }
+
+  /** With lists of its own, since a conjunction's order is remembered by its identity. */
+  private static Subgoal.Fold copy(Subgoal.Fold fold, String result) {
+    return new Subgoal.Fold(result, fold.fold(), fold.target(), copy(fold.body()));
+  }
+
+  private static List<List<Subgoal>> copy(List<List<Subgoal>> body) {
+    return body.stream().map(parts -> parts.stream().map(Scoping::copy).toList()).toList();
+  }
+
+  private static Subgoal copy(Subgoal subgoal) {
+    return switch (subgoal) {
+      case Subgoal.Fold fold -> copy(fold, fold.result());
+      case Subgoal.None none -> new Subgoal.None(copy(none.body()));
+      default -> subgoal;
+    };
+  }
+
+  private static boolean isExtreme(Subgoal.Fold fold) {
+    return fold.fold() == Literal.Fold.MIN || fold.fold() == Literal.Fold.MAX;
+  }
+
   /** What is bound without witnesses, and without the result of one aggregate. */
   private static Set<String> grounded(
       List<Subgoal> body, Set<String> given, @Nullable Subgoal without) {
@@ -70,8 +129,7 @@ final class Scoping {
 
   private static Set<String> witnesses(
       Subgoal subgoal, List<Subgoal> body, Collection<String> wanted, Set<String> grounded) {
-    if (!(subgoal instanceof Subgoal.Fold fold)
-        || (fold.fold() != Literal.Fold.MIN && fold.fold() != Literal.Fold.MAX)) {
+    if (!(subgoal instanceof Subgoal.Fold fold) || !isExtreme(fold)) {
       return Set.of();
     }
     var outside = new HashSet<>(wanted);
