@@ -50,6 +50,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.
 - [Programs written from the reference](programs-written-from-the-reference.md): what random programs cannot show.
 - [What the simulator found](what-the-simulator-found.md): how it judges a run, and the bugs.
+- [A seed that would not end](a-seed-that-would-not-end.md): no livelock, but buckets that nest at each lap of a cycle.
+- [A witness reaches out of nested aggregates](a-witness-reaches-out-of-nested-aggregates.md): Soufflé's rule by experiment, and a mistake on each side.
 - [Seeded bugs test the tests](seeded-bugs-test-the-tests.md): a check that cannot fail looks like a system without bugs.
 - [Chaos keeps a record, and judges it afterwards](chaos-keeps-a-record-and-judges-it-afterwards.md): holding real processes to each promise.
 

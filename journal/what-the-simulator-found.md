@@ -30,6 +30,9 @@ No seed showed a lost fact, or an answer that came before its closes.
 - *An answer that comes after `progress` must not hold in every continuation of the facts so far.* A row can have one derivation that is sure but waits, and
   another that streams from a later fact (seed 3950). Now the oracle, and one engine given those facts and closes, must both have the row.
 
+Commit 55564af, which narrowed when a suspension is excused, has had a second reader. The new condition implies the old one, and the
+dice are drawn as before, so every seed runs as it did and the check is only stricter.
+
 ## Can it fail?
 Each bug was put by hand into a copy of one or two classes.
 
@@ -70,13 +73,10 @@ At 6bd702b, on twelve machines: `--seeds 8500` from each of 1380000, 1390000 and
 **Four failed**, none of them among the 48. Three were the two bugs above (1457918; 1447085 and 1485133), each too rare
 for the 33,000 seeds before to meet.
 
-The fourth, 1396512, is **the oracle's mistake, and still fails**. Its program has a variable that is a witness of a `max`, and also of a `min`
-nested in a `count`. We make it satisfy both; the naive evaluator takes it from the first alone. Soufflé, given the smallest
-such program, agrees with us, and that program is now in `values.cases`.
+The fourth, 1396512, was the oracle's mistake, and led to one of ours: see `a-witness-reaches-out-of-nested-aggregates.md`.
 
-After the two fixes 93,500 of them were run again, the four among them, and only that seed failed. The 8,500 from 1470000 were the last to finish the first time.
-The second time they had not finished after seven minutes, where the others had, nor in three shorter tries on 32 cores. So they have no second
-verdict. Some seed there may be very slow; we have not found it.
+After the two fixes 93,500 of them were run again, the four among them, and only that seed failed. The 8,500 from 1470000 did not finish,
+because of seed 1478268: see `a-seed-that-would-not-end.md`. With that mended, on 3494d8c and nothing else, all 8,500 pass, and so does 1396512.
 
 | fault that fired | 102,000 seeds | 48 seeds of 1,000 depots |
 | --- | ---: | ---: |

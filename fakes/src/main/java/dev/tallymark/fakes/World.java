@@ -50,6 +50,7 @@ public final class World {
   private long scheduled;
   private long steps;
   private long stepsAtThisTime;
+  private long maxSteps = Long.MAX_VALUE;
   private long trace;
 
   public World(long seed) {
@@ -121,12 +122,20 @@ public final class World {
       Event event = events.remove();
       stepsAtThisTime = event.time == now ? stepsAtThisTime + 1 : 0;
       Invariant.check(stepsAtThisTime < MAX_STEPS_AT_ONE_TIME, "time passes");
+      if (steps >= maxSteps || Thread.currentThread().isInterrupted()) {
+        throw new IllegalStateException("the run was given up after " + steps + " steps");
+      }
       now = event.time;
       steps++;
       note(now);
       event.task.run();
     }
     return true;
+  }
+
+  /** A run throws once the world has taken this many steps, or its thread is interrupted. */
+  public void limitSteps(long max) {
+    maxSteps = max;
   }
 
   public long steps() {

@@ -1,6 +1,7 @@
 package dev.tallymark.fakes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -93,5 +94,13 @@ class WorldTest {
     }
     world.run(20_000);
     return got;
+  }
+
+  @Test
+  void aRunEndsAtItsLimitOfSteps() {
+    var limited = new World(1);
+    limited.limitSteps(2);
+    List.of(1, 2, 3).forEach(millis -> limited.after(millis, () -> {}));
+    assertThatThrownBy(() -> limited.run(10)).hasMessageContaining("after 2 steps");
   }
 }

@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -8,9 +10,13 @@ import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -18,6 +24,10 @@ import java.util.stream.Collectors;
 /** Many seeds, each on one thread, summed up. */
 public final class Campaign {
   private static final int FAILURES_KEPT = 1_000;
+
+  // A seed usually takes 0.15 s, and one of 1,000 depots a minute.
+  private static final Duration TIME_A_SEED = Duration.ofMinutes(2);
+  private static final Duration TIME_A_DEPOT = Duration.ofSeconds(1);
 
   private final SortedMap<String, Long> fired = new TreeMap<>();
   private final SortedMap<String, Long> seen = new TreeMap<>();
@@ -31,23 +41,55 @@ public final class Campaign {
   public static Campaign run(
       long firstSeed, long seeds, OptionalInt depots, int threads, Consumer<Report> each)
       throws InterruptedException {
+    Duration limit = TIME_A_SEED.plus(TIME_A_DEPOT.multipliedBy(depots.orElse(0)));
+    return run(firstSeed, seeds, depots, threads, limit, each);
+  }
+
+  static Campaign run(
+      long firstSeed,
+      long seeds,
+      OptionalInt depots,
+      int threads,
+      Duration limit,
+      Consumer<Report> each)
+      throws InterruptedException {
     var campaign = new Campaign();
     var next = new AtomicLong();
-    Runnable worker =
+    Callable<Object> worker =
         () -> {
           for (long i = next.getAndIncrement(); i < seeds; i = next.getAndIncrement()) {
-            campaign.add(Simulation.run(firstSeed + i, depots, _ -> {}), each);
+            campaign.add(runWithin(limit, firstSeed + i, depots), each);
           }
+          return campaign;
         };
     try (var pool = Executors.newFixedThreadPool(threads)) {
-      for (Future<Object> done :
-          pool.invokeAll(Collections.nCopies(threads, Executors.callable(worker)))) {
+      for (Future<Object> done : pool.invokeAll(Collections.nCopies(threads, worker))) {
         done.get();
       }
     } catch (ExecutionException broken) {
       throw new IllegalStateException("the simulator itself failed", broken.getCause());
     }
     return campaign;
+  }
+
+  /** A seed can be stuck inside one step, so it gets a thread that can be left behind. */
+  private static Report runWithin(Duration limit, long seed, OptionalInt depots)
+      throws InterruptedException, ExecutionException {
+    var run = new FutureTask<>(() -> Simulation.run(seed, depots, _ -> {}));
+    Thread thread = Thread.ofPlatform().name("seed-" + seed).daemon().start(run);
+    try {
+      return run.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      StackTraceElement[] stack = thread.getStackTrace();
+      var overdue =
+          new TimeoutException(
+              "still running after %d s, at %s"
+                  .formatted(limit.toSeconds(), Arrays.stream(stack).limit(3).toList()));
+      overdue.setStackTrace(stack);
+      return Simulation.givenUp(seed, depots, overdue);
+    } finally {
+      run.cancel(true);
+    }
   }
 
   /** The failures with the lowest seeds. */

@@ -51,6 +51,7 @@ final class Judge {
 
   private final Set<Overtaken> overtaken = new LinkedHashSet<>();
   private @Nullable Set<Row> model;
+  private @Nullable Plan inOneProcess;
 
   private OptionalLong idleSince = OptionalLong.empty();
 
@@ -163,12 +164,7 @@ final class Judge {
       return false;
     }
     Genesis genesis = cluster.genesis();
-    Plan plan =
-        Compiler.compile(
-                genesis.schema(),
-                new Source(program.name(), program.source()),
-                new Layout.OneProcess())
-            .orElseThrow();
+    Plan plan = planInOneProcess();
     Stage stage = plan.stages().getFirst();
     var rows = new HashSet<Row>();
     Engine engine =
@@ -191,6 +187,16 @@ final class Judge {
             Math.min(horizon(), through),
             (_, _) -> through));
     return engine.run(Long.MAX_VALUE) && rows.contains(row);
+  }
+
+  private Plan planInOneProcess() {
+    if (inOneProcess == null) {
+      var source = new Source(program.name(), program.source());
+      inOneProcess =
+          Compiler.compile(cluster.genesis().schema(), source, new Layout.OneProcess())
+              .orElseThrow();
+    }
+    return inOneProcess;
   }
 
   private boolean wasDueWhenIdle(Row row, Need need) {

@@ -33,6 +33,11 @@ public final class Simulation {
 
   private static final long LOOK_MILLIS = 100;
 
+  /** The busiest of 8,500 seeds with up to six depots took 430,000 in all. */
+  private static final long MAX_STEPS_A_DEPOT = 1_000_000;
+
+  private static final long MAX_OTHER_STEPS = 10_000_000;
+
   private final long seed;
   private final Consumer<String> out;
   private final World world;
@@ -53,6 +58,7 @@ public final class Simulation {
     world = new World(seed);
     dice = new Dice(world.random());
     shape = Shape.draw(dice.split(), depots);
+    world.limitSteps(MAX_OTHER_STEPS + MAX_STEPS_A_DEPOT * shape.depots());
     workload = new Workload(shape, dice.split());
     cluster = new Cluster(world, workload.genesis());
     operator = new Operator(cluster, dice.split());
@@ -76,6 +82,11 @@ public final class Simulation {
           .forEach(depot -> simulation.tell(depot.name() + " holds " + depot.facts()));
       return simulation.report(Optional.of(failure));
     }
+  }
+
+  /** For a seed that is still running on another thread, so that nothing of it can be read. */
+  static Report givenUp(long seed, OptionalInt depots, Throwable failure) {
+    return new Simulation(seed, depots, _ -> {}).report(Optional.of(failure));
   }
 
   private void play() {

@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.Fault;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,14 @@ class SimulationTest {
       traces.add(trace);
     }
     assertThat(traces).hasSize(20);
+  }
+
+  @Test
+  void aSeedThatTakesTooLongFailsByItsNumber() throws InterruptedException {
+    Campaign campaign = Campaign.run(7, 2, OptionalInt.of(60), 1, Duration.ZERO, _ -> {});
+    assertThat(campaign.failures()).extracting(Report::seed).containsExactly(7L, 8L);
+    assertThat(campaign.failures().getFirst().failure().orElseThrow())
+        .hasMessageStartingWith("still running");
   }
 
   private static void assertNoFailure(Campaign campaign) {
