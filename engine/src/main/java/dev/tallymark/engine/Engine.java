@@ -32,6 +32,15 @@ public interface Engine {
    */
   record Setup(Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since) {}
 
+  /** The state as it was at one moment, to be written while the engine goes on. */
+  interface Saving {
+    /** Writes about so many more rows, and says whether that was all. Not during a run. */
+    boolean write(OutputStream out, int rows) throws IOException;
+
+    /** Until it has ended or been abandoned, the engine holds on to rows for it. */
+    void abandon();
+  }
+
   /** A fact of the stream with that number. Ignored if the stage does not read the stream. */
   void fact(int stream, byte[] values);
 
@@ -68,14 +77,22 @@ public interface Engine {
   /** Who holds the pending candidates back, as seen from a cut. */
   List<Holdup> holdups(Cut cut);
 
+  /** Only when nothing is left to do, and one at a time. */
+  Saving beginSave();
+
   /** Writes all state, so that an equal engine can be made. Only when nothing is left to do. */
-  void save(OutputStream out) throws IOException;
+  default void save(OutputStream out) throws IOException {
+    beginSave().write(out, Integer.MAX_VALUE);
+  }
 
   /** The fuel that its runs have used. */
   long work();
 
   /** About how much memory the state takes. */
   long stateBytes();
+
+  /** About how much of that is on the heap, wherever its {@link Pages} are. */
+  long unpagedBytes();
 
   /** How often a functor had no value, as in division by zero. */
   long undefinedResults();

@@ -10,7 +10,11 @@ public final class Engines {
 
   /** What follows from the static relations alone is computed and sent by the first runs. */
   public static Engine create(Engine.Setup setup, Engine.Sink sink) {
-    return StageEngine.create(setup, sink);
+    return create(setup, sink, Pages.HEAP);
+  }
+
+  public static Engine create(Engine.Setup setup, Engine.Sink sink, Pages pages) {
+    return StageEngine.create(setup, sink, pages);
   }
 
   /**
@@ -21,6 +25,11 @@ public final class Engines {
    */
   public static Engine restore(Engine.Setup setup, Engine.Sink sink, InputStream saved)
       throws IOException {
-    return StageEngine.restore(setup, sink, saved);
+    return restore(setup, sink, Pages.HEAP, saved);
+  }
+
+  public static Engine restore(Engine.Setup setup, Engine.Sink sink, Pages pages, InputStream saved)
+      throws IOException {
+    return StageEngine.restore(setup, sink, pages, saved);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.language.core.Type;
@@ -14,11 +15,21 @@ public final class Machine {
   private static final long MEMO_BYTES = 128;
 
   private final List<Store> scratchSets = new ArrayList<>();
-  private final Symbols symbols = new Symbols();
+  private final Pages pages;
+  private final Symbols symbols;
   private final List<Map<?, ?>> memos = new ArrayList<>();
   private long fuel;
   private long granted;
   private long undefined;
+
+  public Machine(Pages pages) {
+    this.pages = pages;
+    symbols = new Symbols(pages);
+  }
+
+  public Pages pages() {
+    return pages;
+  }
 
   public Symbols symbols() {
     return symbols;
@@ -76,7 +87,7 @@ public final class Machine {
 
   /** A set for an aggregate to tell its bindings apart. */
   Store scratchSet(int arity) {
-    var set = new Store(Collections.nCopies(arity, Type.NUMBER));
+    var set = new Store(Collections.nCopies(arity, Type.NUMBER), false, pages);
     set.makeSet();
     scratchSets.add(set);
     return set;
@@ -88,6 +99,15 @@ public final class Machine {
     for (Store set : scratchSets) {
       bytes += set.bytes();
     }
+    return bytes + memoBytes();
+  }
+
+  public long unpagedBytes() {
+    return symbols.unpagedBytes() + memoBytes();
+  }
+
+  private long memoBytes() {
+    long bytes = 0;
     for (Map<?, ?> memo : memos) {
       bytes += MEMO_BYTES * memo.size();
     }

@@ -49,13 +49,11 @@ final class Match {
 
   boolean take(int candidate, long[] registers) {
     row = candidate;
-    long[] page = rows.page(row);
-    int offset = rows.offset(row);
     for (int i = 0; i < binds.length; i += 2) {
-      registers[binds[i + 1]] = page[offset + binds[i]];
+      registers[binds[i + 1]] = rows.get(row, binds[i]);
     }
     for (int i = 0; i < tests.length; i += 2) {
-      if (registers[tests[i + 1]] != page[offset + tests[i]]) {
+      if (registers[tests[i + 1]] != rows.get(row, tests[i])) {
         return false;
       }
     }

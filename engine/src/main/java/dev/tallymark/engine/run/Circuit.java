@@ -2,6 +2,7 @@ package dev.tallymark.engine.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Pages;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -39,7 +40,7 @@ final class Circuit implements QueryBuilder.Sources {
 
   private record Seed(String head, Trigger trigger) {}
 
-  final Machine machine = new Machine();
+  final Machine machine;
   final Agenda agenda = new Agenda();
   final Cuts cuts = new Cuts();
   final Shape shape;
@@ -61,7 +62,8 @@ final class Circuit implements QueryBuilder.Sources {
   private final Map<Integer, List<Decision>> decisionsByStratum = new HashMap<>();
   private Store pending = new Store(List.of());
 
-  Circuit(Schema schema, Stage stage) {
+  Circuit(Schema schema, Stage stage, Pages pages) {
+    machine = new Machine(pages);
     shape = new Shape(stage);
     context = new Waiting.Context(machine, schema, this);
     for (Table table : stage.tables()) {
@@ -112,7 +114,7 @@ final class Circuit implements QueryBuilder.Sources {
   private void wire(Step.Rank rank) {
     String name = rank.head().relation();
     LiveTable head = table(name);
-    var ranking = new Ranking(head, groups -> expiry(groups, head.table(), List.of()));
+    var ranking = new Ranking(head, machine.pages(), groups -> expiry(groups, head.table(), List.of()));
     hold(name, ranking);
     var results = new ArrayList<>(rank.head().arguments());
     results.removeLast();
@@ -124,7 +126,7 @@ final class Circuit implements QueryBuilder.Sources {
     String head = step.head().relation();
     List<Term> columns = step.candidate().arguments();
     // Candidates wait for hours, so they are most of a fleet's state.
-    pending = new Store(store(step.candidate().relation()).types(), true);
+    pending = new Store(store(step.candidate().relation()).types(), true, machine.pages());
     var candidate = new Atom(PENDING, columns, step.candidate().span());
     // A candidate that no witness has cancelled has passed its point already.
     boolean atOnce = step.cancelsAtOnce();

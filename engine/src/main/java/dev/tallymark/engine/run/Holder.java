@@ -11,6 +11,10 @@ interface Holder {
 
   @Nullable Waiting waiting();
 
+  default long unpagedBytes() {
+    return store().unpagedBytes() + (waiting() instanceof Waiting rows ? rows.unpagedBytes() : 0);
+  }
+
   /** Takes back a saved row, without deriving anything from it. */
   void restore(long[] tuple, long stamp, Need need);
 }

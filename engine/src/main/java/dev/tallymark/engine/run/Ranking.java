@@ -1,5 +1,6 @@
 package dev.tallymark.engine.run;
 
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Rows;
@@ -20,9 +21,9 @@ final class Ranking implements Holder {
   private final long[] tuple;
 
   /** A group is a row like the head's, with the count so far in the last column. */
-  Ranking(LiveTable head, Function<Store, @Nullable Expiry> expiring) {
+  Ranking(LiveTable head, Pages pages, Function<Store, @Nullable Expiry> expiring) {
     this.head = head;
-    groups = new Store(head.store().types());
+    groups = new Store(head.store().types(), false, pages);
     countColumn = groups.types().size() - 1;
     byGroup = groups.index(IntStream.range(0, countColumn).toArray(), -1);
     expiry = expiring.apply(groups);

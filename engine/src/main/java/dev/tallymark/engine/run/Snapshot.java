@@ -1,8 +1,12 @@
 package dev.tallymark.engine.run;
 
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.store.Bits;
+import dev.tallymark.engine.store.Still;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.store.Codec;
-import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.seal.In;
@@ -19,41 +23,71 @@ import java.util.zip.CRC32C;
 /**
  * The saved form of an engine: a version, then blocks that each have a length and a checksum. Rows
  * are saved as tuples, so the form does not depend on indexes or on the numbers of symbols.
+ * Each names its holder, since one that is about to change is saved out of turn.
  */
-final class Snapshot {
-  private static final int MAGIC = 0x544D4531;
+final class Snapshot implements Engine.Saving {
+  private static final int MAGIC = 0x544D4532;
   private static final int BLOCK = 1 << 16;
   private static final int LARGEST_BLOCK = 1 << 28;
 
-  private Snapshot() {}
+  private final Deque<Still> stills = new ArrayDeque<>();
+  private final Deque<byte[]> blocks = new ArrayDeque<>();
+  private final Out block = new Out();
+  private boolean begun;
 
-  static void write(OutputStream stream, Out header, List<Holder> holders, Codec codec)
-      throws IOException {
-    var out = new DataOutputStream(stream);
-    out.writeInt(MAGIC);
-    writeBlock(out, layout(holders));
-    writeBlock(out, header);
-    var block = new Out();
-    for (Holder holder : holders) {
-      Store store = holder.store();
-      Waiting waiting = holder.waiting();
-      for (int row = store.rows().after(Rows.NONE);
-          row != Rows.NONE;
-          row = store.rows().after(row)) {
-        if (waiting == null || !waiting.isCancelled(row)) {
-          new Tuple(codec.encode(store, row), store.stamp(row), store.need(row)).write(block);
-        }
-        if (block.size() >= BLOCK) {
-          writeBlock(out, block);
-        }
-      }
-      if (block.size() > 0) {
-        writeBlock(out, block);
-      }
-      // An empty block ends the holder.
-      writeBlock(out, block);
+  Snapshot(Out header, List<Holder> holders, Codec codec) {
+    blocks.add(layout(holders).toBytes());
+    blocks.add(header.toBytes());
+    for (int i = 0; i < holders.size(); i++) {
+      int number = i;
+      Store store = holders.get(i).store();
+      Waiting waiting = holders.get(i).waiting();
+      Bits gone = waiting == null ? new Bits() : waiting.cancelled();
+      stills.add(store.still(gone, row -> add(number, codec, store, row)));
     }
-    out.flush();
+  }
+
+  @Override
+  public boolean write(OutputStream stream, int rows) throws IOException {
+    var out = new DataOutputStream(stream);
+    if (!begun) {
+      begun = true;
+      out.writeInt(MAGIC);
+    }
+    for (int left = rows; left > 0 && !stills.isEmpty(); ) {
+      if (stills.element().next()) {
+        left -= rows == Integer.MAX_VALUE ? 0 : 1;
+      } else {
+        stills.remove();
+      }
+      writeBlocks(out);
+    }
+    if (stills.isEmpty()) {
+      if (block.size() > 0) {
+        blocks.add(block.toBytes());
+      }
+      // An empty block ends it.
+      blocks.add(new byte[0]);
+      writeBlocks(out);
+      out.flush();
+    }
+    return stills.isEmpty();
+  }
+
+  @Override
+  public void abandon() {
+    stills.forEach(Still::abandon);
+    stills.clear();
+  }
+
+  // This may be during a run, where a failing disk must not be taken for a failing program.
+  private void add(int holder, Codec codec, Store store, int row) {
+    block.natural(holder);
+    new Tuple(codec.encode(store, row), store.stamp(row), store.need(row)).write(block);
+    if (block.size() >= BLOCK) {
+      blocks.add(block.toBytes());
+      block.clear();
+    }
   }
 
   /** Fills the holders and returns the header. It reads no further than what was written. */
@@ -66,16 +100,10 @@ final class Snapshot {
       throw new IOException("the saved engine ran another stage");
     }
     var header = new In(readBlock(in));
-    for (Holder holder : holders) {
-      boolean[] symbolic = Codec.symbolic(holder.store().types());
-      boolean[] all = Codec.all(symbolic.length);
-      long[] words = new long[symbolic.length];
-      for (var block = new In(readBlock(in)); block.hasMore(); block = new In(readBlock(in))) {
-        while (block.hasMore()) {
-          Tuple tuple = Tuple.read(block);
-          codec.decode(tuple.values(), symbolic, all, words);
-          holder.restore(words, tuple.stamp(), tuple.need());
-        }
+    List<RowReader> readers = holders.stream().map(RowReader::new).toList();
+    for (var block = new In(readBlock(in)); block.hasMore(); block = new In(readBlock(in))) {
+      while (block.hasMore()) {
+        readers.get(block.index()).restore(Tuple.read(block), codec);
       }
     }
     return header;
@@ -87,11 +115,11 @@ final class Snapshot {
             holders, (holder, out) -> out.list(holder.store().types(), (t, o) -> o.text(t.name())));
   }
 
-  private static void writeBlock(DataOutputStream out, Out block) throws IOException {
-    byte[] bytes = block.toBytes();
-    out.writeLong((long) bytes.length << 32 | checksum(bytes));
-    out.write(bytes);
-    block.clear();
+  private void writeBlocks(DataOutputStream out) throws IOException {
+    for (byte[] bytes; (bytes = blocks.poll()) != null; ) {
+      out.writeLong((long) bytes.length << 32 | checksum(bytes));
+      out.write(bytes);
+    }
   }
 
   private static byte[] readBlock(DataInputStream in) throws IOException {
@@ -108,5 +136,24 @@ final class Snapshot {
     var crc = new CRC32C();
     crc.update(bytes);
     return crc.getValue();
+  }
+
+  private static final class RowReader {
+    private final Holder holder;
+    private final boolean[] symbolic;
+    private final boolean[] all;
+    private final long[] words;
+
+    RowReader(Holder holder) {
+      this.holder = holder;
+      symbolic = Codec.symbolic(holder.store().types());
+      all = Codec.all(symbolic.length);
+      words = new long[symbolic.length];
+    }
+
+    void restore(Tuple tuple, Codec codec) {
+      codec.decode(tuple.values(), symbolic, all, words);
+      holder.restore(words, tuple.stamp(), tuple.need());
+    }
   }
 }

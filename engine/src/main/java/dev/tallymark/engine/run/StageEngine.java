@@ -2,6 +2,7 @@ package dev.tallymark.engine.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Pages;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
@@ -21,7 +22,6 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,6 +69,7 @@ public final class StageEngine implements Engine {
   private long inboxBytes;
   private Phase phase = Phase.TICK;
   private boolean muted;
+  private @Nullable Collector collector;
   private @Nullable Cut finished;
 
   // When twins have overtaken each other: a cut that the deciding one does not include. It gets a
@@ -76,8 +77,8 @@ public final class StageEngine implements Engine {
   private @Nullable Cut rival;
   private boolean rivalIsDue;
 
-  private StageEngine(Setup setup, Sink sink, boolean restoring) {
-    circuit = new Circuit(setup.schema(), setup.stage());
+  private StageEngine(Setup setup, Sink sink, Pages pages, boolean restoring) {
+    circuit = new Circuit(setup.schema(), setup.stage(), pages);
     machine = circuit.machine;
     cuts = circuit.cuts;
     order = new CutOrder(setup.stage());
@@ -95,12 +96,12 @@ public final class StageEngine implements Engine {
         });
   }
 
-  public static Engine create(Setup setup, Sink sink) {
-    return new StageEngine(setup, sink, false);
+  public static Engine create(Setup setup, Sink sink, Pages pages) {
+    return new StageEngine(setup, sink, pages, false);
   }
 
-  public static Engine restore(Setup setup, Sink sink, InputStream saved) throws IOException {
-    var engine = new StageEngine(setup, sink, true);
+  public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved) throws IOException {
+    var engine = new StageEngine(setup, sink, pages, true);
     engine.restore(saved);
     return engine;
   }
@@ -294,19 +295,13 @@ public final class StageEngine implements Engine {
     decideUnder(other);
   }
 
-  // Only with the agenda empty, when no register holds a symbol but the constants.
   private void collectSymbols() {
     Symbols symbols = machine.symbols();
-    if (!symbols.worthCollecting(0) || !symbols.worthCollecting(heldBytes())) {
-      return;
+    if (collector == null && symbols.worthCollecting(0) && symbols.worthCollecting(heldBytes())) {
+      collector = new Collector(machine, circuit.holders);
     }
-    machine.forgetMemos();
-    symbols.collect(mark -> circuit.holders.forEach(holder -> holder.store().markSymbols(mark)));
-    for (Holder holder : circuit.holders) {
-      Waiting waiting = holder.waiting();
-      if (waiting != null) {
-        waiting.forgetSymbols();
-      }
+    if (collector != null && collector.step()) {
+      collector = null;
     }
   }
 
@@ -359,7 +354,7 @@ public final class StageEngine implements Engine {
   }
 
   @Override
-  public void save(OutputStream out) throws IOException {
+  public Saving beginSave() {
     Invariant.check(inbox.isEmpty() && circuit.agenda.isIdle(), "an engine is saved at rest");
     var header = new Out().natural(machine.undefined());
     tickers.forEach(ticker -> header.signed(ticker.next()));
@@ -369,7 +364,7 @@ public final class StageEngine implements Engine {
         cut.write(header);
       }
     }
-    Snapshot.write(out, header, circuit.changing, codec);
+    return new Snapshot(header, circuit.changing, codec);
   }
 
   // The fixed relations are computed again. They have been sent, and have fed the others already.
@@ -406,6 +401,15 @@ public final class StageEngine implements Engine {
   @Override
   public long stateBytes() {
     return heldBytes() + machine.bytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
+  }
+
+  @Override
+  public long unpagedBytes() {
+    long bytes = machine.unpagedBytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
+    for (Holder holder : circuit.holders) {
+      bytes += holder.unpagedBytes();
+    }
+    return bytes;
   }
 
   private long heldBytes() {

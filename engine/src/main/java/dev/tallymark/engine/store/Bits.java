@@ -29,6 +29,28 @@ public final class Bits {
     return (word << 6) + (absent == 0 ? 0 : Long.numberOfTrailingZeros(absent));
   }
 
+  /** The first in the range that is set, or -1. */
+  int firstPresent(int from, int to) {
+    int last = Math.min((to - 1) >>> 6, words.length - 1);
+    long mask = -1L << from;
+    for (int word = from >>> 6; word <= last; word++, mask = -1L) {
+      if ((words[word] & mask) != 0) {
+        int bit = (word << 6) + Long.numberOfTrailingZeros(words[word] & mask);
+        return bit < to ? bit : -1;
+      }
+    }
+    return -1;
+  }
+
+  Bits minus(Bits other) {
+    var rest = new Bits();
+    rest.words = words.clone();
+    for (int word = 0; word < Math.min(words.length, other.words.length); word++) {
+      rest.words[word] &= ~other.words[word];
+    }
+    return rest;
+  }
+
   /** The bit must have been set before. */
   public void clear(int bit) {
     words[bit >>> 6] &= ~(1L << bit);

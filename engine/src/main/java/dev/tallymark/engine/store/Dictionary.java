@@ -1,91 +1,100 @@
 package dev.tallymark.engine.store;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.tallymark.seal.Invariant;
+import java.util.List;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /** Numbers byte strings, and forgets those that a sweep finds unmarked. Numbers are used again. */
 final class Dictionary {
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int UNIT = 4;
-  private static final int SHIFT = 14;
-  private static final int PAGE = 1 << SHIFT;
-  private static final int LONGEST_PAGED = 255;
   private static final int OBJECT_BYTES = 24;
   private static final byte[] FREED = new byte[0];
 
-  private final Slots slots = new Slots(true);
+  private final Slots slots;
 
-  // A positive number is the address, in units, of a length byte and the text after it. A freed
-  // entry holds the address of the next free one of its size.
-  private byte[][] pages = {new byte[64]};
-  private final int[] free = new int[units(LONGEST_PAGED) + 1];
+  // A positive number is the address of a Spelling. A freed entry holds its size, and the address
+  // of the next free one of that size.
+  private final Words texts;
+  private final int[] free = new int[Spelling.MOST_WORDS + 1];
+  private final long[] spelled = new long[Spelling.MOST_WORDS];
+  private final byte[] read = new byte[Spelling.MOST_WORDS * Long.BYTES];
   private int end = 1;
 
   // A negative number is the complement of a position here.
   private final List<byte[]> large = new ArrayList<>();
   private final IntArrayList freeLarge = new IntArrayList();
+  private long largeBytes;
 
+  private boolean collecting;
   private Bits marks = new Bits();
   private Bits largeMarks = new Bits();
+  private int swept;
+  private int largeSwept;
   private long textBytes;
   private final IntArrayList expected = new IntArrayList();
 
   // Keeps the compiler from dropping the loads of a fetch.
-  private int fetched;
+  private long fetched;
+
+  Dictionary(Pages pages) {
+    slots = new Slots(true, pages);
+    texts = new Words(pages);
+  }
 
   /** The text has at least eight bytes. */
   int intern(byte[] text, int from, int length) {
-    int hash = hash(text, from, length);
-    int position = slots.first(hash);
-    for (int id; (id = slots.value(position)) != 0; position = slots.next(position, hash)) {
-      int start = start(id);
-      if (Arrays.equals(array(id), start, start + length(id), text, from, from + length)) {
-        return id;
-      }
+    int id = length > Spelling.LONGEST ? internLarge(text, from, length) : internShort(text, from, length);
+    if (collecting) {
+      mark(id);
     }
-    int id = length > LONGEST_PAGED ? allocateLarge(length) : allocate(length);
-    System.arraycopy(text, from, array(id), start(id), length);
-    slots.fill(position, hash, id);
-    textBytes += footprint(length);
     return id;
   }
 
   /** Notes that the text will be interned soon. It is only a hint. */
   void expect(byte[] text, int from, int length) {
-    expected.add(hash(text, from, length));
+    if (length <= Spelling.LONGEST) {
+      expected.add(hashSpelled(Spelling.spell(text, from, length, spelled)));
+    }
   }
 
   void fetchExpected() {
     int[] ids = expected.elements();
     slots.fetch(ids, expected.size());
-    int sum = 0;
+    long sum = 0;
     for (int i = 0; i < expected.size(); i++) {
-      sum += length(ids[i]);
+      sum += texts.get(Math.max(0, ids[i]));
     }
     fetched += sum;
     expected.clear();
   }
 
+  /** An array that starts with the text, until the next call. */
   byte[] array(int id) {
-    return id < 0 ? large.get(~id) : pages[id >>> SHIFT];
-  }
-
-  int start(int id) {
-    return id < 0 ? 0 : (id & (PAGE - 1)) * UNIT + 1;
+    if (id < 0) {
+      return large.get(~id);
+    }
+    Spelling.read(texts, id, read);
+    return read;
   }
 
   int length(int id) {
-    return id < 0 ? large.get(~id).length : array(id)[start(id) - 1] & 0xFF;
+    return id < 0 ? large.get(~id).length : Spelling.length(texts, id);
+  }
+
+  /** From now to the end of the sweep, a text that is interned is marked by that. */
+  void startCollecting() {
+    collecting = true;
+    swept = 1;
+    largeSwept = 0;
   }
 
   void mark(int id) {
@@ -96,79 +105,134 @@ final class Dictionary {
     }
   }
 
-  void sweep() {
-    slots.retain(this::keepOrFree);
+  /** Looks at so many more entries, and says whether the sweep has ended. */
+  boolean sweep(int entries) {
+    int left = entries;
+    for (; swept < end && left > 0; left--) {
+      long first = texts.get(swept);
+      int words = Spelling.isText(first) ? Spelling.words(first) : (int) first >>> 8;
+      if (Spelling.isText(first) && !marks.has(swept)) {
+        freeShort(swept, words);
+      }
+      swept += words;
+    }
+    for (; largeSwept < large.size() && left > 0; largeSwept++, left--) {
+      if (large.get(largeSwept).length > 0 && !largeMarks.has(largeSwept)) {
+        freeLarge(largeSwept);
+      }
+    }
+    if (swept < end || largeSwept < large.size()) {
+      return false;
+    }
+    collecting = false;
     marks = new Bits();
     largeMarks = new Bits();
+    return true;
   }
 
   long bytes() {
-    return textBytes + slots.bytes();
+    return textBytes + largeBytes + slots.bytes();
   }
 
-  private boolean keepOrFree(int id) {
-    if (id < 0 ? largeMarks.has(~id) : marks.has(id)) {
-      return true;
-    }
-    int length = length(id);
-    textBytes -= footprint(length);
-    if (id < 0) {
-      large.set(~id, FREED);
-      freeLarge.add(~id);
-    } else {
-      INTS.set(array(id), start(id) - 1, free[units(length)]);
-      free[units(length)] = id;
-    }
-    return false;
+  /** The long texts, and the marks of a collection. */
+  long unpagedBytes() {
+    return largeBytes + end / Byte.SIZE;
   }
 
-  private int allocate(int length) {
-    int units = units(length);
-    int id = free[units];
-    if (id != 0) {
-      free[units] = (int) INTS.get(array(id), start(id) - 1);
-    } else {
-      id = extend(units);
+  private int internShort(byte[] text, int from, int length) {
+    int words = Spelling.spell(text, from, length, spelled);
+    int hash = hashSpelled(words);
+    int position = slots.first(hash);
+    for (int id; (id = slots.value(position)) != 0; position = slots.next(position, hash)) {
+      if (id > 0 && isSpelled(id, words)) {
+        return id;
+      }
     }
-    array(id)[start(id) - 1] = (byte) length;
+    int id = allocate(words);
+    for (int word = 0; word < words; word++) {
+      texts.set(id + word, spelled[word]);
+    }
+    slots.fill(position, hash, id);
+    textBytes += (long) words * Long.BYTES;
     return id;
   }
 
-  private int extend(int units) {
-    if ((end & (PAGE - 1)) + units >= PAGE) {
-      if (end >= Integer.MAX_VALUE - 2 * PAGE) {
-        throw new Runaway("the symbols in use take more than 8 GiB");
+  private boolean isSpelled(int id, int words) {
+    for (int word = 0; word < words; word++) {
+      if (texts.get(id + word) != spelled[word]) {
+        return false;
       }
-      int page = (end >>> SHIFT) + 1;
-      pages = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page);
-      pages[page] = new byte[PAGE * UNIT];
-      end = page << SHIFT;
-    } else if (end < PAGE && (end + units) * UNIT > pages[0].length) {
-      pages[0] = Arrays.copyOf(pages[0], Math.min(PAGE, 2 * (end + units)) * UNIT);
     }
-    end += units;
-    return end - units;
+    return true;
   }
 
-  private int allocateLarge(int length) {
+  private int allocate(int words) {
+    int id = free[words];
+    if (id != 0) {
+      free[words] = (int) (texts.get(id) >>> 32);
+      return id;
+    }
+    if (end >= Integer.MAX_VALUE - 2 * Spelling.MOST_WORDS) {
+      throw new Runaway("the symbols in use take more than 16 GiB");
+    }
+    end += words;
+    return end - words;
+  }
+
+  private void freeShort(int id, int words) {
+    for (int word = 0; word < words; word++) {
+      spelled[word] = texts.get(id + word);
+    }
+    unlist(id, hashSpelled(words));
+    texts.set(id, (long) free[words] << 32 | words << 8);
+    free[words] = id;
+    textBytes -= (long) words * Long.BYTES;
+  }
+
+  private int internLarge(byte[] text, int from, int length) {
+    int hash = hashLarge(text, from, length);
+    int position = slots.first(hash);
+    for (int id; (id = slots.value(position)) != 0; position = slots.next(position, hash)) {
+      if (id < 0 && Arrays.equals(array(id), 0, length(id), text, from, from + length)) {
+        return id;
+      }
+    }
     if (freeLarge.isEmpty()) {
       freeLarge.add(large.size());
       large.add(FREED);
     }
-    int position = freeLarge.popInt();
-    large.set(position, new byte[length]);
-    return ~position;
+    int place = freeLarge.popInt();
+    large.set(place, Arrays.copyOfRange(text, from, from + length));
+    slots.fill(position, hash, ~place);
+    largeBytes += length + OBJECT_BYTES;
+    return ~place;
   }
 
-  private static int units(int length) {
-    return length / UNIT + 1;
+  private void freeLarge(int place) {
+    byte[] text = large.set(place, FREED);
+    unlist(~place, hashLarge(text, 0, text.length));
+    freeLarge.add(place);
+    largeBytes -= text.length + OBJECT_BYTES;
   }
 
-  private static long footprint(int length) {
-    return length > LONGEST_PAGED ? length + OBJECT_BYTES : units(length) * UNIT;
+  private void unlist(int id, int hash) {
+    int position = slots.first(hash);
+    while (slots.value(position) != id) {
+      Invariant.check(slots.value(position) != 0, "a symbol that is forgotten was listed");
+      position = slots.next(position, hash);
+    }
+    slots.remove(position);
   }
 
-  private static int hash(byte[] text, int from, int length) {
+  private int hashSpelled(int words) {
+    long hash = 0;
+    for (int word = 0; word < words; word++) {
+      hash = Slots.mix(hash, spelled[word]);
+    }
+    return Slots.finish(hash);
+  }
+
+  private static int hashLarge(byte[] text, int from, int length) {
     long hash = length;
     int last = from + length - Long.BYTES;
     for (int at = from; at < last; at += Long.BYTES) {

@@ -30,8 +30,8 @@ public final class Index {
   // How the tuple of the last splay compares with the root that it left.
   private int side;
 
-  Index(Rows rows, int[] key, int[] order, boolean frugal) {
-    slots = new Slots(frugal);
+  Index(Rows rows, int[] key, int[] order, Slots slots) {
+    this.slots = slots;
     this.rows = rows;
     this.key = key;
     this.order = order;
@@ -239,17 +239,15 @@ public final class Index {
   }
 
   private void link(int row, int direction, int child) {
-    long[] page = rows.page(row);
-    int at = rows.offset(row) + links;
-    page[at] = page[at] & ~(0xFFFFFFFFL << direction) | (long) child << direction;
+    long others = rows.get(row, links) & ~(0xFFFFFFFFL << direction);
+    rows.set(row, links, others | (long) child << direction);
   }
 
   private int compare(long[] tuple, int row) {
-    long[] page = rows.page(row);
-    int offset = rows.offset(row);
     for (int column : order) {
-      if (tuple[column] != page[offset + column]) {
-        return tuple[column] < page[offset + column] ? -1 : 1;
+      long word = rows.get(row, column);
+      if (tuple[column] != word) {
+        return tuple[column] < word ? -1 : 1;
       }
     }
     return 0;
@@ -264,10 +262,8 @@ public final class Index {
   }
 
   private boolean hasKey(int row, long[] tuple) {
-    long[] page = rows.page(row);
-    int offset = rows.offset(row);
     for (int column : key) {
-      if (tuple[column] != page[offset + column]) {
+      if (tuple[column] != rows.get(row, column)) {
         return false;
       }
     }

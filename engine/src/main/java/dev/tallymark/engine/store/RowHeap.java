@@ -1,27 +1,29 @@
 package dev.tallymark.engine.store;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.OptionalLong;
-import java.util.function.IntPredicate;
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 
 /**
  * Rows by a time, earliest first: a heap of short runs of rows that came together. Rows come and go
  * nearly in time order, so most leave with their neighbours and without touching the heap.
  */
 public final class RowHeap {
-  public static final int ENTRY_BYTES = 10;
-
   private static final int SEARCH_LIMIT = 4096;
 
-  private static final Comparator<Run> BY_EARLIEST = Comparator.comparingLong(Run::earliest);
+  private final Cellar cellar;
 
-  // No run is empty. The newest takes new rows, and is not in the heap.
-  private final ArrayList<Run> heap = new ArrayList<>();
+  // No run is empty. The newest takes new rows, and is in neither heap.
+  private Runs runs = new Runs();
+  private @Nullable Runs unswept;
   private @Nullable Run newest;
   private int size;
+
+  public RowHeap(Cellar cellar) {
+    this.cellar = cellar;
+  }
 
   public int size() {
     return size;
@@ -36,13 +38,7 @@ public final class RowHeap {
   }
 
   public void add(long time, int row) {
-    if (newest == null || !newest.offer(time, row)) {
-      if (newest != null) {
-        push(newest);
-      }
-      newest = new Run(time, newest != null && newest.size() == Run.LONGEST ? Run.LONGEST : 2);
-      newest.offer(time, row);
-    }
+    newest = append(newest, time, row);
     size++;
   }
 
@@ -63,28 +59,48 @@ public final class RowHeap {
     settle(run);
   }
 
-  /** Takes about linear time, and packs the runs that this leaves thin. */
-  public void removeIf(IntPredicate unwanted) {
+  /**
+   * Starts a sweep or goes on with one, for about so many rows. It takes out the unwanted, and packs
+   * the runs that this leaves thin.
+   *
+   * @return how many rows it looked at, which is fewer only if the sweep has ended
+   */
+  public int sweep(IntPredicate unwanted, int rows) {
     if (size == 0) {
-      return;
+      unswept = null;
+      return 0;
     }
-    var runs = new ArrayList<>(heap);
-    runs.sort(BY_EARLIEST);
-    if (newest != null) {
-      runs.add(newest);
+    if (unswept == null) {
+      if (newest != null) {
+        runs.push(newest);
+        newest = null;
+      }
+      unswept = runs;
+      runs = new Runs();
     }
-    heap.clear();
-    newest = null;
-    size = 0;
-    for (Run run : runs) {
+    int seen = 0;
+    Run packed = null;
+    while (seen < rows && unswept.size() > 0) {
+      Run run = unswept.takeFirst();
+      seen += run.size();
+      size -= run.size();
       run.removeIf(unwanted);
+      size += run.size();
       if (run.size() > Run.LONGEST * 3 / 4) {
         push(run);
-        size += run.size();
       } else {
-        run.moveTo(this);
+        for (int place = 0; place < run.size(); place++) {
+          packed = append(packed, run.time(place), run.row(place));
+        }
       }
     }
+    if (packed != null) {
+      push(packed);
+    }
+    if (seen < rows) {
+      unswept = null;
+    }
+    return seen;
   }
 
   /**
@@ -96,15 +112,21 @@ public final class RowHeap {
     if (newest != null) {
       best = newest.earliestAfter(time, counts, best);
     }
+    best = earliestAfter(runs, time, counts, best);
+    return unswept == null ? best : earliestAfter(unswept, time, counts, best);
+  }
+
+  private OptionalLong earliestAfter(Runs heap, long time, IntPredicate counts, OptionalLong known) {
+    OptionalLong best = known;
     var open = IntArrayList.of(0);
     for (int visited = 0; !open.isEmpty() && time < Long.MAX_VALUE; visited++) {
       if (visited == SEARCH_LIMIT) {
         return OptionalLong.of(Math.max(time + 1, earliest()));
       }
       int place = open.popInt();
-      if (place < heap.size()
-          && (best.isEmpty() || heap.get(place).earliest() < best.getAsLong())) {
-        best = heap.get(place).earliestAfter(time, counts, best);
+      if (place < heap.size() && (best.isEmpty() || heap.at(place).earliest() < best.getAsLong())) {
+        best = heap.at(place).earliestAfter(time, counts, best);
+        heap.at(place).stow();
         open.add(2 * place + 1);
         open.add(2 * place + 2);
       }
@@ -112,10 +134,32 @@ public final class RowHeap {
     return best;
   }
 
+  /** Returns the run that has the row: this one, or else a new one. */
+  private Run append(@Nullable Run run, long time, int row) {
+    if (run != null && run.offer(time, row)) {
+      return run;
+    }
+    var next = new Run(cellar, time, run != null && run.size() == Run.LONGEST ? Run.LONGEST : 2);
+    next.offer(time, row);
+    if (run != null) {
+      push(run);
+    }
+    return next;
+  }
+
+  private void push(Run run) {
+    runs.push(run);
+    run.stow();
+  }
+
   private Run firstRun() {
-    return newest != null && (heap.isEmpty() || newest.earliest() < heap.getFirst().earliest())
-        ? newest
-        : heap.getFirst();
+    return requireNonNull(earlier(unswept, earlier(runs, newest)));
+  }
+
+  private static @Nullable Run earlier(@Nullable Runs heap, @Nullable Run run) {
+    return heap == null || heap.size() == 0 || (run != null && run.earliest() < heap.at(0).earliest())
+        ? run
+        : heap.at(0);
   }
 
   // After rows were taken from the first run.
@@ -124,36 +168,15 @@ public final class RowHeap {
       newest = run.size() == 0 ? null : run;
       return;
     }
-    Run sinking = run.size() == 0 ? heap.removeLast() : run;
-    if (!heap.isEmpty()) {
-      sinking.trim();
-      sink(sinking);
+    Runs heap = runs.startsWith(run) ? runs : requireNonNull(unswept);
+    if (run.size() == 0) {
+      heap.takeFirst();
+      return;
     }
-  }
-
-  private void push(Run run) {
-    int place = heap.size();
-    heap.add(run);
-    for (;
-        place > 0 && heap.get((place - 1) / 2).earliest() > run.earliest();
-        place = (place - 1) / 2) {
-      heap.set(place, heap.get((place - 1) / 2));
+    run.trim();
+    heap.sink(run);
+    if (!heap.startsWith(run)) {
+      run.stow();
     }
-    heap.set(place, run);
-  }
-
-  private void sink(Run run) {
-    int place = 0;
-    for (int child = 1; child < heap.size(); child = 2 * place + 1) {
-      if (child + 1 < heap.size() && heap.get(child + 1).earliest() < heap.get(child).earliest()) {
-        child++;
-      }
-      if (heap.get(child).earliest() >= run.earliest()) {
-        break;
-      }
-      heap.set(place, heap.get(child));
-      place = child;
-    }
-    heap.set(place, run);
   }
 }

@@ -1,57 +1,60 @@
 package dev.tallymark.engine.store;
 
-import dev.tallymark.engine.Runaway;
-import dev.tallymark.seal.Invariant;
 import java.util.Arrays;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.Runaway;
 
-/** Rows of 64-bit words, in pages so that growth copies nothing. A freed row is used again. */
+/** Rows of 64-bit words. A freed row is used again, and pages that have emptied are given back. */
 public final class Rows {
   /** No row has this number. */
   public static final int NONE = 0;
 
-  static final int SHIFT = 12;
-  static final int PAGE = 1 << SHIFT;
   private static final int MANY = 1 << 14;
   private static final int LEAST_FREE_SHARE = 32;
   private static final int MOST = 1 << 30;
   private static final int WORTH_RELEASING = 1 << 17;
+  private static final int TRIM_SHARE = 256;
+  private static final Words[] NO_MARGINS = {};
 
+  private final Pages pages;
+  private final Words words;
   private int width;
-  private long[][] pages = {new long[0]};
+  private Words[] margins = NO_MARGINS;
   private Bits live = new Bits();
-  private int capacity;
   private int end = 1;
   private int cursor = 1;
   private int size;
+  private int freedSinceTrim;
 
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
 
-  public Rows(int width) {
+  public Rows(int width, Pages pages) {
     this.width = Math.max(1, width);
+    this.pages = pages;
+    words = new Words(pages);
   }
 
   /** Gives every row one more word, and returns its position. */
   public int widen() {
-    Invariant.check(capacity == 0, "rows are laid out before the first is made");
+    Invariant.check(end == 1, "rows are laid out before the first is made");
     return width++;
   }
 
+  /** One more word for each row, by its number, which can be had at any time. */
+  Words margin() {
+    margins = Arrays.copyOf(margins, margins.length + 1);
+    margins[margins.length - 1] = new Words(pages);
+    return margins[margins.length - 1];
+  }
+
   public long get(int row, int word) {
-    return pages[row >>> SHIFT][(row & (PAGE - 1)) * width + word];
+    return words.get((long) row * width + word);
   }
 
   public void set(int row, int word, long value) {
-    pages[row >>> SHIFT][(row & (PAGE - 1)) * width + word] = value;
-  }
-
-  /** The array that holds the row, from {@link #offset} on. */
-  public long[] page(int row) {
-    return pages[row >>> SHIFT];
-  }
-
-  public int offset(int row) {
-    return (row & (PAGE - 1)) * width;
+    words.set((long) row * width + word, value);
   }
 
   /** Whether they are too many for the processor's cache, so that reading ahead pays. */
@@ -78,8 +81,8 @@ public final class Rows {
       row = live.firstAbsent(1);
     }
     if (row >= end) {
-      if (end >= capacity) {
-        grow();
+      if (end >= MOST) {
+        throw new Runaway("a relation has more than " + MOST + " tuples");
       }
       row = end++;
     }
@@ -91,16 +94,22 @@ public final class Rows {
 
   public void free(int row) {
     live.clear(row);
-
-    if (--size == 0 && end > WORTH_RELEASING) {
-      clear();
+    size--;
+    if ((long) end * width > WORTH_RELEASING) {
+      if (size == 0) {
+        clear();
+      } else if (++freedSinceTrim > end / TRIM_SHARE) {
+        trim();
+      }
     }
   }
 
   void clear() {
-    pages = new long[][] {new long[0]};
+    words.clear();
+    for (Words margin : margins) {
+      margin.clear();
+    }
     live = new Bits();
-    capacity = 0;
     end = 1;
     cursor = 1;
     size = 0;
@@ -108,37 +117,34 @@ public final class Rows {
 
   /** The next row in use, or {@link #NONE}. Start from {@link #NONE}. */
   public int after(int row) {
-    for (int next = row + 1; next < end; next++) {
-      if (live.has(next)) {
-        return next;
-      }
-    }
-    return NONE;
+    return Math.max(NONE, live.firstPresent(row + 1, end));
   }
 
   public int size() {
     return size;
   }
 
+  /** A copy of the set of rows in use, but for some. */
+  Bits allBut(Bits some) {
+    return live.minus(some);
+  }
+
   long bytes() {
     return (long) size * width * Long.BYTES;
   }
 
-  // The first page starts small, since a node runs thousands of programs that hold little.
-  private void grow() {
-    if (capacity < PAGE) {
-      capacity = Math.max(4, 2 * capacity);
-      pages[0] = Arrays.copyOf(pages[0], capacity * width);
-      return;
+  // Only when half is empty, or a steady stream would give up each page just before it needs it.
+  private void trim() {
+    freedSinceTrim = 0;
+    if (words.held() > 2L * size * width + WORTH_RELEASING) {
+      words.trim((from, to) -> anyLive(from / width, (to - 1) / width + 1));
+      for (Words margin : margins) {
+        margin.trim(this::anyLive);
+      }
     }
-    if (capacity >= MOST) {
-      throw new Runaway("a relation has more than " + MOST + " tuples");
-    }
-    int page = capacity >>> SHIFT;
-    if (page == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * page);
-    }
-    pages[page] = new long[PAGE * width];
-    capacity += PAGE;
+  }
+
+  private boolean anyLive(long from, long to) {
+    return live.firstPresent((int) from, (int) to) >= 0;
   }
 }

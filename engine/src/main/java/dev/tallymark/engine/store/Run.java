@@ -9,16 +9,22 @@ import java.util.function.IntPredicate;
 final class Run {
   static final int LONGEST = 64;
 
+  private static final long[] STOWED = {};
+
+  private final Cellar cellar;
+
   // An entry is a time, as its distance from the base, above a row.
   private final long base;
   private long[] entries;
+  private int rack = Rows.NONE;
   private int from;
   private int to;
   private boolean sorted;
   private long earliest = Long.MAX_VALUE;
   private long latest = Long.MIN_VALUE;
 
-  Run(long base, int capacity) {
+  Run(Cellar cellar, long base, int capacity) {
+    this.cellar = cellar;
     this.base = base;
     entries = new long[capacity];
   }
@@ -48,6 +54,7 @@ final class Run {
   }
 
   int first() {
+    unstow();
     sort();
     return (int) entries[from];
   }
@@ -59,6 +66,7 @@ final class Run {
   }
 
   void takeThrough(long time, IntArrayList taken) {
+    unstow();
     if (latest <= time) {
       while (from < to) {
         taken.add((int) entries[from++]);
@@ -69,7 +77,9 @@ final class Run {
     }
   }
 
+  /** Those that stay are at the places from zero. */
   void removeIf(IntPredicate unwanted) {
+    unstow();
     int kept = 0;
     earliest = Long.MAX_VALUE;
     for (int place = from; place < to; place++) {
@@ -82,9 +92,13 @@ final class Run {
     to = kept;
   }
 
-  void moveTo(RowHeap heap) {
-    for (; from < to; from++) {
-      heap.add(time(from), (int) entries[from]);
+  /** Only a run that takes no more rows. */
+  void stow() {
+    if (rack == Rows.NONE && cellar.wants(size())) {
+      rack = cellar.put(entries, from, to);
+      entries = STOWED;
+      to -= from;
+      from = 0;
     }
   }
 
@@ -99,8 +113,12 @@ final class Run {
 
   /** The lesser of {@code best} and the earliest time after the given one. */
   OptionalLong earliestAfter(long time, IntPredicate counts, OptionalLong best) {
+    if (latest <= time) {
+      return best;
+    }
+    unstow();
     OptionalLong found = best;
-    for (int place = latest > time ? from : to; place < to; place++) {
+    for (int place = from; place < to; place++) {
       if (time(place) > time && counts.test((int) entries[place])) {
         found = OptionalLong.of(Math.min(time(place), found.orElse(Long.MAX_VALUE)));
       }
@@ -108,8 +126,19 @@ final class Run {
     return found;
   }
 
-  private long time(int place) {
+  int row(int place) {
+    return (int) entries[place];
+  }
+
+  long time(int place) {
     return base + (entries[place] >> 32);
+  }
+
+  private void unstow() {
+    if (rack != Rows.NONE) {
+      entries = cellar.take(rack, to);
+      rack = Rows.NONE;
+    }
   }
 
   private void sort() {

@@ -1,19 +1,36 @@
 package dev.tallymark.engine.store;
 
-import java.util.function.IntPredicate;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import dev.tallymark.engine.Pages;
 
 /**
  * The skeleton of a hash table with linear probing; its user compares the keys. A slot holds a hash
  * beside a value that is not zero, so neither a collision nor growth has to look at a key.
+ *
+ * <p>Positions rise with hashes, and a search runs on past the end and never wraps around. So a
+ * table can move to another size a few slots at a time: hashes below a boundary are in the new
+ * one, and the others still in the old. A position in the old one is negative.
  */
 final class Slots {
   private static final int SMALL = 1 << 16;
   private static final int HUGE = 1 << 26;
   private static final int RUN = 3;
+  private static final int FIRST_LENGTH = 4;
+  private static final int MOVED_AT_ONCE = 1 << 14;
+  private static final int MOVED_A_CHANGE = 64;
+  private static final int OLD = Integer.MIN_VALUE;
 
   private final boolean frugal;
-  private long[] slots = new long[4];
+  private final Pages pages;
+  private Words slots;
+  private int length = FIRST_LENGTH;
   private int size;
+
+  // Its slot at the boundary is empty, and all before that have been moved.
+  private @Nullable Words old;
+  private int oldLength;
+  private int boundary;
 
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
@@ -21,8 +38,10 @@ final class Slots {
   /**
    * A table stays a third empty, for speed, until it is huge. A frugal one fills up much sooner.
    */
-  Slots(boolean frugal) {
+  Slots(boolean frugal, Pages pages) {
     this.frugal = frugal;
+    this.pages = pages;
+    slots = new Words(pages);
   }
 
   static long mix(long hash, long word) {
@@ -40,7 +59,7 @@ final class Slots {
   }
 
   int next(int position, int hash) {
-    return scan(following(position), hash);
+    return scan(position + 1, hash);
   }
 
   /**
@@ -51,7 +70,7 @@ final class Slots {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int home = home(hashes[i]);
-      sum += slots[home] + slots[Math.min(home + RUN, slots.length - 1)];
+      sum += get(home) + get(home + RUN);
     }
     fetched += sum;
     for (int i = 0; i < count; i++) {
@@ -61,42 +80,43 @@ final class Slots {
 
   /** Zero if the position is empty. */
   int value(int position) {
-    return (int) slots[position];
+    return (int) get(position);
   }
 
   void replace(int position, int value) {
-    slots[position] = slots[position] & -1L << 32 | Integer.toUnsignedLong(value);
+    set(position, get(position) & -1L << 32 | Integer.toUnsignedLong(value));
   }
 
   /** Fills the empty position that a search ended at. Positions mean nothing afterwards. */
   void fill(int position, int hash, int value) {
-    slots[position] = (long) hash << 32 | Integer.toUnsignedLong(value);
+    set(position, (long) hash << 32 | Integer.toUnsignedLong(value));
     size++;
-    boolean tight = isTight();
-    if (size > (tight ? slots.length / 5 * 4 : slots.length / 3 * 2)) {
-      resize(tight ? slots.length + slots.length / 2 : 2 * slots.length);
+    boolean tight = length >= (frugal ? SMALL : HUGE);
+    if (old != null) {
+      move(old, MOVED_A_CHANGE);
+    } else if (size > (tight ? length / 5 * 4 : length / 3 * 2)) {
+      resize(tight ? length + length / 2 : 2 * length);
     }
   }
 
+  /** Positions mean nothing afterwards. */
   void remove(int position) {
     closeGap(position);
-    if (slots.length > 4 * SMALL && size < slots.length / 8) {
-      resize(slots.length / 2);
+    size--;
+    if (old != null) {
+      move(old, MOVED_A_CHANGE);
+    } else if (length > 4 * SMALL && size < length / 8) {
+      resize(length / 2);
     }
-  }
-
-  void retain(IntPredicate wanted) {
-    for (int position = 0; position < slots.length; position++) {
-      if (slots[position] != 0 && !wanted.test(value(position))) {
-        slots[position] = 0;
-        size--;
-      }
-    }
-    resize(slots.length > 8L * size + 4 ? slots.length / 2 + 2 : slots.length);
   }
 
   void clear() {
-    slots = new long[4];
+    slots.clear();
+    if (old != null) {
+      old.clear();
+      old = null;
+    }
+    length = FIRST_LENGTH;
     size = 0;
   }
 
@@ -105,51 +125,80 @@ final class Slots {
     return (frugal ? 12L : 17L) * size;
   }
 
-  private boolean isTight() {
-    return slots.length >= (frugal ? SMALL : HUGE);
+  private long get(int position) {
+    return tableOf(position).get(position & ~OLD);
+  }
+
+  private void set(int position, long slot) {
+    tableOf(position).set(position & ~OLD, slot);
+  }
+
+  private Words tableOf(int position) {
+    return position < 0 ? requireNonNull(old) : slots;
   }
 
   private void closeGap(int position) {
-    int gap = position;
-    for (int at = following(gap); slots[at] != 0; at = following(at)) {
-      int home = home((int) (slots[at] >>> 32));
-      if (gap <= at ? home <= gap || home > at : home <= gap && home > at) {
-        slots[gap] = slots[at];
+    Words table = tableOf(position);
+    int homes = position < 0 ? oldLength : length;
+    int gap = position & ~OLD;
+    long slot;
+    for (int at = gap + 1; (slot = table.get(at)) != 0; at++) {
+      if (scale((int) (slot >>> 32), homes) <= gap) {
+        table.set(gap, slot);
         gap = at;
       }
     }
-    slots[gap] = 0;
-    size--;
+    table.set(gap, 0);
   }
 
   private int scan(int from, int hash) {
-    int position = from;
-    while (slots[position] != 0 && (int) (slots[position] >>> 32) != hash) {
-      position = following(position);
+    Words table = tableOf(from);
+    int at = from & ~OLD;
+    long slot;
+    while ((slot = table.get(at)) != 0 && (int) (slot >>> 32) != hash) {
+      at++;
     }
-    return position;
+    return at | from & OLD;
   }
 
-  // Positions rise with hashes, so a resize walks both arrays in order.
   private int home(int hash) {
-    return (int) (Integer.toUnsignedLong(hash) * slots.length >>> 32);
+    return old != null && scale(hash, oldLength) > boundary
+        ? scale(hash, oldLength) | OLD
+        : scale(hash, length);
   }
 
-  private int following(int position) {
-    return position + 1 == slots.length ? 0 : position + 1;
+  private static int scale(int hash, int homes) {
+    return (int) (Integer.toUnsignedLong(hash) * homes >>> 32);
   }
 
-  private void resize(int length) {
-    long[] old = slots;
-    slots = new long[length];
-    for (long slot : old) {
+  private void resize(int wanted) {
+    old = slots;
+    oldLength = length;
+    boundary = -1;
+    length = wanted;
+    slots = new Words(pages, wanted + Math.min(wanted / 4, 32));
+    move(old, MOVED_AT_ONCE);
+  }
+
+  private void move(Words from, int count) {
+    int start = boundary + 1;
+    int stop = Math.min(start + count, oldLength);
+    int at = start;
+    for (long slot; (slot = from.get(at)) != 0 || at < stop; at++) {
       if (slot != 0) {
-        int position = home((int) (slot >>> 32));
-        while (slots[position] != 0) {
-          position = following(position);
+        int position = scale((int) (slot >>> 32), length);
+        while (slots.get(position) != 0) {
+          position++;
         }
-        slots[position] = slot;
+        slots.set(position, slot);
       }
+    }
+    boundary = at;
+    if (at >= oldLength) {
+      from.clear();
+      old = null;
+    } else {
+      from.passed(start, at + 1);
     }
   }
 }

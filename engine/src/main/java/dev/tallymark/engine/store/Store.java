@@ -2,13 +2,16 @@ package dev.tallymark.engine.store;
 
 import static dev.tallymark.engine.store.Rows.NONE;
 
+import dev.tallymark.engine.Pages;
+import dev.tallymark.seal.Invariant;
+import org.jspecify.annotations.Nullable;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +22,7 @@ import java.util.stream.IntStream;
 public final class Store {
   private final List<Type> types;
   private final boolean frugal;
+  private final Pages pages;
   private final int arity;
   private final Rows rows;
   private final Origins origins;
@@ -28,17 +32,20 @@ public final class Store {
   // The first one tells repeats.
   private Index[] indexes = new Index[0];
   private boolean probed;
+  private @Nullable Still still;
+  private @Nullable Symbols marking;
 
   public Store(List<Type> types) {
-    this(types, false);
+    this(types, false, Pages.HEAP);
   }
 
   /** A frugal store gives up some speed for fuller hash tables. */
-  public Store(List<Type> types, boolean frugal) {
+  public Store(List<Type> types, boolean frugal, Pages pages) {
+    this.pages = pages;
     this.frugal = frugal;
     this.types = types;
     arity = types.size();
-    rows = new Rows(arity);
+    rows = new Rows(arity, pages);
     origins = new Origins(rows, arity);
     scratch = new long[arity];
   }
@@ -61,7 +68,7 @@ public final class Store {
     IntStream others =
         IntStream.range(0, arity).filter(c -> c != rangeColumn && Arrays.binarySearch(key, c) < 0);
     int[] order = IntStream.concat(IntStream.of(rangeColumn), others).filter(c -> c >= 0).toArray();
-    var index = new Index(rows, key, order, frugal);
+    var index = new Index(rows, key, order, new Slots(frugal, pages));
     indexes = Arrays.copyOf(indexes, indexes.length + 1);
     indexes[indexes.length - 1] = index;
     // The longest key has the smallest trees.
@@ -94,15 +101,16 @@ public final class Store {
   /** The first half of {@link #add}: a row that may yet turn out to be a repeat. */
   public int append(long[] tuple, long stamp, Need need) {
     int row = rows.allocate();
-    long[] page = rows.page(row);
-    int offset = rows.offset(row);
     for (int column = 0; column < arity; column++) {
-      page[offset + column] = tuple[column];
+      rows.set(row, column, tuple[column]);
     }
     if (indexes.length > 0) {
       hidden.set(row);
     }
     origins.set(row, stamp, need);
+    if (marking != null) {
+      mark(row, marking);
+    }
     return row;
   }
 
@@ -170,8 +178,10 @@ public final class Store {
   }
 
   public void release(int row) {
-    origins.forget(row);
-    rows.free(row);
+    if (still == null || !still.keeps(row)) {
+      origins.forget(row);
+      rows.free(row);
+    }
   }
 
   /** The index that {@link #find} uses. */
@@ -185,10 +195,8 @@ public final class Store {
   }
 
   public void read(int row, long[] tuple) {
-    long[] page = rows.page(row);
-    int offset = rows.offset(row);
     for (int column = 0; column < arity; column++) {
-      tuple[column] = page[offset + column];
+      tuple[column] = rows.get(row, column);
     }
   }
 
@@ -202,6 +210,9 @@ public final class Store {
 
   /** Changes a value that no index needs to find the row, and adds to what the row relies on. */
   public void update(int row, int column, long value, long stamp, Need need) {
+    if (still != null) {
+      still.handOver(row);
+    }
     long latest = Math.max(stamp, stamp(row));
     rows.set(row, column, value);
     origins.set(row, latest, need(row).and(need));
@@ -215,13 +226,37 @@ public final class Store {
     }
   }
 
-  public void markSymbols(LongConsumer mark) {
-    int[] columns = IntStream.range(0, arity).filter(c -> types.get(c) == Type.SYMBOL).toArray();
-    for (int row = rows.after(NONE); row != NONE && columns.length > 0; row = rows.after(row)) {
-      for (int column : columns) {
-        mark.accept(rows.get(row, column));
+  /** The rows that it has now, but for some. There is one at a time. */
+  public Still still(Bits except, IntConsumer reader) {
+    Invariant.check(still == null, "a store is saved once at a time");
+    still = new Still(this, rows.allBut(except), reader);
+    return still;
+  }
+
+  void moveOn() {
+    still = null;
+  }
+
+  public boolean hasSymbols() {
+    return types.contains(Type.SYMBOL);
+  }
+
+  public void mark(int row, Symbols symbols) {
+    for (int column = 0; column < arity; column++) {
+      if (types.get(column) == Type.SYMBOL) {
+        symbols.mark(rows.get(row, column));
       }
     }
+  }
+
+  /** Null ends it. */
+  public void markNewRowsIn(@Nullable Symbols symbols) {
+    marking = symbols;
+  }
+
+  /** About how much of it stays on the heap, wherever its pages are. */
+  public long unpagedBytes() {
+    return Math.min(bytes(), Pages.pageBytes()) + rows.size() / 2 + origins.unpagedBytes();
   }
 
   public long bytes() {

@@ -2,12 +2,12 @@ package dev.tallymark.engine.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.engine.Pages;
+import org.jspecify.annotations.Nullable;
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Symbols as 64-bit words that are equal exactly when the texts are. The top four bits say how: up
@@ -28,7 +28,10 @@ public final class Symbols {
       "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
   private static final byte[] CODES = codes();
 
-  private final Dictionary dictionary = new Dictionary();
+  private final Pages pages;
+
+  // Most programs never need one.
+  private @Nullable Dictionary dictionary;
   private final Serials serials = new Serials();
   private final LongArrayList pinned = new LongArrayList();
   private final byte[] unpacked = new byte[LONGEST_PACKED + Serials.MOST_DIGITS];
@@ -36,14 +39,21 @@ public final class Symbols {
 
   // Where the text is that was last looked for.
   private byte[] array = unpacked;
-  private int start;
   private int length;
+
+  public Symbols() {
+    this(Pages.HEAP);
+  }
+
+  public Symbols(Pages pages) {
+    this.pages = pages;
+  }
 
   public long intern(byte[] utf8, int from, int size) {
     long word = size <= LONGEST_PACKED ? inline(utf8, from, size) : serial(utf8, from, size);
     return word != NONE
         ? word
-        : (long) LISTED << KIND | Integer.toUnsignedLong(dictionary.intern(utf8, from, size));
+        : (long) LISTED << KIND | Integer.toUnsignedLong(dictionary().intern(utf8, from, size));
   }
 
   public long intern(byte[] utf8) {
@@ -52,18 +62,18 @@ public final class Symbols {
 
   /** Whether the dictionary is too large for the processor's cache, so that reading ahead pays. */
   public boolean areMany() {
-    return dictionary.bytes() > CACHED_BYTES;
+    return bytes() > CACHED_BYTES;
   }
 
   /** Notes that the text will be interned soon. It is only a hint. */
   void expect(byte[] utf8, int from, int size) {
     if (size > LONGEST_PACKED) {
-      dictionary.expect(utf8, from, size);
+      dictionary().expect(utf8, from, size);
     }
   }
 
   public void fetchExpected() {
-    dictionary.fetchExpected();
+    dictionary().fetchExpected();
   }
 
   /** A symbol that is never forgotten. */
@@ -74,24 +84,27 @@ public final class Symbols {
   }
 
   public int length(long symbol) {
+    if (symbol >>> KIND == LISTED) {
+      return dictionary().length((int) symbol);
+    }
     find(symbol);
     return length;
   }
 
   public byte[] utf8(long symbol) {
     find(symbol);
-    return Arrays.copyOfRange(array, start, start + length);
+    return Arrays.copyOf(array, length);
   }
 
   public String text(long symbol) {
     find(symbol);
-    return new String(array, start, length, UTF_8);
+    return new String(array, 0, length, UTF_8);
   }
 
   /** Writes the symbol in the form of {@link Values}. */
   public void write(long symbol, Out out) {
     find(symbol);
-    Values.writeSymbol(out, array, start, length);
+    Values.writeSymbol(out, array, 0, length);
   }
 
   /** The order of the texts, byte by byte. */
@@ -101,35 +114,70 @@ public final class Symbols {
 
   /** Whether enough is new to pay for marking state of this size. */
   public boolean worthCollecting(long stateBytes) {
-    long fresh = dictionary.bytes() - survivingBytes;
+    long fresh = bytes() - survivingBytes;
     return fresh > LEAST_GARBAGE && fresh > survivingBytes / 4 && fresh > stateBytes / 16;
   }
 
-  /** Forgets every symbol that is not a constant and that {@code roots} does not mark. */
-  public void collect(Consumer<LongConsumer> roots) {
+  /** Constants are marked by this, and so is whatever is interned until the sweep has ended. */
+  public void startCollecting() {
+    dictionary().startCollecting();
     pinned.forEach(this::mark);
-    roots.accept(this::mark);
-    dictionary.sweep();
-    survivingBytes = dictionary.bytes();
+  }
+
+  public void mark(long symbol) {
+    if (symbol >>> KIND == LISTED) {
+      dictionary().mark((int) symbol);
+    }
+  }
+
+  /** Forgets the unmarked among so many more symbols, and says whether that was the last. */
+  public boolean sweep(int symbols) {
+    if (!dictionary().sweep(symbols)) {
+      return false;
+    }
+    survivingBytes = bytes();
+    return true;
   }
 
   public long bytes() {
-    return dictionary.bytes();
+    return dictionary == null ? 0 : dictionary.bytes();
   }
 
-  private void mark(long symbol) {
-    if (symbol >>> KIND == LISTED) {
-      dictionary.mark((int) symbol);
+  public long unpagedBytes() {
+    return dictionary == null ? 0 : dictionary.unpagedBytes();
+  }
+
+  /** Up to ten letters and digits at six bits each, or a negative number if there are others. */
+  static long pack(byte[] utf8, int from, int size) {
+    long word = 0;
+    int codes = 0;
+    for (int i = 0; i < size; i++) {
+      int code = CODES[utf8[from + i] & 0xFF];
+      codes |= code;
+      word = word << 6 | code;
     }
+    return codes < 0 ? NONE : word;
+  }
+
+  static void unpack(long word, int size, byte[] utf8, int from) {
+    for (int i = 0; i < size; i++) {
+      utf8[from + i] = ALPHABET[(int) (word >>> 6 * (size - 1 - i)) & 63];
+    }
+  }
+
+  private Dictionary dictionary() {
+    if (dictionary == null) {
+      dictionary = new Dictionary(pages);
+    }
+    return dictionary;
   }
 
   private void find(long symbol) {
     int kind = (int) (symbol >>> KIND);
-    array = kind == LISTED ? dictionary.array((int) symbol) : unpacked;
-    start = kind == LISTED ? dictionary.start((int) symbol) : 0;
+    array = kind == LISTED ? dictionary().array((int) symbol) : unpacked;
     length =
         switch (kind) {
-          case LISTED -> dictionary.length((int) symbol);
+          case LISTED -> dictionary().length((int) symbol);
           case SERIAL -> Serials.writeDigits(symbol, unpacked, unpack(serials.stem(symbol)));
           default -> unpack(symbol);
         };
@@ -141,9 +189,7 @@ public final class Symbols {
       Dictionary.WORDS.set(unpacked, 0, symbol);
       return (int) (symbol >>> 56);
     }
-    for (int i = 0; i < kind; i++) {
-      unpacked[i] = ALPHABET[(int) (symbol >>> 6 * (kind - 1 - i)) & 63];
-    }
+    unpack(symbol, kind, unpacked, 0);
     return kind;
   }
 
@@ -172,14 +218,8 @@ public final class Symbols {
     if (size <= LONGEST_RAW) {
       return (long) size << 56 | raw(utf8, from, size);
     }
-    long word = 0;
-    int codes = 0;
-    for (int i = 0; i < size; i++) {
-      int code = CODES[utf8[from + i] & 0xFF];
-      codes |= code;
-      word = word << 6 | code;
-    }
-    return codes < 0 ? NONE : (long) size << KIND | word;
+    long word = pack(utf8, from, size);
+    return word < 0 ? NONE : (long) size << KIND | word;
   }
 
   private static long raw(byte[] utf8, int from, int size) {

@@ -10,14 +10,15 @@ final class Gate {
 
   final int stream;
   final Depots depots;
-  final RowHeap heap = new RowHeap();
+  final RowHeap heap;
 
   // For Gates: whether it lists this one as busy, and how far its numbered cut reaches here.
   boolean listed;
   long cutNumber;
   long reach;
 
-  Gate(int stream, Depots depots) {
+  Gate(int stream, Depots depots, RowHeap heap) {
+    this.heap = heap;
     this.stream = stream;
     this.depots = depots;
   }

@@ -1,5 +1,7 @@
 package dev.tallymark.engine.wait;
 
+import dev.tallymark.engine.store.Cellar;
+import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import java.util.ArrayList;
@@ -16,14 +18,19 @@ final class Gates {
 
   private final Map<Key, Gate> byKey = new HashMap<>();
   private final List<Gate> busy = new ArrayList<>();
+  private final Cellar cellar;
   private int pruneAt = FEW;
 
   // Gates remember a cut by its number, since one that is rarely asked would keep an old cut alive.
   private @Nullable Cut cut;
   private long cutNumber;
 
+  Gates(Cellar cellar) {
+    this.cellar = cellar;
+  }
+
   Gate of(int stream, Depots depots) {
-    return byKey.computeIfAbsent(new Key(stream, depots), _ -> new Gate(stream, depots));
+    return byKey.computeIfAbsent(new Key(stream, depots), _ -> new Gate(stream, depots, new RowHeap(cellar)));
   }
 
   void add(Gate gate, long time, int row) {

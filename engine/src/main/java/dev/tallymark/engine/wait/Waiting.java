@@ -1,5 +1,6 @@
 package dev.tallymark.engine.wait;
 
+import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.query.Machine;
@@ -40,13 +41,15 @@ public final class Waiting {
   private final Machine machine;
   private final Store store;
   private final Scope scope;
-  private final Gates gates = new Gates();
+  private final Cellar cellar;
+  private final Gates gates;
   private final Part[] parts;
-  private final RowHeap ready = new RowHeap();
+  private final RowHeap ready;
 
   // Rows that have left the store's indexes, but not yet their heap.
   private final Bits cancelled = new Bits();
   private int cancelledCount;
+  private @Nullable Sweep sweep;
   private final IntArrayList woken = new IntArrayList();
   private int nextGate;
 
@@ -54,6 +57,9 @@ public final class Waiting {
   public Waiting(Context context, Store store, List<? extends Term> row, List<Wait> waits) {
     this.store = store;
     machine = context.machine();
+    cellar = new Cellar(store.rows(), machine.pages());
+    gates = new Gates(cellar);
+    ready = new RowHeap(cellar);
     scope = new Scope(machine);
     // So that a row can be read straight into the registers.
     store.types().forEach(_ -> scope.fresh());
@@ -166,21 +172,21 @@ public final class Waiting {
   public void cancel(int row) {
     store.withdraw(row);
     cancelled.set(row);
-    if (++cancelledCount > (store.rows().size() + gates.busy().size()) / SWEEP_AT) {
-      sweep();
+    cancelledCount++;
+    boolean starts =
+        sweep == null && cancelledCount > (store.rows().size() + gates.busy().size()) / SWEEP_AT;
+    if (starts) {
+      sweep = new Sweep(ready, gates.busy(), this::releaseIfCancelled);
+    }
+    if (sweep != null && sweep.advance()) {
+      sweep = null;
+      Invariant.check(!starts || cancelledCount == 0, "every waiting row is in a heap");
     }
   }
 
-  public boolean isCancelled(int row) {
-    return cancelled.has(row);
-  }
-
-  private void sweep() {
-    ready.removeIf(this::releaseIfCancelled);
-    for (Gate gate : gates.busy()) {
-      gate.heap.removeIf(this::releaseIfCancelled);
-    }
-    Invariant.check(cancelledCount == 0, "every waiting row is in a heap");
+  /** The rows that the store still numbers, though they are gone. */
+  public Bits cancelled() {
+    return cancelled;
   }
 
   private boolean hasFirst(RowHeap heap) {
@@ -228,7 +234,7 @@ public final class Waiting {
       if (!hasFirst(gate.heap)) {
         continue;
       }
-      holdups.add(gate, closed -> gate.heap.earliestAfter(closed, row -> !isCancelled(row)));
+      holdups.add(gate, closed -> gate.heap.earliestAfter(closed, row -> !cancelled.has(row)));
       store.read(gate.heap.first(), scope.registers());
       for (Part part : parts) {
         long time = part.time();
@@ -249,6 +255,10 @@ public final class Waiting {
   }
 
   public long bytes() {
-    return (long) store.rows().size() * RowHeap.ENTRY_BYTES;
+    return cellar.bytes();
+  }
+
+  public long unpagedBytes() {
+    return cellar.unpagedBytes();
   }
 }

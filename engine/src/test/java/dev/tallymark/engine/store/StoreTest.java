@@ -3,6 +3,8 @@ package dev.tallymark.engine.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Pages;
+import java.util.stream.IntStream;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -61,15 +63,17 @@ class StoreTest {
   @Property(tries = 40)
   void aHeapGivesItsRowsInOrder(@ForAll long seed) {
     var random = new Random(seed);
-    var heap = new RowHeap();
+    // So many rows wait that the runs are stowed.
+    var waiting = new Rows(1, Pages.HEAP);
+    IntStream.range(0, random.nextInt(2) << 17).forEach(_ -> waiting.allocate());
+    var heap = new RowHeap(new Cellar(waiting, Pages.HEAP));
     var times = new HashMap<Integer, Long>();
     for (int row = 1; row < 3000; row++) {
       long time = random.nextInt(100) == 0 ? random.nextLong() : row + random.nextInt(300);
       heap.add(time, row);
       times.put(row, time);
-      if (row % 500 == 0) {
-        heap.removeIf(other -> other % 3 != 0);
-        times.keySet().removeIf(other -> other % 3 != 0);
+      if (row % 90 == 0) {
+        heap.sweep(other -> other % 3 == 0 && times.remove(other) != null, 1 + random.nextInt(400));
       } else if (row % 170 == 0) {
         long through = row - 100;
         var taken = new IntArrayList();
@@ -86,6 +90,11 @@ class StoreTest {
       }
       assertThat(heap.size()).isEqualTo(times.size());
     }
+    // The end of one that is under way, and a whole one.
+    for (int sweeps = 0; sweeps < 2; sweeps++) {
+      heap.sweep(other -> other % 3 != 0, Integer.MAX_VALUE);
+    }
+    assertThat(heap.size()).isEqualTo(times.keySet().stream().filter(r -> r % 3 == 0).count());
   }
 
   @Property(tries = 10)
@@ -99,7 +108,12 @@ class StoreTest {
         words.putIfAbsent(text, symbols.intern(text.getBytes(UTF_8)));
       }
       words.keySet().removeIf(_ -> random.nextBoolean());
-      symbols.collect(mark -> words.values().forEach(mark::accept));
+      symbols.startCollecting();
+      words.values().forEach(symbols::mark);
+      while (!symbols.sweep(10)) {
+        String text = text(random);
+        words.putIfAbsent(text, symbols.intern(text.getBytes(UTF_8)));
+      }
       words.forEach(
           (text, word) -> {
             assertThat(symbols.text(word)).isEqualTo(text);
@@ -107,7 +121,8 @@ class StoreTest {
                 .isEqualTo(word);
           });
     }
-    symbols.collect(_ -> {});
+    symbols.startCollecting();
+    assertThat(symbols.sweep(Integer.MAX_VALUE)).isTrue();
     assertThat(symbols.bytes()).isZero();
   }
 

@@ -1,0 +1,34 @@
+package dev.tallymark.engine;
+
+import dev.tallymark.engine.store.Words;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Where an engine's large state lies. It asks for one page at a time, and does not care whether the
+ * page is on the heap or in a file. Nothing in a page outlasts the process.
+ */
+public interface Pages {
+  Pages HEAP =
+      new Pages() {
+        @Override
+        public MemorySegment take() {
+          return MemorySegment.ofArray(new long[Words.inAPage()]);
+        }
+
+        @Override
+        public void give(MemorySegment page) {}
+      };
+
+  static long pageBytes() {
+    return (long) Words.inAPage() * Long.BYTES;
+  }
+
+  /**
+   * A page of zeros. This never fails, since an engine cannot stop halfway through a change:
+   * whoever gives it pages stops it between two runs. One that wraps a {@code long[]} is the fastest.
+   */
+  MemorySegment take();
+
+  /** The engine has done with a page. One that is dropped gives nothing back. */
+  void give(MemorySegment page);
+}

@@ -1,0 +1,56 @@
+package dev.tallymark.engine.store;
+
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import dev.tallymark.engine.Pages;
+
+/** Where the runs of a large store's heaps lie until they are wanted, so that they can go to disk. */
+public final class Cellar {
+  private static final int MANY_ROWS = 1 << 16;
+  private static final int SHORTEST_RUN = 16;
+
+  /** What a row takes in a run, and what it takes of the run's object. */
+  private static final int ENTRY_BYTES = 10;
+
+  private static final int STOWED_ENTRY_BYTES = 2;
+
+  private final Rows waiting;
+  private final Pages pages;
+  private @Nullable Rows racks;
+
+  public Cellar(Rows waiting, Pages pages) {
+    this.waiting = waiting;
+    this.pages = pages;
+  }
+
+  public long bytes() {
+    return (long) waiting.size() * ENTRY_BYTES;
+  }
+
+  public long unpagedBytes() {
+    return Math.min(bytes(), MANY_ROWS * ENTRY_BYTES + (long) waiting.size() * STOWED_ENTRY_BYTES);
+  }
+
+  boolean wants(int entries) {
+    return entries >= SHORTEST_RUN && waiting.size() > MANY_ROWS;
+  }
+
+  int put(long[] entries, int from, int to) {
+    racks = racks == null ? new Rows(Run.LONGEST, pages) : racks;
+    int rack = racks.allocate();
+    for (int place = from; place < to; place++) {
+      racks.set(rack, place - from, entries[place]);
+    }
+    return rack;
+  }
+
+  long[] take(int rack, int count) {
+    Rows from = requireNonNull(racks);
+    long[] entries = new long[count];
+    for (int place = 0; place < count; place++) {
+      entries[place] = from.get(rack, place);
+    }
+    from.free(rack);
+    return entries;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tallymark.engine.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.tallymark.engine.Pages;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * An endless array of 64-bit words, all zero at first. It takes a page when a word of it is first
+ * written, so growth copies nothing. The first page starts as a small array of its own, since a node
+ * runs thousands of programs that hold little.
+ */
+public final class Words {
+  private static final int SHIFT = 12;
+  private static final int PAGE = 1 << SHIFT;
+  private static final long[] ELSEWHERE = {};
+  private static final long[][] NO_ARRAYS = {};
+  private static final @Nullable MemorySegment[] NONE_TAKEN = {};
+
+  private final Pages pages;
+
+  // A page that is not on the heap has an empty array, so the check of bounds is the only check.
+  private long[][] arrays = NO_ARRAYS;
+  private @Nullable MemorySegment[] taken = NONE_TAKEN;
+  private int pagesTaken;
+
+  public Words(Pages pages) {
+    this.pages = pages;
+  }
+
+  /** With room for so many words at once, if they are less than a page. */
+  Words(Pages pages, int expected) {
+    this(pages);
+    if (expected < PAGE) {
+      arrays = new long[][] {new long[expected]};
+    }
+  }
+
+  public static int inAPage() {
+    return PAGE;
+  }
+
+  public long get(long at) {
+    int page = (int) (at >>> SHIFT);
+    int word = (int) at & (PAGE - 1);
+    if (page >= 0 && page < arrays.length) {
+      long[] array = arrays[page];
+      if (word < array.length) {
+        return array[word];
+      }
+    }
+    return getElsewhere(page, word);
+  }
+
+  public void set(long at, long value) {
+    int page = (int) (at >>> SHIFT);
+    int word = (int) at & (PAGE - 1);
+    if (page >= 0 && page < arrays.length) {
+      long[] array = arrays[page];
+      if (word < array.length) {
+        array[word] = value;
+        return;
+      }
+    }
+    setElsewhere(page, word, value);
+  }
+
+  /** How many words its whole pages have. */
+  long held() {
+    return (long) pagesTaken * PAGE;
+  }
+
+  /** Says whether the words from one position up to another will be read again. */
+  @FunctionalInterface
+  interface Use {
+    boolean any(long from, long to);
+  }
+
+  /** Gives back the pages that are of no use. They are zeros again. */
+  void trim(Use use) {
+    for (int page = 0; page < taken.length; page++) {
+      if (taken[page] != null && !use.any((long) page << SHIFT, (page + 1L) << SHIFT)) {
+        giveBack(page);
+      }
+    }
+  }
+
+  /** Gives back the pages that end in this range, for a user who reads nothing before its end. */
+  void passed(long from, long to) {
+    for (long page = from >>> SHIFT; page < Math.min(to >>> SHIFT, taken.length); page++) {
+      giveBack((int) page);
+    }
+  }
+
+  public void clear() {
+    trim((_, _) -> false);
+    arrays = NO_ARRAYS;
+    taken = NONE_TAKEN;
+  }
+
+  private long getElsewhere(int page, int word) {
+    MemorySegment segment = page < taken.length ? taken[page] : null;
+    return segment == null ? 0 : segment.getAtIndex(JAVA_LONG, word);
+  }
+
+  private void setElsewhere(int page, int word, long value) {
+    MemorySegment segment = page < taken.length ? taken[page] : null;
+    if (segment != null) {
+      segment.setAtIndex(JAVA_LONG, word, value);
+    } else {
+      makeRoom(page, word);
+      set((long) page << SHIFT | word, value);
+    }
+  }
+
+  private void makeRoom(int page, int word) {
+    if (page >= arrays.length) {
+      int before = arrays.length;
+      arrays = Arrays.copyOf(arrays, page + 1 + page / 2);
+      Arrays.fill(arrays, before, arrays.length, ELSEWHERE);
+    }
+    int small = word + word / 2 + 8;
+    if (page == 0 && small < PAGE) {
+      arrays[0] = Arrays.copyOf(arrays[0], small);
+      return;
+    }
+    if (page >= taken.length) {
+      taken = Arrays.copyOf(taken, arrays.length);
+    }
+    MemorySegment segment = pages.take();
+    MemorySegment.copy(arrays[page], 0, segment, JAVA_LONG, 0, arrays[page].length);
+    arrays[page] = segment.heapBase().orElse(null) instanceof long[] array ? array : ELSEWHERE;
+    taken[page] = segment;
+    pagesTaken++;
+  }
+
+  private void giveBack(int page) {
+    if (taken[page] instanceof MemorySegment segment) {
+      taken[page] = null;
+      arrays[page] = ELSEWHERE;
+      pagesTaken--;
+      pages.give(segment);
+    }
+  }
+}
