@@ -1,5 +1,6 @@
 package dev.tallymark.fakes;
 
+import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
@@ -35,6 +36,8 @@ public final class FakeDisk {
   private long maxSyncMillis = 3;
   private boolean full;
   private boolean corrupt;
+  private long scratchCapacity = 1L << 30;
+  private @Nullable FakeScratch scratch;
 
   FakeDisk(World world, RandomGenerator random) {
     this.world = world;
@@ -49,6 +52,16 @@ public final class FakeDisk {
   /** While it is full, a write ends the node, which the world then starts again. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** How much state there is room for. Pages that have been taken stay. */
+  public void setScratchCapacity(long bytes) {
+    scratchCapacity = bytes;
+  }
+
+  /** How much state the node has on this disk, or had when it ended. */
+  public long scratchBytes() {
+    return scratch == null ? 0 : scratch.bytes();
   }
 
   /** The next read ends the node, which the world then starts again on an empty disk. */
@@ -140,7 +153,14 @@ public final class FakeDisk {
   }
 
   Disk open(Clock clock) {
+    var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity);
+    scratch = fresh;
     return new Disk() {
+      @Override
+      public Scratch scratch() {
+        return fresh;
+      }
+
       @Override
       public byte @Nullable [] get(byte[] key) {
         checkReadable();

@@ -48,4 +48,9 @@ public interface Disk {
   default boolean isChecked() {
     return true;
   }
+
+  /** Room on the same disk for state that outgrows memory. */
+  default Scratch scratch() {
+    return Scratch.NONE;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import java.util.function.BooleanSupplier;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Collections;
@@ -8,26 +9,40 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The memory that all the programs of a node share. When they outgrow it together, one is stopped.
+ * The memory that all the programs of a node share. State that outgrows it goes to the disk;
+ * when they outgrow that too, one is stopped.
  * The threads of a node's twins all use the same one.
  */
 public final class Kennel {
-  private record Weight(long bytes, long unexplained) {}
+  /** {@code bytes} are on the heap. */
+  private record Weight(long bytes, long onDisk, long unexplained) {
+ long all() { return bytes + onDisk; }
+}
 
   private static final int CROWDED_PERCENT = 60;
+
+  /** Beyond this share of the memory, new pages go to the disk. The rest is for what cannot. */
+  private static final int SPILL_PERCENT = 40;
 
   private final Quotas quotas;
   private final long maxBytes;
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
-  private long bytes;
+  private final Lodging lodging;
+  private volatile long bytes;
+  private long onDisk;
 
   public Kennel(Quotas quotas) {
     this(quotas, Runtime.getRuntime().maxMemory());
   }
 
   public Kennel(Quotas quotas, long heapBytes) {
+    this(quotas, heapBytes, Scratch.NONE);
+  }
+
+  public Kennel(Quotas quotas, long heapBytes, Scratch scratch) {
     this.quotas = quotas;
     maxBytes = heapBytes / 100 * quotas.heapPercent();
+    lodging = new Lodging(scratch, maxBytes / 100 * SPILL_PERCENT, quotas.diskBytes());
   }
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
@@ -35,39 +50,48 @@ public final class Kennel {
     return new Leash(this, quotas, program.quotas(), clock, wake);
   }
 
+  Lodging.Room room(BooleanSupplier maySpill) {
+    return lodging.room(() -> bytes, maySpill);
+  }
+
   /** Whether it is time to slow the programs down, so that none need be stopped. */
-  public synchronized boolean isCrowded() {
-    return bytes > maxBytes / 100 * CROWDED_PERCENT;
+  public boolean isCrowded() {
+    return bytes > maxBytes / 100 * CROWDED_PERCENT || lodging.fillsDisk(CROWDED_PERCENT);
   }
 
   /** Whether it is crowded, and this program is not one of the small ones. */
   synchronized boolean isCrowdedBy(Leash leash) {
     return isCrowded()
         && weights.get(leash) instanceof Weight weight
-        && 2 * weight.bytes * weights.size() >= bytes;
+        && 2 * weight.all() * weights.size() >= bytes + onDisk;
   }
 
   /** {@code unexplained} is the part that the amount of its input does not account for. */
-  synchronized void weigh(Leash leash, long held, long unexplained) {
+  synchronized void weigh(Leash leash, long held, long spilled, long unexplained) {
     if (leash.stopped().isPresent()) {
       return;
     }
-    Weight before = weights.put(leash, new Weight(held, unexplained));
-    bytes += held - (before == null ? 0 : before.bytes);
+    Weight before = weights.put(leash, new Weight(held, spilled, unexplained));
+    onDisk += spilled - (before == null ? 0 : before.onDisk);
+    bytes = bytes + held - (before == null ? 0 : before.bytes);
     while (bytes > maxBytes) {
+      long allowed = maxBytes + onDisk;
       Leash largest = largest();
       long freed = release(largest);
       largest.stop(
-          ("the programs of a node may keep %d MiB together, and this one kept %d MiB; explain"
+          ("the programs of a node may keep %d MiB together in memory and on disk, and this one kept %d MiB; explain"
                   + " shows what it keeps, and for how long")
-              .formatted(maxBytes >> 20, freed >> 20));
+              .formatted(allowed >> 20, freed >> 20));
     }
   }
 
   synchronized long release(Leash leash) {
-    long freed = weights.remove(leash) instanceof Weight weight ? weight.bytes : 0;
-    bytes -= freed;
-    return freed;
+    if (!(weights.remove(leash) instanceof Weight weight)) {
+      return 0;
+    }
+    bytes = bytes - weight.bytes;
+    onDisk -= weight.onDisk;
+    return weight.all();
   }
 
   /** Ten runaways may each be smaller than one honest program, so they go first. */

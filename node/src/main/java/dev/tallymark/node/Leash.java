@@ -1,5 +1,7 @@
 package dev.tallymark.node;
 
+import dev.tallymark.engine.Pages;
+import java.util.function.LongSupplier;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Runaway;
@@ -45,6 +47,7 @@ public final class Leash {
   private final long maxOutput;
   private final Clock clock;
   private final Runnable wake;
+  private final Lodging.Room room;
   private final Debt workDebt;
   private final Debt outputDebt;
   private long work;
@@ -62,6 +65,8 @@ public final class Leash {
     this.kennel = kennel;
     this.clock = clock;
     this.wake = wake;
+    // A runaway is kept on the heap, where it soon meets its limit.
+    room = kennel.room(() -> stateBytes / multiple <= explainedBytes);
     workDebt = new Debt(WORK_PER_INPUT * multiple, WORK_PER_MILLI * multiple);
     outputDebt = new Debt(OUTPUT_PER_INPUT * multiple, OUTPUT_PER_MILLI * multiple);
     maxWork = quotas.work() * multiple;
@@ -72,11 +77,16 @@ public final class Leash {
   /** Empty, and the program stopped, if no engine can be made for it. */
   public Optional<Engine> create(Engine.Setup setup, Engine.Sink sink) {
     try {
-      return Optional.of(Engines.create(setup, sink));
+      return Optional.of(Engines.create(setup, sink, room));
     } catch (RuntimeException e) {
       failed(e);
       return Optional.empty();
     }
+  }
+
+  /** Where an engine of the program must keep its state. */
+  public Pages pages() {
+    return room;
   }
 
   /** What an engine of the program must send through. */
@@ -143,8 +153,19 @@ public final class Leash {
 
   /** Says how much memory it has now. That may stop it, or another. */
   public void weigh(long bytes) {
+    weigh(bytes, () -> Math.max(0, bytes - room.heapBytes() - room.diskBytes()));
+  }
+
+  /** {@code unpaged} is the part that is not in {@link #pages}. It is seldom asked for. */
+  public void weigh(long bytes, LongSupplier unpaged) {
     stateBytes = bytes;
-    kennel.weigh(this, bytes, bytes - explainedBytes);
+    long onDisk = room.diskBytes();
+    long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
+    kennel.weigh(this, onHeap, onDisk, bytes - explainedBytes);
+  }
+
+  public long diskBytes() {
+    return room.diskBytes();
   }
 
   /** The program has nothing left to do. */
@@ -186,9 +207,10 @@ public final class Leash {
     }
   }
 
-  /** Its state has been dropped. */
+  /** Its state has been dropped, and is never touched again. */
   public void release() {
     kennel.release(this);
+    room.vacate();
   }
 
   /** Why it was stopped, in words for its author. */

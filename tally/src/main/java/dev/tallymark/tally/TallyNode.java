@@ -45,7 +45,7 @@ public final class TallyNode implements Tally {
   public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
     this.host = host;
     this.genesis = genesis;
-    var kennel = new Kennel(genesis.quotas(), heapBytes);
+    var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =
         IntStream.range(0, genesis.fleet().shards().size())

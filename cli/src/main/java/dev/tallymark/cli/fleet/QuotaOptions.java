@@ -30,6 +30,13 @@ final class QuotaOptions {
       description = "The part of a node's heap for all programs together (default: 40).")
   private @Nullable Integer memory;
 
+  @Option(
+      names = "--disk-quota",
+      paramLabel = "MIB",
+      description =
+          "State that a tally node may keep on its disk (default: 1 TiB, or half of what is free).")
+  private @Nullable Integer disk;
+
   /** One that is left out stays as it was. */
   void write(FleetDir dir) throws IOException {
     Quotas old = dir.quotas();
@@ -39,7 +46,8 @@ final class QuotaOptions {
             output == null
                 ? old.outputBytes()
                 : (long) checked("--output-quota", output, MOST) << 20,
-            memory == null ? old.heapPercent() : checked("--memory-quota", memory, MOST_PERCENT));
+            memory == null ? old.heapPercent() : checked("--memory-quota", memory, MOST_PERCENT),
+ disk == null ? old.diskBytes() : (long) checked("--disk-quota", disk, Integer.MAX_VALUE) << 20);
     if (!quotas.equals(old)) {
       FleetDir.writeJson(dir.quotasFile(), quotas);
     }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import java.util.ArrayList;
@@ -63,6 +64,11 @@ final class GroupCommitDisk implements Disk {
   @Override
   public boolean isChecked() {
     return checked.getAsBoolean();
+  }
+
+  @Override
+  public Scratch scratch() {
+    return store.scratch();
   }
 
   private void begin() {

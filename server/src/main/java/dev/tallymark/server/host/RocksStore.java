@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
@@ -32,12 +33,13 @@ final class RocksStore implements Store {
   private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
 
+  private final MappedScratch scratch;
   private final Pace pace = new Pace();
   private final Litter litter = new Litter();
 
-  private RocksStore(Options options, RocksDB db, RocksSettings settings) {
+  private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
-
+    scratch = new MappedScratch(directory);
     this.options = options;
     this.db = db;
   }
@@ -45,7 +47,7 @@ final class RocksStore implements Store {
   static RocksStore open(Path directory, RocksSettings settings) {
     Options options = settings.options();
     try {
-      return new RocksStore(options, RocksDB.open(options, directory.toString()), settings);
+      return new RocksStore(options, RocksDB.open(options, directory.toString()), settings, directory);
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);
@@ -176,7 +178,13 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public Scratch scratch() {
+    return scratch;
+  }
+
+  @Override
   public void close() {
+    scratch.close();
     db.close();
     unsynced.close();
     options.close();

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
@@ -41,6 +42,11 @@ public interface Store extends AutoCloseable {
 
   /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
   default void tidy() {}
+
+  /** It ends with the store. */
+  default Scratch scratch() {
+    return Scratch.NONE;
+  }
 
   @Override
   void close();

@@ -62,7 +62,7 @@ final class Evaluation {
                   outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple)));
       Optional<Engine> engine =
           restoring
-              ? Optional.of(Engines.restore(planned.setup(stage), sink, saved.next()))
+              ? Optional.of(Engines.restore(planned.setup(stage), sink, leash.pages(), saved.next()))
               : leash.create(planned.setup(stage), sink);
       engine.ifPresent(made -> stages.put(stage, new TallyStage(made)));
     }
@@ -120,7 +120,7 @@ final class Evaluation {
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || leash.work() >= weighAt) {
-      leash.weigh(stateBytes());
+      leash.weigh(stateBytes(), this::unpagedBytes);
       weighAt = leash.work() + WORK_A_WEIGHING;
     }
     if (done) {
@@ -182,5 +182,9 @@ final class Evaluation {
 
   Stream<Blob.Section> sections() {
     return stages.values().stream().map(stage -> stage.engine()::save);
+  }
+
+  private long unpagedBytes() {
+    return stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
   }
 }

@@ -1,0 +1,47 @@
+package dev.tallymark.fakes;
+
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import dev.tallymark.seal.Invariant;
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import dev.tallymark.node.Scratch;
+import java.util.Set;
+import dev.tallymark.engine.Pages;
+import java.lang.foreign.MemorySegment;
+
+/** Pages that an engine takes for a file's, since they wrap no array of longs. */
+final class FakeScratch implements Scratch {
+  private final Set<MemorySegment> out = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final LongSupplier capacity;
+
+  FakeScratch(LongSupplier capacity) {
+    this.capacity = capacity;
+  }
+
+  @Override
+  public Optional<MemorySegment> take() {
+    if (roomBytes() < Pages.pageBytes()) {
+      return Optional.empty();
+    }
+    MemorySegment page = MemorySegment.ofArray(new double[(int) Pages.pageBytes() / Long.BYTES]);
+    out.add(page);
+    return Optional.of(page);
+  }
+
+  @Override
+  public void give(MemorySegment page) {
+    Invariant.check(out.remove(page), "a page is given back once");
+    // So that whoever still reads it is found out.
+    page.fill((byte) 0x5A);
+  }
+
+  @Override
+  public long roomBytes() {
+    return Math.max(0, capacity.getAsLong() - bytes());
+  }
+
+  long bytes() {
+    return out.size() * Pages.pageBytes();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tallymark.node;
+
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.function.LongSupplier;
+import java.util.Set;
+import dev.tallymark.engine.Pages;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Where the pages of a node's programs lie: on the heap up to a budget, and beyond it on the disk.
+ * A page that the disk has no room for is on the heap after all, where the {@link Kennel} sees it.
+ * For any thread.
+ */
+final class Lodging {
+  private final Scratch scratch;
+  private final long heapBudget;
+  private final long diskQuota;
+  private final AtomicLong onHeap = new AtomicLong();
+  private final AtomicLong onDisk = new AtomicLong();
+
+  Lodging(Scratch scratch, long heapBudget, long diskQuota) {
+    this.scratch = scratch;
+    this.heapBudget = heapBudget;
+    this.diskQuota = diskQuota;
+  }
+
+  /** Whether the pages on the disk take more than this share of what they could. */
+  boolean fillsDisk(int percent) {
+    long bytes = onDisk.get();
+    return bytes > 0 && bytes > Math.min(diskQuota, bytes + scratch.roomBytes()) / 100 * percent;
+  }
+
+  /**
+   * @param heapBytes all that the programs have on the heap, in pages or not
+   */
+  Room room(LongSupplier heapBytes, BooleanSupplier maySpill) {
+    return new Room(heapBytes, maySpill);
+  }
+
+  /** The pages of one program. For its own thread. */
+  final class Room implements Pages {
+    private final LongSupplier allOnHeap;
+    private final BooleanSupplier maySpill;
+    private final Set<MemorySegment> spilled = Collections.newSetFromMap(new IdentityHashMap<>(1));
+    private long heapBytes;
+
+    private Room(LongSupplier allOnHeap, BooleanSupplier maySpill) {
+      this.allOnHeap = allOnHeap;
+      this.maySpill = maySpill;
+    }
+
+    @Override
+    public MemorySegment take() {
+      if (Math.max(onHeap.get(), allOnHeap.getAsLong()) >= heapBudget
+          && onDisk.get() < diskQuota
+          && maySpill.getAsBoolean()
+          && scratch.take().orElse(null) instanceof MemorySegment page) {
+        spilled.add(page);
+        onDisk.addAndGet(Pages.pageBytes());
+        return page;
+      }
+      heapBytes += Pages.pageBytes();
+      onHeap.addAndGet(Pages.pageBytes());
+      return HEAP.take();
+    }
+
+    @Override
+    public void give(MemorySegment page) {
+      if (spilled.remove(page)) {
+        onDisk.addAndGet(-Pages.pageBytes());
+        scratch.give(page);
+      } else {
+        heapBytes -= Pages.pageBytes();
+        onHeap.addAndGet(-Pages.pageBytes());
+      }
+    }
+
+    long heapBytes() {
+      return heapBytes;
+    }
+
+    long diskBytes() {
+      return spilled.size() * Pages.pageBytes();
+    }
+
+    /** The program's engines have been dropped. */
+    void vacate() {
+      onHeap.addAndGet(-heapBytes);
+      onDisk.addAndGet(-diskBytes());
+      heapBytes = 0;
+      spilled.forEach(scratch::give);
+      spilled.clear();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tallymark.node;
+
+import java.util.Optional;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Pages on a node's disk that are read and written as memory, for state that outgrows the heap. What
+ * is in them ends with the node, so it is never synced and never recovered. For any thread.
+ */
+public interface Scratch {
+  Scratch NONE =
+      new Scratch() {
+        @Override
+        public Optional<MemorySegment> take() {
+          return Optional.empty();
+        }
+
+        @Override
+        public void give(MemorySegment page) {}
+
+        @Override
+        public long roomBytes() {
+          return 0;
+        }
+      };
+
+  /** A page of zeros, as {@link dev.tallymark.engine.Pages} has them. Empty if the disk is full. */
+  Optional<MemorySegment> take();
+
+  /** Nobody touches the page again. */
+  void give(MemorySegment page);
+
+  /** About how much more can be taken. */
+  long roomBytes();
+}

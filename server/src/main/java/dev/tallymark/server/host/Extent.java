@@ -1,0 +1,83 @@
+package dev.tallymark.server.host;
+
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import dev.tallymark.seal.Invariant;
+import java.nio.file.Path;
+import java.util.UUID;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tallymark.engine.Pages;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+
+/** One mapped file of pages. It has no name once it is open, so a crash leaves nothing behind. */
+final class Extent {
+  private static final int PAGES = 2048;
+
+  private final FileChannel file;
+  private final Arena arena = Arena.ofShared();
+  private final MemorySegment mapped;
+  private final BitSet taken = new BitSet();
+  private int written;
+
+  Extent(Path directory) throws IOException {
+    Path name = directory.resolve("scratch-" + UUID.randomUUID());
+    file = FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+    try {
+      mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, PAGES * Pages.pageBytes(), arena);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  long address() {
+    return mapped.address();
+  }
+
+  boolean isFull() {
+    return taken.nextClearBit(0) == PAGES;
+  }
+
+  boolean isEmpty() {
+    return taken.isEmpty();
+  }
+
+  /** What the disk has given it. */
+  long writtenBytes() {
+    return written * Pages.pageBytes();
+  }
+
+  /**
+   * The zeros go through the file and not through the map. That makes the file system find room for
+   * them now, when a full disk is an exception, and not at the first touch, when it is a signal.
+   */
+  MemorySegment take(ByteBuffer zeros) throws IOException {
+    int page = taken.nextClearBit(0);
+    long offset = page * Pages.pageBytes();
+    zeros.clear();
+    while (zeros.hasRemaining()) {
+      file.write(zeros, offset + zeros.position());
+    }
+    taken.set(page);
+    written = Math.max(written, page + 1);
+    return mapped.asSlice(offset, Pages.pageBytes());
+  }
+
+  void give(MemorySegment page) {
+    int number = (int) ((page.address() - address()) / Pages.pageBytes());
+    Invariant.check(taken.get(number), "a page is given back once");
+    taken.clear(number);
+  }
+
+  void close() throws IOException {
+    arena.close();
+    file.close();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.tallymark.server.host;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.tallymark.node.Scratch;
+import java.util.TreeMap;
+import dev.tallymark.engine.Pages;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Pages of mapped files in a node's data directory. The operating system keeps those that are in use
+ * in its cache for as long as it has memory to spare. A file that has emptied goes back to the disk.
+ */
+public final class MappedScratch implements Scratch, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MappedScratch.class);
+
+  /** The store, which cannot be recomputed, keeps this and as much again as the scratch takes. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Path directory;
+  private final LongSupplier freeBytes;
+
+  // The oldest are filled first, so that the newest can empty.
+  private final List<Extent> extents = new ArrayList<>();
+  private final TreeMap<Long, Extent> byAddress = new TreeMap<>();
+  private int firstWithRoom;
+  private @Nullable ByteBuffer zeros;
+  private long takenBytes;
+  private long limitBytes;
+  private long lookAt = System.nanoTime();
+  private boolean closed;
+
+  public MappedScratch(Path directory) {
+    this(directory, () -> directory.toFile().getUsableSpace());
+  }
+
+  MappedScratch(Path directory, LongSupplier freeBytes) {
+    this.directory = directory;
+    this.freeBytes = freeBytes;
+  }
+
+  @Override
+  public synchronized Optional<MemorySegment> take() {
+    if (roomBytes() < Pages.pageBytes()) {
+      return Optional.empty();
+    }
+    try {
+      zeros = zeros == null ? ByteBuffer.allocateDirect((int) Pages.pageBytes()) : zeros;
+      MemorySegment page = withRoom().take(zeros);
+      takenBytes += Pages.pageBytes();
+      return Optional.of(page);
+    } catch (IOException e) {
+      LOG.warn("no more state can go to the disk for now: {}", e.toString());
+      limitBytes = 0;
+      lookAt = System.nanoTime() + LOOK_NANOS;
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public synchronized void give(MemorySegment page) {
+    if (closed) {
+      return;
+    }
+    Extent extent = requireNonNull(byAddress.floorEntry(page.address())).getValue();
+    extent.give(page);
+    takenBytes -= Pages.pageBytes();
+    firstWithRoom = 0;
+    // One stays, or a state that wavers around a boundary would make a file each time.
+    if (extent.isEmpty() && extents.stream().filter(Extent::isEmpty).count() > 1) {
+      extents.remove(extent);
+      byAddress.remove(extent.address());
+      // Unmapping takes tens of milliseconds.
+      Thread.startVirtualThread(() -> close(extent));
+    }
+  }
+
+  @Override
+  public synchronized long roomBytes() {
+    if (System.nanoTime() - lookAt >= 0) {
+      lookAt = System.nanoTime() + LOOK_NANOS;
+      long written = extents.stream().mapToLong(Extent::writtenBytes).sum();
+      limitBytes = (freeBytes.getAsLong() + written - RESERVE_BYTES) / 2;
+    }
+    return closed ? 0 : Math.max(0, limitBytes - takenBytes);
+  }
+
+  /** A thread that touches a page afterwards gets an exception. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    extents.forEach(MappedScratch::close);
+    extents.clear();
+  }
+
+  private Extent withRoom() throws IOException {
+    while (firstWithRoom < extents.size() && extents.get(firstWithRoom).isFull()) {
+      firstWithRoom++;
+    }
+    if (firstWithRoom == extents.size()) {
+      var extent = new Extent(directory);
+      extents.add(extent);
+      byAddress.put(extent.address(), extent);
+    }
+    return extents.get(firstWithRoom);
+  }
+
+  private static void close(Extent extent) {
+    try {
+      extent.close();
+    } catch (IOException e) {
+      LOG.warn("a scratch file could not be closed: {}", e.toString());
+    }
+  }
+}
