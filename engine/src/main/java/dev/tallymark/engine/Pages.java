@@ -25,7 +25,8 @@ public interface Pages {
 
   /**
    * A page of zeros. This never fails, since an engine cannot stop halfway through a change:
-   * whoever gives it pages stops it between two runs. One that wraps a {@code long[]} is the fastest.
+   * whoever gives it pages stops it between two runs. One that wraps a {@code long[]} is the
+   * fastest.
    */
   MemorySegment take();
 

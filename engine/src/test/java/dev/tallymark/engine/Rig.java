@@ -29,12 +29,19 @@ final class Rig {
   private final Engine.Setup setup;
   private final Engine.Sink sink = (_, tuple) -> sent.add(tuple);
 
+  private final Pages pages;
+
   Rig(String program) {
+    this(program, Pages.HEAP);
+  }
+
+  Rig(String program, Pages pages) {
+    this.pages = pages;
     Plan plan =
         Compiler.compile(SCHEMA, new Source("program", program), new Layout.OneProcess())
             .orElseThrow();
     setup = new Engine.Setup(SCHEMA, plan.stages().getFirst(), Map.of(), 0);
-    engine = Engines.create(setup, sink);
+    engine = Engines.create(setup, sink, pages);
   }
 
   void scan(String parcel, String depot, long at) {
@@ -57,7 +64,11 @@ final class Rig {
   void restart() throws IOException {
     var saved = new ByteArrayOutputStream();
     engine.save(saved);
-    engine = Engines.restore(setup, sink, new ByteArrayInputStream(saved.toByteArray()));
+    restore(saved.toByteArray());
+  }
+
+  void restore(byte[] saved) throws IOException {
+    engine = Engines.restore(setup, sink, pages, new ByteArrayInputStream(saved));
   }
 
   List<List<Object>> answers() {

@@ -1,9 +1,9 @@
 package dev.tallymark.fakes;
 
-import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Scratch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

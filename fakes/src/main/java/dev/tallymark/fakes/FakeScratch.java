@@ -1,14 +1,14 @@
 package dev.tallymark.fakes;
 
+import dev.tallymark.engine.Pages;
+import dev.tallymark.node.Scratch;
+import dev.tallymark.seal.Invariant;
+import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import dev.tallymark.seal.Invariant;
-import java.util.function.LongSupplier;
 import java.util.Optional;
-import dev.tallymark.node.Scratch;
 import java.util.Set;
-import dev.tallymark.engine.Pages;
-import java.lang.foreign.MemorySegment;
+import java.util.function.LongSupplier;
 
 /** Pages that an engine takes for a file's, since they wrap no array of longs. */
 final class FakeScratch implements Scratch {

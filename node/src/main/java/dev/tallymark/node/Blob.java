@@ -27,6 +27,13 @@ public final class Blob {
     void write(OutputStream out) throws IOException;
   }
 
+  /** A section that is written in several goes. */
+  @FunctionalInterface
+  public interface Part {
+    /** Says whether that was the last. */
+    boolean write(OutputStream out) throws IOException;
+  }
+
   @FunctionalInterface
   public interface Reader<T> {
     T read(Iterator<InputStream> sections) throws IOException;
@@ -114,6 +121,7 @@ public final class Blob {
     private final Optional<Header> old;
     private final Pieces pieces;
     private final List<Integer> ends = new ArrayList<>();
+    private int marked;
 
     private Draft(Optional<Header> old) {
       this.old = old;
@@ -121,13 +129,35 @@ public final class Blob {
     }
 
     public void add(Section section) {
+      addPart(
+          out -> {
+            section.write(out);
+            return true;
+          });
+    }
+
+    /** Says whether the section has ended. If not, the next part goes on with it. */
+    public boolean addPart(Part part) {
       try {
-        section.write(pieces);
+        if (!part.write(pieces)) {
+          return false;
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       pieces.cut();
       ends.add(pieces.count);
+      return true;
+    }
+
+    public void mark() {
+      marked = ends.size();
+    }
+
+    /** Takes back all that was added since the {@link #mark}. */
+    public void backToMark() {
+      ends.subList(marked, ends.size()).clear();
+      pieces.backTo(ends.isEmpty() ? 0 : ends.getLast());
     }
 
     /** A reader gets these sections first, and then those that were added. */
@@ -166,6 +196,14 @@ public final class Blob {
       if (piece.raw(bytes, from, length).size() >= PIECE_BYTES) {
         cut();
       }
+    }
+
+    void backTo(int kept) {
+      var batch = new Batch();
+      IntStream.range(kept, count).forEach(number -> batch.delete(keyOf(side, number)));
+      disk.write(batch);
+      count = kept;
+      piece.clear();
     }
 
     void cut() {

@@ -1,23 +1,24 @@
 package dev.tallymark.node;
 
-import java.util.function.BooleanSupplier;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
- * The memory that all the programs of a node share. State that outgrows it goes to the disk;
- * when they outgrow that too, one is stopped.
- * The threads of a node's twins all use the same one.
+ * The memory that all the programs of a node share. State that outgrows it goes to the disk; when
+ * they outgrow that too, one is stopped. The threads of a node's twins all use the same one.
  */
 public final class Kennel {
   /** {@code bytes} are on the heap. */
   private record Weight(long bytes, long onDisk, long unexplained) {
- long all() { return bytes + onDisk; }
-}
+    long all() {
+      return bytes + onDisk;
+    }
+  }
 
   private static final int CROWDED_PERCENT = 60;
 

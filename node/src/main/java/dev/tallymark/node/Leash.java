@@ -1,13 +1,13 @@
 package dev.tallymark.node;
 
-import dev.tallymark.engine.Pages;
-import java.util.function.LongSupplier;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,13 +1,13 @@
 package dev.tallymark.node;
 
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.function.LongSupplier;
-import java.util.Set;
 import dev.tallymark.engine.Pages;
 import java.lang.foreign.MemorySegment;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Where the pages of a node's programs lie: on the heap up to a budget, and beyond it on the disk.

@@ -1,11 +1,11 @@
 package dev.tallymark.node;
 
-import java.util.Optional;
 import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 
 /**
- * Pages on a node's disk that are read and written as memory, for state that outgrows the heap. What
- * is in them ends with the node, so it is never synced and never recovered. For any thread.
+ * Pages on a node's disk that are read and written as memory, for state that outgrows the heap.
+ * What is in them ends with the node, so it is never synced and never recovered. For any thread.
  */
 public interface Scratch {
   Scratch NONE =

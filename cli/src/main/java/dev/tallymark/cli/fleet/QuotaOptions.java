@@ -47,7 +47,9 @@ final class QuotaOptions {
                 ? old.outputBytes()
                 : (long) checked("--output-quota", output, MOST) << 20,
             memory == null ? old.heapPercent() : checked("--memory-quota", memory, MOST_PERCENT),
- disk == null ? old.diskBytes() : (long) checked("--disk-quota", disk, Integer.MAX_VALUE) << 20);
+            disk == null
+                ? old.diskBytes()
+                : (long) checked("--disk-quota", disk, Integer.MAX_VALUE) << 20);
     if (!quotas.equals(old)) {
       FleetDir.writeJson(dir.quotasFile(), quotas);
     }

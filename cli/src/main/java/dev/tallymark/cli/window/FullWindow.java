@@ -1,48 +1,51 @@
 package dev.tallymark.cli.window;
 
-import dev.tallymark.seal.Cut;
-import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import dev.tallymark.seal.Need;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import dev.tallymark.seal.Roster;
-import java.util.SplittableRandom;
-import dev.tallymark.engine.Tuple;
-import dev.tallymark.engine.Values;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Roster;
 import dev.tallymark.server.host.MappedScratch;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * A twin's stage of {@code missing} with a real window, and how long it holds its thread: {@code
- * FullWindow NORTHGATE-DIR PARCELS ID-LENGTH [SCRATCH-DIR]}. With a directory, every page lies there.
+ * FullWindow NORTHGATE-DIR PARCELS ID-LENGTH [SCRATCH-DIR]}. With a directory, every page lies
+ * there.
  *
  * <p>It fills the window with new parcels, and then takes as many scans again, each of a random
- * parcel; one in four is a delivery, and a new parcel takes its place. Then it saves, while scans go
- * on, and last it closes a day ahead and counts the alerts. Length 0 gives barcodes.
+ * parcel; one in four is a delivery, and a new parcel takes its place. Then it saves, while scans
+ * go on, and last it closes a day ahead and counts the alerts. Length 0 gives barcodes.
  */
 public final class FullWindow {
   private static final int DEPOTS = 600;
   private static final int SCANS_A_SECOND = 11_112;
   private static final long SLICE = 8_000;
   private static final int ROWS_A_WRITE = 16_384;
+  private static final long LARGE_PRIME = 2_654_435_761L;
   private static final long DAY = 86_400_000;
 
   private final Plan plan;
-  private final Roster roster = new Roster(IntStream.range(0, DEPOTS).mapToObj(d -> "d" + d).toList());
+  private final Roster roster =
+      new Roster(IntStream.range(0, DEPOTS).mapToObj(d -> "d" + d).toList());
   private final SplittableRandom random = new SplittableRandom(1);
   private final int idLength;
   private final byte[] generations;
@@ -73,7 +76,8 @@ public final class FullWindow {
             .then(known -> Compiler.compile(known, program, new Layout.Fleet(1)))
             .orElseThrow();
     Pages pages = arguments.length > 3 ? mapped(Path.of(arguments[3])) : Pages.HEAP;
-    new FullWindow(plan, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), pages).run();
+    new FullWindow(plan, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), pages)
+        .run();
   }
 
   private void run() throws IOException {
@@ -115,8 +119,10 @@ public final class FullWindow {
   }
 
   private void aSecond() {
+    long first = random.nextInt(generations.length);
     for (int i = 0; i < SCANS_A_SECOND; i++) {
-      int parcel = random.nextInt(generations.length);
+      // None twice in a second, since the order of two such scans would be left to chance.
+      int parcel = (int) ((first + i * LARGE_PRIME) % generations.length);
       if (random.nextInt(4) == 0) {
         scan(parcel, false);
         generations[parcel]++;

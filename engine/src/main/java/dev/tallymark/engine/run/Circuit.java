@@ -2,11 +2,11 @@ package dev.tallymark.engine.run;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.engine.Pages;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.query.QueryBuilder;
@@ -114,7 +114,8 @@ final class Circuit implements QueryBuilder.Sources {
   private void wire(Step.Rank rank) {
     String name = rank.head().relation();
     LiveTable head = table(name);
-    var ranking = new Ranking(head, machine.pages(), groups -> expiry(groups, head.table(), List.of()));
+    var ranking =
+        new Ranking(head, machine.pages(), groups -> expiry(groups, head.table(), List.of()));
     hold(name, ranking);
     var results = new ArrayList<>(rank.head().arguments());
     results.removeLast();

@@ -1,16 +1,16 @@
 package dev.tallymark.engine.run;
 
-import java.util.List;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.engine.wait.Waiting;
+import java.util.List;
 
 /**
- * One collection of the symbols that no row has, in steps between which the engine goes on. A symbol
- * may meanwhile be copied from a row that is not yet marked to one that has been passed, so new rows
- * are marked as they are made.
+ * One collection of the symbols that no row has, in steps between which the engine goes on. A
+ * symbol may meanwhile be copied from a row that is not yet marked to one that has been passed, so
+ * new rows are marked as they are made.
  */
 final class Collector {
   private static final int ROWS_A_STEP = 8192;

@@ -48,7 +48,9 @@ final class LiveTable implements Agenda.Task, Holder {
     this.table = table;
     this.machine = machine;
     this.agenda = agenda;
-    store = new Store(table.relation().columns().stream().map(Column::type).toList(), false, machine.pages());
+    store =
+        new Store(
+            table.relation().columns().stream().map(Column::type).toList(), false, machine.pages());
   }
 
   Table table() {

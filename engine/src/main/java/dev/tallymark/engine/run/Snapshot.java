@@ -1,12 +1,10 @@
 package dev.tallymark.engine.run;
 
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.store.Bits;
-import dev.tallymark.engine.store.Still;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.Codec;
+import dev.tallymark.engine.store.Still;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.seal.In;
@@ -16,14 +14,16 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
  * The saved form of an engine: a version, then blocks that each have a length and a checksum. Rows
- * are saved as tuples, so the form does not depend on indexes or on the numbers of symbols.
- * Each names its holder, since one that is about to change is saved out of turn.
+ * are saved as tuples, so the form does not depend on indexes or on the numbers of symbols. Each
+ * names its holder, since one that is about to change is saved out of turn.
  */
 final class Snapshot implements Engine.Saving {
   private static final int MAGIC = 0x544D4532;

@@ -2,10 +2,10 @@ package dev.tallymark.engine.run;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.engine.Pages;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.store.Codec;
@@ -100,7 +100,8 @@ public final class StageEngine implements Engine {
     return new StageEngine(setup, sink, pages, false);
   }
 
-  public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved) throws IOException {
+  public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved)
+      throws IOException {
     var engine = new StageEngine(setup, sink, pages, true);
     engine.restore(saved);
     return engine;

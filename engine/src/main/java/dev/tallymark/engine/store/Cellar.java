@@ -1,10 +1,13 @@
 package dev.tallymark.engine.store;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import dev.tallymark.engine.Pages;
 
-/** Where the runs of a large store's heaps lie until they are wanted, so that they can go to disk. */
+import dev.tallymark.engine.Pages;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the runs of a large store's heaps lie until they are wanted, so that they can go to disk.
+ */
 public final class Cellar {
   private static final int MANY_ROWS = 1 << 16;
   private static final int SHORTEST_RUN = 16;

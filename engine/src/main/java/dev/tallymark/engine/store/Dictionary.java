@@ -1,15 +1,15 @@
 package dev.tallymark.engine.store;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.tallymark.seal.Invariant;
-import java.util.List;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
+import dev.tallymark.seal.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Numbers byte strings, and forgets those that a sweep finds unmarked. Numbers are used again. */
 final class Dictionary {
@@ -52,7 +52,10 @@ final class Dictionary {
 
   /** The text has at least eight bytes. */
   int intern(byte[] text, int from, int length) {
-    int id = length > Spelling.LONGEST ? internLarge(text, from, length) : internShort(text, from, length);
+    int id =
+        length > Spelling.LONGEST
+            ? internLarge(text, from, length)
+            : internShort(text, from, length);
     if (collecting) {
       mark(id);
     }

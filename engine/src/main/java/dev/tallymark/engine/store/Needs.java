@@ -1,12 +1,12 @@
 package dev.tallymark.engine.store;
 
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.tallymark.seal.Depots;
 import java.util.List;
-import dev.tallymark.seal.Need;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /**
  * The needs of a store's rows. The first rows keep the objects, which is fastest. Beyond them a

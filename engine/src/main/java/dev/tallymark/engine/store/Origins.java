@@ -1,8 +1,8 @@
 package dev.tallymark.engine.store;
 
 import dev.tallymark.seal.Need;
-import org.jspecify.annotations.Nullable;
 import dev.tallymark.seal.Time;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stamp and the need of each row. Most relations have no needs, and a stamp that is one of

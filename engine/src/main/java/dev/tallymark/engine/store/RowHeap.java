@@ -1,10 +1,11 @@
 package dev.tallymark.engine.store;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows by a time, earliest first: a heap of short runs of rows that came together. Rows come and go
@@ -60,8 +61,8 @@ public final class RowHeap {
   }
 
   /**
-   * Starts a sweep or goes on with one, for about so many rows. It takes out the unwanted, and packs
-   * the runs that this leaves thin.
+   * Starts a sweep or goes on with one, for about so many rows. It takes out the unwanted, and
+   * packs the runs that this leaves thin.
    *
    * @return how many rows it looked at, which is fewer only if the sweep has ended
    */
@@ -116,7 +117,8 @@ public final class RowHeap {
     return unswept == null ? best : earliestAfter(unswept, time, counts, best);
   }
 
-  private OptionalLong earliestAfter(Runs heap, long time, IntPredicate counts, OptionalLong known) {
+  private OptionalLong earliestAfter(
+      Runs heap, long time, IntPredicate counts, OptionalLong known) {
     OptionalLong best = known;
     var open = IntArrayList.of(0);
     for (int visited = 0; !open.isEmpty() && time < Long.MAX_VALUE; visited++) {
@@ -157,7 +159,9 @@ public final class RowHeap {
   }
 
   private static @Nullable Run earlier(@Nullable Runs heap, @Nullable Run run) {
-    return heap == null || heap.size() == 0 || (run != null && run.earliest() < heap.at(0).earliest())
+    return heap == null
+            || heap.size() == 0
+            || (run != null && run.earliest() < heap.at(0).earliest())
         ? run
         : heap.at(0);
   }

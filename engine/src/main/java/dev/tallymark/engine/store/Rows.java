@@ -1,9 +1,9 @@
 package dev.tallymark.engine.store;
 
-import java.util.Arrays;
-import dev.tallymark.seal.Invariant;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
+import dev.tallymark.seal.Invariant;
+import java.util.Arrays;
 
 /** Rows of 64-bit words. A freed row is used again, and pages that have emptied are given back. */
 public final class Rows {

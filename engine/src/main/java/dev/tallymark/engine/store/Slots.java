@@ -1,16 +1,17 @@
 package dev.tallymark.engine.store;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import dev.tallymark.engine.Pages;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The skeleton of a hash table with linear probing; its user compares the keys. A slot holds a hash
  * beside a value that is not zero, so neither a collision nor growth has to look at a key.
  *
  * <p>Positions rise with hashes, and a search runs on past the end and never wraps around. So a
- * table can move to another size a few slots at a time: hashes below a boundary are in the new
- * one, and the others still in the old. A position in the old one is negative.
+ * table can move to another size a few slots at a time: hashes below a boundary are in the new one,
+ * and the others still in the old. A position in the old one is negative.
  */
 final class Slots {
   private static final int SMALL = 1 << 16;

@@ -1,6 +1,5 @@
 package dev.tallymark.engine.store;
 
-
 /**
  * The words that the dictionary keeps a text in. The lowest four bits say how. Eleven to twenty
  * letters and digits take six bits each and fill two words; any other text is two bytes of header

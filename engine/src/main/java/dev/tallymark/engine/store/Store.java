@@ -3,9 +3,8 @@ package dev.tallymark.engine.store;
 import static dev.tallymark.engine.store.Rows.NONE;
 
 import dev.tallymark.engine.Pages;
-import dev.tallymark.seal.Invariant;
-import org.jspecify.annotations.Nullable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tuples of one shape, with their indexes and origins. It is a set if it has an index, and a bag

@@ -3,11 +3,11 @@ package dev.tallymark.engine.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.Pages;
-import org.jspecify.annotations.Nullable;
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Symbols as 64-bit words that are equal exactly when the texts are. The top four bits say how: up

@@ -1,16 +1,16 @@
 package dev.tallymark.engine.store;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tallymark.engine.Pages;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An endless array of 64-bit words, all zero at first. It takes a page when a word of it is first
- * written, so growth copies nothing. The first page starts as a small array of its own, since a node
- * runs thousands of programs that hold little.
+ * written, so growth copies nothing. The first page starts as a small array of its own, since a
+ * node runs thousands of programs that hold little.
  */
 public final class Words {
   private static final int SHIFT = 12;

@@ -30,7 +30,8 @@ final class Gates {
   }
 
   Gate of(int stream, Depots depots) {
-    return byKey.computeIfAbsent(new Key(stream, depots), _ -> new Gate(stream, depots, new RowHeap(cellar)));
+    return byKey.computeIfAbsent(
+        new Key(stream, depots), _ -> new Gate(stream, depots, new RowHeap(cellar)));
   }
 
   void add(Gate gate, long time, int row) {

@@ -1,9 +1,9 @@
 package dev.tallymark.engine.wait;
 
+import dev.tallymark.engine.store.RowHeap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import dev.tallymark.engine.store.RowHeap;
 import java.util.function.IntPredicate;
 
 /**

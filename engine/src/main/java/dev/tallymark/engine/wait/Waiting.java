@@ -1,12 +1,12 @@
 package dev.tallymark.engine.wait;
 
-import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
 import dev.tallymark.engine.store.Bits;
+import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Schema;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Pages;
-import java.util.stream.IntStream;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 

@@ -1,20 +1,20 @@
 package dev.tallymark.server.host;
 
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import dev.tallymark.seal.Invariant;
-import java.nio.file.Path;
-import java.util.UUID;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tallymark.engine.Pages;
+import dev.tallymark.seal.Invariant;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.UUID;
 
 /** One mapped file of pages. It has no name once it is open, so a crash leaves nothing behind. */
 final class Extent {

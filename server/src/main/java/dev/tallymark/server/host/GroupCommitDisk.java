@@ -1,8 +1,8 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -1,25 +1,27 @@
 package dev.tallymark.server.host;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+
+import dev.tallymark.engine.Pages;
+import dev.tallymark.node.Scratch;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.tallymark.node.Scratch;
-import java.util.TreeMap;
-import dev.tallymark.engine.Pages;
-import java.lang.foreign.MemorySegment;
-import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Pages of mapped files in a node's data directory. The operating system keeps those that are in use
- * in its cache for as long as it has memory to spare. A file that has emptied goes back to the disk.
+ * Pages of mapped files in a node's data directory. The operating system keeps those that are in
+ * use in its cache for as long as it has memory to spare. A file that has emptied goes back to the
+ * disk.
  */
 public final class MappedScratch implements Scratch, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MappedScratch.class);

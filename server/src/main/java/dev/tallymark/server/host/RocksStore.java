@@ -1,12 +1,12 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Format;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.node.Scratch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +47,8 @@ final class RocksStore implements Store {
   static RocksStore open(Path directory, RocksSettings settings) {
     Options options = settings.options();
     try {
-      return new RocksStore(options, RocksDB.open(options, directory.toString()), settings, directory);
+      return new RocksStore(
+          options, RocksDB.open(options, directory.toString()), settings, directory);
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);

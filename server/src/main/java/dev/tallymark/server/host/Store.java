@@ -1,9 +1,9 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Scratch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -66,6 +66,7 @@ final class Checkpoints {
   private final BooleanSupplier isFirstTwin;
   private final Alarm step;
   private @Nullable Saving saving;
+  private @Nullable ProgramSave writing;
   private long spentMillis;
   private boolean unsaved;
   private long dueAt;
@@ -119,6 +120,10 @@ final class Checkpoints {
     // A program that has gone cannot be saved, and what it was given must not be claimed.
     if (saving == null
         || saving.left.stream().anyMatch(program -> evaluations.get(program.id()).isEmpty())) {
+      if (writing != null) {
+        writing.abandon(evaluations);
+        writing = null;
+      }
       unsaved |= saving != null;
       saving = null;
       awaitTurn();
@@ -127,7 +132,7 @@ final class Checkpoints {
     long start = now();
     saveOne(saving);
     spentMillis += now() - start;
-    boolean impatient = now() - saving.since > CHECKPOINT_PATIENCE_MILLIS;
+    boolean impatient = writing == null && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS;
     if (saving.left.stream().allMatch(program -> impatient && evaluations.strains(program.id()))) {
       finish(saving);
       saving = null;
@@ -158,15 +163,19 @@ final class Checkpoints {
   }
 
   private void saveOne(Saving saving) {
-    saving.left.stream()
-        .flatMap(program -> evaluations.atRest(program.id()).stream())
-        .findFirst()
-        .ifPresent(
-            evaluation -> {
-              evaluation.sections().forEach(saving.draft::add);
-              saving.left.remove(evaluation.program());
-              saving.saved.add(evaluation.program());
-            });
+    if (writing == null) {
+      writing =
+          saving.left.stream()
+              .flatMap(program -> evaluations.atRest(program.id()).stream())
+              .findFirst()
+              .map(evaluation -> new ProgramSave(evaluation, saving.draft))
+              .orElse(null);
+    }
+    if (writing != null && writing.step()) {
+      saving.left.remove(writing.program());
+      saving.saved.add(writing.program());
+      writing = null;
+    }
   }
 
   private void finish(Saving saving) {

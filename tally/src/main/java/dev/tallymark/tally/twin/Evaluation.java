@@ -6,7 +6,6 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import dev.tallymark.node.Blob;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
@@ -62,7 +61,8 @@ final class Evaluation {
                   outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple)));
       Optional<Engine> engine =
           restoring
-              ? Optional.of(Engines.restore(planned.setup(stage), sink, leash.pages(), saved.next()))
+              ? Optional.of(
+                  Engines.restore(planned.setup(stage), sink, leash.pages(), saved.next()))
               : leash.create(planned.setup(stage), sink);
       engine.ifPresent(made -> stages.put(stage, new TallyStage(made)));
     }
@@ -180,8 +180,8 @@ final class Evaluation {
     return stages.values().stream().flatMap(stage -> stage.engine().holdups(cut).stream());
   }
 
-  Stream<Blob.Section> sections() {
-    return stages.values().stream().map(stage -> stage.engine()::save);
+  List<Engine.Saving> beginSave() {
+    return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
   }
 
   private long unpagedBytes() {
