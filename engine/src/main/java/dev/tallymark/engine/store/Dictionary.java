@@ -146,7 +146,7 @@ final class Dictionary {
     int words = Spelling.spell(text, from, length, spelled);
     int hash = hashSpelled(words);
     int position = slots.first(hash);
-    for (int id; (id = slots.value(position)) != 0; position = slots.next(position, hash)) {
+    for (int id; (id = slots.value()) != 0; position = slots.next(position, hash)) {
       if (id > 0 && isSpelled(id, words)) {
         return id;
       }
@@ -195,7 +195,7 @@ final class Dictionary {
   private int internLarge(byte[] text, int from, int length) {
     int hash = hashLarge(text, from, length);
     int position = slots.first(hash);
-    for (int id; (id = slots.value(position)) != 0; position = slots.next(position, hash)) {
+    for (int id; (id = slots.value()) != 0; position = slots.next(position, hash)) {
       if (id < 0 && Arrays.equals(array(id), 0, length(id), text, from, from + length)) {
         return id;
       }
@@ -220,8 +220,8 @@ final class Dictionary {
 
   private void unlist(int id, int hash) {
     int position = slots.first(hash);
-    while (slots.value(position) != id) {
-      Invariant.check(slots.value(position) != 0, "a symbol that is forgotten was listed");
+    while (slots.value() != id) {
+      Invariant.check(slots.value() != 0, "a symbol that is forgotten was listed");
       position = slots.next(position, hash);
     }
     slots.remove(position);

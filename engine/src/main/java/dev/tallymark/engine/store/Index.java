@@ -59,7 +59,7 @@ public final class Index {
   boolean insert(int row, long[] tuple) {
     int hash = hash(tuple);
     int position = locate(tuple, hash);
-    int root = slots.value(position);
+    int root = slots.value();
     if (links >= 0) {
       least = Math.min(least, tuple[order[0]]);
       greatest = Math.max(greatest, tuple[order[0]]);
@@ -84,8 +84,8 @@ public final class Index {
 
   void remove(long[] tuple) {
     int position = locate(tuple, hash(tuple));
-    Invariant.check(slots.value(position) != NONE, "a row that is removed has its key indexed");
-    int root = splay(slots.value(position), tuple);
+    Invariant.check(slots.value() != NONE, "a row that is removed has its key indexed");
+    int root = splay(slots.value(), tuple);
     Invariant.check(side == 0, "a row that is removed is indexed");
     int heir = links < 0 ? NONE : joinChildren(root, tuple);
     if (heir == NONE) {
@@ -98,7 +98,7 @@ public final class Index {
   /** The row equal to the tuple, or none. */
   int find(long[] tuple) {
     int position = locate(tuple, hash(tuple));
-    int root = slots.value(position);
+    int root = slots.value();
     if (root == NONE) {
       return NONE;
     }
@@ -147,7 +147,7 @@ public final class Index {
   // Leaves the row that it finds in the tuple.
   private int seek(long[] tuple, boolean inclusive) {
     int position = locate(tuple, hash(tuple));
-    int row = slots.value(position);
+    int row = slots.value();
     if (row == NONE) {
       return NONE;
     }
@@ -244,30 +244,15 @@ public final class Index {
   }
 
   private int compare(long[] tuple, int row) {
-    for (int column : order) {
-      long word = rows.get(row, column);
-      if (tuple[column] != word) {
-        return tuple[column] < word ? -1 : 1;
-      }
-    }
-    return 0;
+    return rows.compare(tuple, row, order);
   }
 
   private int locate(long[] tuple, int hash) {
     int position = slots.first(hash);
-    while (slots.value(position) != NONE && !hasKey(slots.value(position), tuple)) {
+    for (int row; (row = slots.value()) != NONE && rows.compare(tuple, row, key) != 0; ) {
       position = slots.next(position, hash);
     }
     return position;
-  }
-
-  private boolean hasKey(int row, long[] tuple) {
-    for (int column : key) {
-      if (tuple[column] != rows.get(row, column)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private int hash(long[] tuple) {

@@ -57,6 +57,49 @@ public final class Rows {
     words.set((long) row * width + word, value);
   }
 
+  /** The row's first words. */
+  void read(int row, long[] tuple, int count) {
+    long at = (long) row * width;
+    long[] array = words.array(at);
+    int offset = Words.offset(at);
+    if (offset + count > array.length) {
+      readSlowly(row, tuple, count);
+      return;
+    }
+    for (int word = 0; word < count; word++) {
+      tuple[word] = array[offset + word];
+    }
+  }
+
+  void write(int row, long[] tuple, int count) {
+    long at = (long) row * width;
+    long[] array = words.array(at);
+    int offset = Words.offset(at);
+    if (offset + count > array.length) {
+      writeSlowly(row, tuple, count);
+      return;
+    }
+    for (int word = 0; word < count; word++) {
+      array[offset + word] = tuple[word];
+    }
+  }
+
+  /** How a tuple compares with the row, in these columns. */
+  int compare(long[] tuple, int row, int[] columns) {
+    long at = (long) row * width;
+    long[] array = words.array(at);
+    int offset = Words.offset(at);
+    if (offset + width > array.length) {
+      return compareSlowly(tuple, row, columns);
+    }
+    for (int column : columns) {
+      if (tuple[column] != array[offset + column]) {
+        return tuple[column] < array[offset + column] ? -1 : 1;
+      }
+    }
+    return 0;
+  }
+
   /** Whether they are too many for the processor's cache, so that reading ahead pays. */
   public boolean areMany() {
     return end > MANY;
@@ -66,7 +109,7 @@ public final class Rows {
   public void fetch(int[] rows, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += get(rows[i], 0) + get(rows[i], width - 1);
+      sum += words.touch((long) rows[i] * width, width - 1);
     }
     fetched += sum;
   }
@@ -131,6 +174,29 @@ public final class Rows {
 
   long bytes() {
     return (long) size * width * Long.BYTES;
+  }
+
+  // These three are for a row that is on the disk, or in two pages. A call in the loops above
+  // would slow them down even if it were never made.
+  private void readSlowly(int row, long[] tuple, int count) {
+    for (int word = 0; word < count; word++) {
+      tuple[word] = get(row, word);
+    }
+  }
+
+  private void writeSlowly(int row, long[] tuple, int count) {
+    for (int word = 0; word < count; word++) {
+      set(row, word, tuple[word]);
+    }
+  }
+
+  private int compareSlowly(long[] tuple, int row, int[] columns) {
+    for (int column : columns) {
+      if (tuple[column] != get(row, column)) {
+        return tuple[column] < get(row, column) ? -1 : 1;
+      }
+    }
+    return 0;
   }
 
   // Only when half is empty, or a steady stream would give up each page just before it needs it.

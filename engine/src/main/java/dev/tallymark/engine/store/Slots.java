@@ -33,6 +33,9 @@ final class Slots {
   private int oldLength;
   private int boundary;
 
+  // What is in the slot that the last search ended at.
+  private long found;
+
   // Keeps the compiler from dropping the loads of a fetch.
   private long fetched;
 
@@ -71,21 +74,25 @@ final class Slots {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int home = home(hashes[i]);
-      sum += get(home) + get(home + RUN);
+      sum += tableOf(home).touch(home & ~OLD, RUN);
     }
     fetched += sum;
     for (int i = 0; i < count; i++) {
-      hashes[i] = value(first(hashes[i]));
+      first(hashes[i]);
+      hashes[i] = value();
     }
   }
 
-  /** Zero if the position is empty. */
-  int value(int position) {
-    return (int) get(position);
+  /** At the position that the last search gave. Zero if that is empty. */
+  int value() {
+    return (int) found;
   }
 
+  /** At the position that the last search gave. */
   void replace(int position, int value) {
-    set(position, get(position) & -1L << 32 | Integer.toUnsignedLong(value));
+    if (value != value()) {
+      set(position, found & -1L << 32 | Integer.toUnsignedLong(value));
+    }
   }
 
   /** Fills the empty position that a search ended at. Positions mean nothing afterwards. */
@@ -126,10 +133,6 @@ final class Slots {
     return (frugal ? 12L : 17L) * size;
   }
 
-  private long get(int position) {
-    return tableOf(position).get(position & ~OLD);
-  }
-
   private void set(int position, long slot) {
     tableOf(position).set(position & ~OLD, slot);
   }
@@ -153,13 +156,26 @@ final class Slots {
   }
 
   private int scan(int from, int hash) {
-    Words table = tableOf(from);
-    int at = from & ~OLD;
-    long slot;
-    while ((slot = table.get(at)) != 0 && (int) (slot >>> 32) != hash) {
-      at++;
+    long[] array = tableOf(from).array(from & ~OLD);
+    int start = Words.offset(from);
+    for (int offset = start; offset < array.length; offset++) {
+      long slot = array[offset];
+      if (slot == 0 || (int) (slot >>> 32) == hash) {
+        found = slot;
+        return from + offset - start;
+      }
     }
-    return at | from & OLD;
+    return scanSlowly(from, hash);
+  }
+
+  // On the disk, or across the end of a page.
+  private int scanSlowly(int from, int hash) {
+    for (int position = from; ; position++) {
+      found = tableOf(from).get(position & ~OLD);
+      if (found == 0 || (int) (found >>> 32) == hash) {
+        return position;
+      }
+    }
   }
 
   private int home(int hash) {

@@ -101,9 +101,7 @@ public final class Store {
   /** The first half of {@link #add}: a row that may yet turn out to be a repeat. */
   public int append(long[] tuple, long stamp, Need need) {
     int row = rows.allocate();
-    for (int column = 0; column < arity; column++) {
-      rows.set(row, column, tuple[column]);
-    }
+    rows.write(row, tuple, arity);
     if (indexes.length > 0) {
       hidden.set(row);
     }
@@ -195,9 +193,7 @@ public final class Store {
   }
 
   public void read(int row, long[] tuple) {
-    for (int column = 0; column < arity; column++) {
-      tuple[column] = rows.get(row, column);
-    }
+    rows.read(row, tuple, arity);
   }
 
   public long stamp(int row) {

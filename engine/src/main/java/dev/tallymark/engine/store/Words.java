@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * node runs thousands of programs that hold little.
  */
 public final class Words {
-  private static final int SHIFT = 12;
+  private static final int SHIFT = 14;
   private static final int PAGE = 1 << SHIFT;
   private static final long[] ELSEWHERE = {};
   private static final long[][] NO_ARRAYS = {};
@@ -43,28 +43,39 @@ public final class Words {
   }
 
   public long get(long at) {
-    int page = (int) (at >>> SHIFT);
-    int word = (int) at & (PAGE - 1);
-    if (page >= 0 && page < arrays.length) {
-      long[] array = arrays[page];
-      if (word < array.length) {
-        return array[word];
-      }
-    }
-    return getElsewhere(page, word);
+    long[] array = array(at);
+    return offset(at) < array.length ? array[offset(at)] : getElsewhere(at);
   }
 
   public void set(long at, long value) {
-    int page = (int) (at >>> SHIFT);
-    int word = (int) at & (PAGE - 1);
-    if (page >= 0 && page < arrays.length) {
-      long[] array = arrays[page];
-      if (word < array.length) {
-        array[word] = value;
-        return;
-      }
+    long[] array = array(at);
+    if (offset(at) < array.length) {
+      array[offset(at)] = value;
+    } else {
+      setElsewhere(at, value);
     }
-    setElsewhere(page, word, value);
+  }
+
+  /** Brings a word and the one so far behind it into the cache. The result means nothing. */
+  long touch(long at, int further) {
+    long[] array = array(at);
+    int offset = offset(at);
+    return offset + further < array.length
+        ? array[offset] + array[offset + further]
+        : getElsewhere(at);
+  }
+
+  /**
+   * For loops over neighbours: the words from this one on are in the array from its {@link
+   * #offset}, for as far as the array goes, which may be not at all.
+   */
+  long[] array(long at) {
+    int page = (int) (at >>> SHIFT);
+    return page >= 0 && page < arrays.length ? arrays[page] : ELSEWHERE;
+  }
+
+  static int offset(long at) {
+    return (int) at & (PAGE - 1);
   }
 
   /** How many words its whole pages have. */
@@ -100,18 +111,20 @@ public final class Words {
     taken = NONE_TAKEN;
   }
 
-  private long getElsewhere(int page, int word) {
+  private long getElsewhere(long at) {
+    int page = (int) (at >>> SHIFT);
     MemorySegment segment = page < taken.length ? taken[page] : null;
-    return segment == null ? 0 : segment.getAtIndex(JAVA_LONG, word);
+    return segment == null ? 0 : segment.getAtIndex(JAVA_LONG, offset(at));
   }
 
-  private void setElsewhere(int page, int word, long value) {
+  private void setElsewhere(long at, long value) {
+    int page = (int) (at >>> SHIFT);
     MemorySegment segment = page < taken.length ? taken[page] : null;
     if (segment != null) {
-      segment.setAtIndex(JAVA_LONG, word, value);
+      segment.setAtIndex(JAVA_LONG, offset(at), value);
     } else {
-      makeRoom(page, word);
-      set((long) page << SHIFT | word, value);
+      makeRoom(page, offset(at));
+      set(at, value);
     }
   }
 

@@ -18,7 +18,7 @@ import java.util.UUID;
 
 /** One mapped file of pages. It has no name once it is open, so a crash leaves nothing behind. */
 final class Extent {
-  private static final int PAGES = 2048;
+  private static final int PAGES = 512;
 
   private final FileChannel file;
   private final Arena arena = Arena.ofShared();
