@@ -123,7 +123,7 @@ final class Copy {
         .forEach(
             (item, value) -> {
               byte[] key = new Out().raw(ITEMS).raw(item.getBytes(UTF_8)).toBytes();
-              if (value.length > 0 || Delta.removesFoundingProgram(genesis, item)) {
+              if (value.length > 0 || Delta.isOfTheFounding(genesis, item)) {
                 batch.put(key, value);
               } else {
                 batch.delete(key);

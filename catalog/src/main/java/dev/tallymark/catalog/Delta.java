@@ -1,5 +1,6 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Retention;
@@ -54,12 +55,17 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         base.tallies(),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
         patch(base.programs(), PROGRAM, Deployment::read),
-        patch(base.tokens(), TOKEN, Forms::readGrant),
+        patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)));
   }
 
-  static boolean removesFoundingProgram(Fleet genesis, String item) {
-    return item.charAt(0) == PROGRAM && genesis.programs().containsKey(item.substring(1));
+  /** The removal of such an item has to be kept, or the genesis would bring it back. */
+  static boolean isOfTheFounding(Fleet genesis, String item) {
+    return switch (item.charAt(0)) {
+      case PROGRAM -> genesis.programs().containsKey(item.substring(1));
+      case TOKEN -> genesis.tokens().containsKey(item.substring(1));
+      default -> false;
+    };
   }
 
   void write(Out out) {
@@ -108,7 +114,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     var items = new TreeMap<String, byte[]>();
     compare(before.sites(), after.sites(), SITE, Forms::writeSite, items);
     compare(before.programs(), after.programs(), PROGRAM, Deployment::write, items);
-    compare(before.tokens(), after.tokens(), TOKEN, Forms::writeGrant, items);
+    compare(before.tokens(), after.tokens(), TOKEN, Bearer::write, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
     }

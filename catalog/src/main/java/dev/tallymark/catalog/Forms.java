@@ -1,8 +1,8 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
@@ -39,23 +39,6 @@ final class Forms {
         readOptional(in));
   }
 
-  static void writeGrant(Grant grant, Out out) {
-    switch (grant) {
-      case Grant.Admin _ -> out.octet(0);
-      case Grant.Analyst _ -> out.octet(1);
-      case Grant.Depot(String depot) -> out.octet(2).text(depot);
-    }
-  }
-
-  static Grant readGrant(In in) {
-    return switch (in.octet()) {
-      case 0 -> new Grant.Admin();
-      case 1 -> new Grant.Analyst();
-      case 2 -> new Grant.Depot(in.text());
-      default -> throw new In.Malformed("not a grant");
-    };
-  }
-
   static void writeShards(List<List<String>> shards, Out out) {
     out.list(shards, Forms::writeNames);
   }
@@ -81,6 +64,8 @@ final class Forms {
       case Change.Retain c ->
           out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
       case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
+      case Change.IssueToken c -> c.bearer().write(out.octet(30).text(c.hash()).signed(c.now()));
+      case Change.RevokeToken c -> out.octet(31).text(c.hash());
       case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
       case Change.ReplaceTwin c ->
           out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
@@ -99,8 +84,16 @@ final class Forms {
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
       case 20 -> new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()));
       case 21 -> new Change.Expire(in.signed(), in.natural());
+      case 30 -> readIssue(in);
+      case 31 -> new Change.RevokeToken(in.text());
       default -> throw new In.Malformed("not a change");
     };
+  }
+
+  private static Change readIssue(In in) {
+    String hash = in.text();
+    long now = in.signed();
+    return new Change.IssueToken(hash, Bearer.read(in), now);
   }
 
   static Catalog.Outcome readOutcome(In in) {

@@ -1,8 +1,6 @@
 package dev.tallymark.server;
 
-import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
-import dev.tallymark.server.config.Inputs;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -21,8 +19,7 @@ public final class NodeMain {
         dir,
         name,
         () -> {
-          FleetConfig config = dir.config();
-          new NodeServer(config, Inputs.genesis(dir, config), name, data).start();
+          new NodeServer(dir, name, data).start();
           if (Boolean.getBoolean("tallymark.sweep")) {
             HeapSweeper.start();
           }

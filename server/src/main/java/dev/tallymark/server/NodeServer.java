@@ -2,8 +2,11 @@ package dev.tallymark.server;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.server.access.Access;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
@@ -30,14 +33,17 @@ final class NodeServer {
   private final Endpoint self;
   private final Genesis genesis;
   private final Path data;
+  private final Access access;
   private final Loop loop = new Loop(Loop.threads(1));
   private final Meter meter;
   private final Transport transport;
 
-  NodeServer(FleetConfig config, Genesis genesis, String name, Path data) {
-    this.genesis = genesis;
+  NodeServer(FleetDir dir, String name, Path data) throws IOException {
+    FleetConfig config = dir.config();
+    genesis = Inputs.genesis(dir, config);
     this.data = data;
     self = config.process(name);
+    access = Access.of(dir, self);
     var addresses = new HashMap<String, Address>();
     config.processes().forEach(process -> addresses.put(process.name(), process.peer()));
     var credentials = new Credentials(name, config.secret());
@@ -53,7 +59,7 @@ final class NodeServer {
     if (self.depot().isPresent()) {
       String depot = self.depot().get();
       var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis));
-      listen(supervisor, Api.depot(loop, self.name(), depot, genesis, supervisor));
+      listen(supervisor, Api.depot(loop, self.name(), depot, genesis, supervisor, access));
       if (!genesis.fleet().sites().containsKey(depot)) {
         // A depot that has joined talks only with its own site and the tally nodes, so it calls
         // them, and nobody has to learn its address.
@@ -62,7 +68,7 @@ final class NodeServer {
     } else {
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());
-      listen(supervisor, Api.tally(loop, self.name(), genesis, supervisor, examiner));
+      listen(supervisor, Api.tally(loop, self.name(), genesis, supervisor, examiner, access));
     }
   }
 
@@ -72,7 +78,7 @@ final class NodeServer {
   }
 
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
-    Api.addStats(routes, genesis, supervisor, meter::read);
+    Api.addStats(routes, genesis, supervisor, access, meter::read);
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http()));
     supervisor.start();

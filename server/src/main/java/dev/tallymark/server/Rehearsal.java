@@ -1,12 +1,12 @@
 package dev.tallymark.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
-import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Address;
@@ -16,6 +16,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -77,14 +78,10 @@ public final class Rehearsal {
     FleetDir.write(dir.schemaFile(), SCHEMA.getBytes(UTF_8));
     FleetDir.write(dir.statics().resolve("region.facts"), "d000\tnorth\n".getBytes(UTF_8));
     new Presence(dir, "rehearsal").claim();
+    Files.createDirectories(requireNonNull(dir.log("t0").getParent()));
     FleetConfig config = dir.config();
     for (Endpoint node : config.nodes()) {
-      new NodeServer(
-              config,
-              Inputs.genesis(dir, config),
-              node.name(),
-              dir.defaultData().resolve(node.name()))
-          .start();
+      new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name())).start();
     }
     Endpoint tally = config.process("t0");
     Endpoint depot = config.process("d000-b");

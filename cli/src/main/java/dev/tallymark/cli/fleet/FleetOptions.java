@@ -92,6 +92,7 @@ final class FleetOptions {
   private @Nullable String retainAnswers;
 
   @Mixin private QuotaOptions quotas = new QuotaOptions();
+  @Mixin private OidcOptions oidc = new OidcOptions();
 
   Blueprint blueprint(boolean proxy, List<String> hosts, List<String> tallyHosts) {
     if (depots == null || schema == null) {
@@ -132,6 +133,7 @@ final class FleetOptions {
     }
     FleetDir.write(dir.schemaFile(), contentOf(schema));
     quotas.write(dir);
+    oidc.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
     FleetConfig config = blueprint.place(tokens, nextPort).with(retention());
     FleetDir.writeJson(dir.tokensFile(), tokens);

@@ -20,6 +20,12 @@ public sealed interface Change {
    */
   record ResumeProgram(long id, int quotas) implements Change {}
 
+  /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
+  record IssueToken(String hash, Bearer bearer, long now) implements Change {}
+
+  /** Refused if no admin's token would be left that never expires. */
+  record RevokeToken(String hash) implements Change {}
+
   /** Refused if the depot has had another log. */
   record CreateLog(String depot, long log) implements Change {}
 

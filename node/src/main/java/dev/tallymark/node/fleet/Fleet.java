@@ -22,8 +22,12 @@ public record Fleet(
     List<String> tallies,
     List<List<String>> shards,
     SortedMap<String, Deployment> programs,
-    SortedMap<String, Grant> tokens,
+    SortedMap<String, Bearer> tokens,
     Retention retention) {
+  Fleet withTokens(SortedMap<String, Bearer> held) {
+    return new Fleet(version + 1, sites, tallies, shards, programs, held, retention);
+  }
+
   public Fleet with(long newVersion, Retention kept) {
     return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept);
   }

@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Catalog.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +26,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.AddSite add -> addSite(fleet, add);
       case Change.Retain retain -> retain(fleet, retain);
       case Change.Expire expire -> expire(fleet, expire);
+      case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
+      case Change.RevokeToken(String hash) -> withTokens(fleet, TokenChanges.revoke(fleet, hash));
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReplaceTwin replace -> replaceTwin(fleet, replace);
     };
@@ -127,7 +130,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition addSite(Fleet fleet, Change.AddSite add) {
     var nodes = new TreeSet<>(add.nodes());
-    var grant = new Grant.Depot(add.depot());
+    var grant = Bearer.forEver(add.depot(), new Grant.Depot(add.depot()));
     Site held = fleet.sites().get(add.depot());
     if (held != null) {
       return unchanged(
@@ -236,7 +239,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.retention()));
   }
 
-  private static Transition withSite(Fleet fleet, Site site, SortedMap<String, Grant> tokens) {
+  private static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
     return changed(
         new Fleet(
             fleet.version() + 1,
@@ -246,6 +249,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.programs(),
             tokens,
             fleet.retention()));
+  }
+
+  private static Transition withTokens(Fleet fleet, Optional<SortedMap<String, Bearer>> tokens) {
+    return tokens.isEmpty() || tokens.get().equals(fleet.tokens())
+        ? unchanged(fleet, tokens.isPresent())
+        : changed(fleet.withTokens(tokens.get()));
   }
 
   private static Transition changed(Fleet next) {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.config;
 
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.node.fleet.Retention;
@@ -80,10 +81,12 @@ public record FleetConfig(
     var sites = new TreeMap<String, Site>();
     sites().forEach((depot, names) -> sites.put(depot, foundingSite(depot, names)));
     sites.keySet().retainAll(foundingDepots());
-    var grants = new TreeMap<String, Grant>();
-    grants.put(tokenHashes.admin(), new Grant.Admin());
-    grants.put(tokenHashes.analyst(), new Grant.Analyst());
-    tokenHashes.depots().forEach((depot, hash) -> grants.put(hash, new Grant.Depot(depot)));
+    var grants = new TreeMap<String, Bearer>();
+    grants.put(tokenHashes.admin(), Bearer.forEver(Bearer.ADMIN, new Grant.Admin()));
+    grants.put(tokenHashes.analyst(), Bearer.forEver("analyst", new Grant.Analyst()));
+    tokenHashes
+        .depots()
+        .forEach((depot, hash) -> grants.put(hash, Bearer.forEver(depot, new Grant.Depot(depot))));
     return new Fleet(0, sites, tallies(), shards, new TreeMap<>(), grants, retention);
   }
 

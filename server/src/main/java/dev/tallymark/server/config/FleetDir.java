@@ -36,6 +36,14 @@ public record FleetDir(Path root) {
     return Files.exists(quotasFile()) ? read(quotasFile(), Quotas.class) : Quotas.DEFAULT;
   }
 
+  public Path providerFile() {
+    return root.resolve("config/oidc.json");
+  }
+
+  public Path auditLog(String name) {
+    return root.resolve("logs").resolve(name + ".audit.jsonl");
+  }
+
   public Path statics() {
     return root.resolve("config/static");
   }

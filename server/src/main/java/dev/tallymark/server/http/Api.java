@@ -5,6 +5,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
+import dev.tallymark.server.access.Access;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.wire.Loop;
 import dev.tallymark.tally.Tally;
@@ -24,6 +25,7 @@ public final class Api {
   private static final String ANSWERS = PROGRAM + "/answers";
   private static final String WAITING = PROGRAM + "/waiting";
   private static final String RESUME = PROGRAM + "/resume";
+  private static final String ME = "/v1/me";
   private static final String SEAL = "/v1/seals/:id";
 
   // Three of the largest bodies at once, and small ones beside them.
@@ -32,14 +34,20 @@ public final class Api {
   private Api() {}
 
   public static Routes depot(
-      Loop loop, String name, String depot, Genesis genesis, Supervisor<Depot> supervisor) {
+      Loop loop,
+      String name,
+      String depot,
+      Genesis genesis,
+      Supervisor<Depot> supervisor,
+      Access access) {
     var routes = new Routes(loop);
-    var gate = new Gate(supervisor, genesis.fleet());
+    var gate = new Gate(supervisor, genesis.fleet(), access);
     var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies());
     routes.add("GET", "/v1/health", health(name, supervisor, Depot::health));
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
     routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
     routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
+    routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
     Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, SEAL)
@@ -51,9 +59,14 @@ public final class Api {
   }
 
   public static Routes tally(
-      Loop loop, String name, Genesis genesis, Supervisor<Tally> supervisor, Examiner examiner) {
+      Loop loop,
+      String name,
+      Genesis genesis,
+      Supervisor<Tally> supervisor,
+      Examiner examiner,
+      Access access) {
     var routes = new Routes(loop);
-    var gate = new Gate(supervisor, genesis.fleet());
+    var gate = new Gate(supervisor, genesis.fleet(), access);
     boolean wallClock = genesis.closeAllowanceMillis().isPresent();
     Bodies bodies = bodies();
     var programs = new ProgramCalls(wallClock, supervisor, bodies, examiner);
@@ -68,12 +81,17 @@ public final class Api {
     Consumer<Exchange> raise = gate.forAdmin(programs::resume);
     routes.add(
         "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
-    routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
+    routes.add("GET", ANSWERS, gate.forAnalysts(gate.whileValid(answers::answers)));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
     var retention = new RetentionCalls(supervisor, bodies);
     routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));
     routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
+    var tokens = new TokenCalls(supervisor, bodies);
+    routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
+    routes.add("GET", "/v1/tokens", gate.forAdmin(tokens::list));
+    routes.add("POST", "/v1/tokens", gate.forAdmin(tokens::issue));
+    routes.add("DELETE", "/v1/tokens/:id", gate.forAdmin(tokens::revoke));
     routes.add("GET", "/v1/depots", gate.forAnalysts(roster::list));
     routes.add("PUT", "/v1/depots/:name", gate.forAdmin(roster::add));
 
@@ -86,10 +104,14 @@ public final class Api {
 
   /** For either role. It answers while the node cannot serve, too. */
   public static void addStats(
-      Routes routes, Genesis genesis, Supervisor<?> supervisor, Supplier<Future<JsonNode>> stats) {
+      Routes routes,
+      Genesis genesis,
+      Supervisor<?> supervisor,
+      Access access,
+      Supplier<Future<JsonNode>> stats) {
     Consumer<Exchange> reply =
         exchange -> stats.get().onSuccess(json -> exchange.step(() -> exchange.reply(200, json)));
-    routes.add("GET", "/v1/stats", new Gate(supervisor, genesis.fleet()).forAdmin(reply));
+    routes.add("GET", "/v1/stats", new Gate(supervisor, genesis.fleet(), access).forAdmin(reply));
   }
 
   private static Bodies bodies() {

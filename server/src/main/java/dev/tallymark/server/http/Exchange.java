@@ -1,5 +1,9 @@
 package dev.tallymark.server.http;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.server.Json;
 import dev.tallymark.server.wire.Loop;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -7,9 +11,11 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One request and its reply. Once it is finished, by either side, all further replies are void. */
 public final class Exchange {
@@ -21,6 +27,8 @@ public final class Exchange {
   private final List<Runnable> cleanups = new ArrayList<>();
   private boolean awaitsContinue;
   private boolean finished;
+  private @Nullable Bearer bearer;
+  private @Nullable ObjectNode remarks;
 
   Exchange(RoutingContext context, Loop loop) {
     this.context = context;
@@ -39,6 +47,28 @@ public final class Exchange {
 
   HttpServerResponse response() {
     return context.response();
+  }
+
+  /** The pattern that the path matched, however the path was spelled. */
+  String route() {
+    return context.currentRoute().getPath();
+  }
+
+  void admit(Bearer known) {
+    bearer = known;
+  }
+
+  /** Who is calling, once the gate has let them in. */
+  Bearer bearer() {
+    return requireNonNull(bearer);
+  }
+
+  /** What the audit log should say of the call, beyond its path. */
+  ObjectNode remarks() {
+    if (remarks == null) {
+      remarks = Json.object();
+    }
+    return remarks;
   }
 
   String path(String parameter) {

@@ -2,6 +2,7 @@ package dev.tallymark.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.wire.Address;
@@ -48,7 +49,8 @@ class BlueprintTest {
     assertThat(Json.pretty(config))
         .doesNotContain(tokens.admin(), tokens.analyst(), tokens.depots().get("d000"));
     assertThat(config.founding().tokens())
-        .containsEntry(Tokens.hash(tokens.analyst()), new Grant.Analyst());
+        .containsEntry(
+            Tokens.hash(tokens.analyst()), Bearer.forEver("analyst", new Grant.Analyst()));
     assertThat(config.shards()).containsExactly(List.of("t0"));
   }
 }

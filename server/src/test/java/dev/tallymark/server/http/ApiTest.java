@@ -19,6 +19,8 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.Waits;
+import dev.tallymark.server.access.Access;
+import dev.tallymark.server.access.AuditLog;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.host.Machines;
@@ -31,6 +33,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +48,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What real nodes cannot be made to do on demand: stall, flood, and lose their disks mid-call. */
 class ApiTest {
@@ -62,6 +66,7 @@ class ApiTest {
   private final List<Socket> sockets = new ArrayList<>();
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
   private volatile Health health = new Health.Serving();
+  @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
 
   private final class EndlessDepot implements Depot {
@@ -182,13 +187,19 @@ class ApiTest {
     until(() -> !lives.isEmpty());
   }
 
+  private Access access() {
+    return new Access(Optional.empty(), new AuditLog(temp.resolve("audit.jsonl")));
+  }
+
   private void serveDepot() throws Exception {
-    this.<Depot>serve(new EndlessDepot(), it -> Api.depot(loop, "n", "d000", genesis(), it));
+    this.<Depot>serve(
+        new EndlessDepot(), it -> Api.depot(loop, "n", "d000", genesis(), it, access()));
   }
 
   private void serveTally() throws Exception {
     Examiner lenient = (_, done) -> done.accept(new Examiner.Accepted(Json.object()));
-    this.<Tally>serve(new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient));
+    this.<Tally>serve(
+        new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }
 
   private BufferedReader call(String line, String body) throws IOException {

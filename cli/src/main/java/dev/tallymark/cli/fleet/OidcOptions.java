@@ -1,0 +1,50 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.server.access.Provider;
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.FleetDir;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The identity provider whose bearer tokens the tally nodes accept, beside the fleet's own. */
+final class OidcOptions {
+  @Option(
+      names = "--oidc-issuer",
+      paramLabel = "URL",
+      description = "Accepts bearer tokens from this OpenID Connect provider.")
+  private @Nullable URI issuer;
+
+  @Option(
+      names = "--oidc-audience",
+      paramLabel = "NAME",
+      description = "What their `aud` must have (default: tallymark).")
+  private String audience = "tallymark";
+
+  @Option(
+      names = "--oidc-roles-claim",
+      paramLabel = "CLAIM",
+      description = "Where they have `tallymark-analyst` or `tallymark-admin` (default: roles).")
+  private String rolesClaim = "roles";
+
+  void write(FleetDir dir) throws IOException {
+    if (issuer == null) {
+      return;
+    }
+    if (!Provider.isSafe(issuer)) {
+      throw new BadConfig("--oidc-issuer must be an https address.");
+    }
+    FleetDir.writeJson(
+        dir.providerFile(),
+        new Provider(
+            issuer,
+            audience,
+            Optional.empty(),
+            "sub",
+            rolesClaim,
+            "tallymark-analyst",
+            "tallymark-admin"));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+
+/**
+ * Whom a token stands for. Tokens with one name are one person, who so keeps their programs.
+ *
+ * @param expires by the wall clock of the node that is called
+ */
+public record Bearer(String name, Grant grant, long expires) {
+  public static final String ADMIN = "admin";
+
+  public static Bearer forEver(String name, Grant grant) {
+    return new Bearer(name, grant, Time.FOR_EVER);
+  }
+
+  public boolean isAdmin() {
+    return grant instanceof Grant.Admin;
+  }
+
+  public boolean isForEver() {
+    return expires == Time.FOR_EVER;
+  }
+
+  public void write(Out out) {
+    out.text(name).signed(expires);
+    switch (grant) {
+      case Grant.Admin _ -> out.octet(0);
+      case Grant.Analyst _ -> out.octet(1);
+      case Grant.Depot(String depot) -> out.octet(2).text(depot);
+    }
+  }
+
+  public static Bearer read(In in) {
+    String name = in.text();
+    long expires = in.signed();
+    Grant grant =
+        switch (in.octet()) {
+          case 0 -> new Grant.Admin();
+          case 1 -> new Grant.Analyst();
+          case 2 -> new Grant.Depot(in.text());
+          default -> throw new In.Malformed("not a grant");
+        };
+    return new Bearer(name, grant, expires);
+  }
+}

@@ -1,0 +1,2 @@
+/** Sign-in by an identity provider, and the audit log. */
+package dev.tallymark.server.access;
