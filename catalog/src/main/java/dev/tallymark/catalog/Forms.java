@@ -50,7 +50,12 @@ final class Forms {
   static void writeChange(Change change, Out out) {
     switch (change) {
       case Change.AddProgram c ->
-          out.octet(0).text(c.name()).text(c.source()).signed(c.since()).flag(c.exactSince());
+          out.octet(0)
+              .text(c.name())
+              .text(c.source())
+              .signed(c.since())
+              .flag(c.exactSince())
+              .text(c.author());
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
       case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
@@ -74,7 +79,7 @@ final class Forms {
 
   static Change readChange(In in) {
     return switch (in.octet()) {
-      case 0 -> new Change.AddProgram(in.text(), in.text(), in.signed(), in.flag());
+      case 0 -> new Change.AddProgram(in.text(), in.text(), in.signed(), in.flag(), in.text());
       case 1 -> new Change.RemoveProgram(in.natural());
       case 2 -> new Change.CreateLog(in.text(), in.fixed());
       case 3 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text());

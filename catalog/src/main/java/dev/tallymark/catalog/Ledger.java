@@ -79,6 +79,7 @@ final class Ledger {
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
         case Change.ReplaceTwin _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
+        case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
         default -> {}
       }
     }

@@ -16,8 +16,10 @@ record Proposal(long id, long basis, Change change) {
     return switch (change) {
       case Change.AddProgram add -> Optional.of(programSubject(add.name()));
       case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
+      case Change.IssueToken issue -> Optional.of(tokenSubject(issue.hash()));
       case Change.Retain _ -> Optional.of("retention");
       case Change.RemoveProgram _,
+          Change.RevokeToken _,
           Change.Expire _,
           Change.ResumeProgram _,
           Change.CreateLog _,
@@ -26,6 +28,10 @@ record Proposal(long id, long basis, Change change) {
           Change.Admit _ ->
           Optional.empty();
     };
+  }
+
+  static String tokenSubject(String hash) {
+    return "token " + hash;
   }
 
   static String programSubject(String name) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.seal.In;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,6 +64,16 @@ class LedgerTest {
     apply(new Change.ReplaceTwin(0, "t2", "t0"));
     assertThat(ledger.apply(new Proposal(1, 0, replace))).isEqualTo(Outcome.UNKNOWN);
     assertThat(ledger.fleet().shards()).isEqualTo(genesis.shards());
+  }
+
+  @Test
+  void aDelayedIssueDoesNotBringARevokedTokenBack() {
+    var issue = new Change.IssueToken("hash", new Bearer("ann", new Grant.Analyst(), 9), 1);
+    assertThat(Forms.readChange(new In(Forms.bytes(issue, Forms::writeChange)))).isEqualTo(issue);
+    assertThat(List.of(apply(issue), apply(issue), apply(new Change.RevokeToken("hash"))))
+        .containsExactly(Outcome.CHANGED, Outcome.ALREADY_SO, Outcome.CHANGED);
+    assertThat(ledger.apply(new Proposal(1, 0, issue))).isEqualTo(Outcome.UNKNOWN);
+    assertThat(ledger.fleet().tokens()).isEmpty();
   }
 
   @Test

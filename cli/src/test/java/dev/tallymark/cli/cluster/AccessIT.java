@@ -1,15 +1,7 @@
 package dev.tallymark.cli.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static dev.tallymark.cli.cluster.Cluster.program;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -17,10 +9,18 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -38,7 +38,15 @@ class AccessIT {
     provider = new IdentityProvider();
     cluster =
         Cluster.up(
-            temp, "--depots", 2, "--tallies", 1, "--clock", "manual", "--oidc-issuer", provider.issuer());
+            temp,
+            "--depots",
+            2,
+            "--tallies",
+            1,
+            "--clock",
+            "manual",
+            "--oidc-issuer",
+            provider.issuer());
     admin = cluster.node("t0").as(cluster.adminToken());
   }
 
@@ -55,7 +63,8 @@ class AccessIT {
     roles.put("nobody", "");
     roles.put("stranger", "0".repeat(48));
     roles.put("own-depot", issue("gate", "\"depot\", \"depot\": \"d000\"").get("token").asString());
-    roles.put("other-depot", issue("far", "\"depot\", \"depot\": \"d001\"").get("token").asString());
+    roles.put(
+        "other-depot", issue("far", "\"depot\", \"depot\": \"d001\"").get("token").asString());
     roles.put("analyst", cluster.analystToken());
     roles.put("analyst by sign-in", provider.sign(provider.claims("ann", "tallymark-analyst")));
     roles.put("admin", cluster.adminToken());
@@ -86,7 +95,8 @@ class AccessIT {
     Node namesake = admin.as(provider.sign(provider.claims("ann", "tallymark-analyst")));
     ann.call("PUT", "/v1/programs/anns", program("missing")).is(201);
     namesake.call("PUT", "/v1/programs/other", program("reached")).is(201);
-    assertThat(bob.get("/v1/programs/anns").is(200).json().get("author").asString()).isEqualTo("ann");
+    assertThat(bob.get("/v1/programs/anns").is(200).json().get("author").asString())
+        .isEqualTo("ann");
     for (Node other : List.of(bob, namesake)) {
       other.call("DELETE", "/v1/programs/anns", "").is(403);
       other.call("POST", "/v1/programs/anns/resume", "").is(403);
@@ -103,7 +113,8 @@ class AccessIT {
     JsonNode revoked = issue("leaver", "\"analyst\"");
     Node leaver = admin.as(revoked.get("token").asString());
     long soon = System.currentTimeMillis() + 4_000;
-    Node brief = admin.as(issue("visitor", "\"analyst\", \"expires\": " + soon).get("token").asString());
+    Node brief =
+        admin.as(issue("visitor", "\"analyst\", \"expires\": " + soon).get("token").asString());
     try (Subscriber kept = admin.subscribe("watched");
         Subscriber first = leaver.subscribe("watched");
         Subscriber second = brief.subscribe("watched")) {
@@ -138,7 +149,8 @@ class AccessIT {
   @Test
   void onlyTheProvidersOwnTokensSignIn() throws Exception {
     String role = "tallymark-admin";
-    var bySecret = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), provider.claims("x", role).build());
+    var bySecret =
+        new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), provider.claims("x", role).build());
     bySecret.sign(new MACSigner(provider.key.toRSAPublicKey().getEncoded()));
     for (String forged :
         List.of(
@@ -148,7 +160,10 @@ class AccessIT {
             provider.sign(provider.claims("x", role).audience("payroll")),
             provider.sign(provider.claims("x", role).issuer("https://elsewhere.example")),
             provider.sign(provider.claims("x", role).expirationTime(null)),
-            provider.sign(provider.claims("x", role).expirationTime(Date.from(Instant.now().minusSeconds(5)))),
+            provider.sign(
+                provider
+                    .claims("x", role)
+                    .expirationTime(Date.from(Instant.now().minusSeconds(5)))),
             "a.b.c")) {
       admin.as(forged).get("/v1/me").is(401);
     }
@@ -161,7 +176,9 @@ class AccessIT {
     if (allowed.equals("everyone")) {
       return 0;
     }
-    if (role.equals("nobody") || role.equals("stranger") || (role.endsWith("sign-in") && !atTally)) {
+    if (role.equals("nobody")
+        || role.equals("stranger")
+        || (role.endsWith("sign-in") && !atTally)) {
       return 401;
     }
     boolean may =
@@ -174,7 +191,8 @@ class AccessIT {
 
   private static Map<String, String> table(String role) throws IOException {
     var table = new LinkedHashMap<String, String>();
-    for (String line : Files.readAllLines(Shell.HOME.resolve("cli/src/test/resources/routes.txt"))) {
+    for (String line :
+        Files.readAllLines(Shell.HOME.resolve("cli/src/test/resources/routes.txt"))) {
       String[] words = line.split(" +", -1);
       if (words[0].equals(role) || words[0].equals("both")) {
         table.put(words[1] + " " + words[2], words[3]);
@@ -188,7 +206,8 @@ class AccessIT {
     var routes = new ArrayList<String>();
     for (String path : listed.replaceAll(".*There are: |\\.$", "").split(", ", -1)) {
       Reply refused = node.call("PATCH", path.replaceAll(":\\w+|\\*", "nothing"), "").is(405);
-      for (String method : refused.response().headers().firstValue("Allow").orElseThrow().split(", ", -1)) {
+      for (String method :
+          refused.response().headers().firstValue("Allow").orElseThrow().split(", ", -1)) {
         routes.add(method + " " + path);
       }
     }
@@ -205,8 +224,16 @@ class AccessIT {
   }
 
   private String idOf(String name) throws Exception {
-    return admin.get("/v1/tokens").is(200).json().get("tokens").valueStream()
+    return admin
+        .get("/v1/tokens")
+        .is(200)
+        .json()
+        .get("tokens")
+        .valueStream()
         .filter(token -> token.get("name").asString().equals(name))
-        .findFirst().orElseThrow().get("id").asString();
+        .findFirst()
+        .orElseThrow()
+        .get("id")
+        .asString();
   }
 }

@@ -9,7 +9,12 @@ public sealed interface Change {
    * Refused if the name holds another program, the catalog is full, or facts since then may have
    * expired. Without {@code exactSince}, any since is the same.
    */
-  record AddProgram(String name, String source, long since, boolean exactSince) implements Change {}
+  record AddProgram(String name, String source, long since, boolean exactSince, String author)
+      implements Change {
+    public AddProgram(String name, String source, long since, boolean exactSince) {
+      this(name, source, since, exactSince, Bearer.ADMIN);
+    }
+  }
 
   /** {@code id} is its origin, so that a resumption meanwhile does not save it. */
   record RemoveProgram(long id) implements Change {}

@@ -11,18 +11,26 @@ import dev.tallymark.seal.Out;
  * @param origin its first id. Its answers are kept under this, so they outlast a resumption, which
  *     to depots and twins is one program removed and another added.
  * @param quotas how many times the fleet's quotas of work and output it may use
+ * @param author the name of the {@link Bearer} who added it
  */
-public record Deployment(long id, String name, String source, long since, long origin, int quotas) {
+public record Deployment(
+    long id, String name, String source, long since, long origin, int quotas, String author) {
   public Deployment(long id, String name, String source, long since) {
-    this(id, name, source, since, id, 1);
+    this(id, name, source, since, id, 1, Bearer.ADMIN);
   }
 
   public void write(Out out) {
-    out.natural(id).text(name).text(source).signed(since).natural(origin).natural(quotas);
+    out.natural(id)
+        .text(name)
+        .text(source)
+        .signed(since)
+        .natural(origin)
+        .natural(quotas)
+        .text(author);
   }
 
   public static Deployment read(In in) {
     return new Deployment(
-        in.natural(), in.text(), in.text(), in.signed(), in.natural(), in.index());
+        in.natural(), in.text(), in.text(), in.signed(), in.natural(), in.index(), in.text());
   }
 }

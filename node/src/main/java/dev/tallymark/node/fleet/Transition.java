@@ -47,7 +47,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (used + add.source().length() > MAX_SOURCE_CHARS) {
       return unchanged(fleet, false);
     }
-    var program = new Deployment(fleet.version() + 1, add.name(), add.source(), add.since());
+    long id = fleet.version() + 1;
+    var program = new Deployment(id, add.name(), add.source(), add.since(), id, 1, add.author());
     return withPrograms(fleet, with(fleet.programs(), add.name(), program));
   }
 
@@ -71,7 +72,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
                 held.source(),
                 held.since(),
                 held.origin(),
-                resume.quotas());
+                resume.quotas(),
+                held.author());
         return withPrograms(fleet, with(fleet.programs(), held.name(), program));
       }
     }

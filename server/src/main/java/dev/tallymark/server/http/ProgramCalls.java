@@ -89,7 +89,9 @@ final class ProgramCalls {
         exchange,
         MAX_SOURCE_BYTES,
         bytes -> {
-          var change = new Change.AddProgram(name, decode(bytes), since, given.isPresent());
+          var change =
+              new Change.AddProgram(
+                  name, decode(bytes), since, given.isPresent(), exchange.bearer().name());
           examine(exchange, name, change.source(), analysis -> add(exchange, change, analysis));
         });
   }
@@ -161,6 +163,7 @@ final class ProgramCalls {
     findWithUsage(
         session,
         (program, usage) -> {
+          requireAuthor(exchange, program);
           var change = new Change.ResumeProgram(program.id(), quotas.orElse(program.quotas()));
           ObjectNode body = summary(session, program);
           if (usage.stops().isEmpty()
@@ -205,17 +208,28 @@ final class ProgramCalls {
     Session<Tally> session = serving(exchange, supervisor);
     find(
         session,
-        program ->
-            session.<Catalog.Outcome>await(
-                (machines, done) ->
-                    machines.catalog().propose(new Change.RemoveProgram(program.origin()), done),
-                outcome -> {
-                  if (outcome == Catalog.Outcome.UNKNOWN) {
-                    throw Problem.noQuorum();
-                  }
-                  exchange.response().setStatusCode(204);
-                  exchange.end();
-                }));
+        program -> {
+          requireAuthor(exchange, program);
+          session.<Catalog.Outcome>await(
+              (machines, done) ->
+                  machines.catalog().propose(new Change.RemoveProgram(program.origin()), done),
+              outcome -> {
+                if (outcome == Catalog.Outcome.UNKNOWN) {
+                  throw Problem.noQuorum();
+                }
+                exchange.response().setStatusCode(204);
+                exchange.end();
+              });
+        });
+  }
+
+  private static void requireAuthor(Exchange exchange, Deployment program) {
+    if (!exchange.bearer().isAdmin() && !exchange.bearer().name().equals(program.author())) {
+      throw new Problem(
+          403,
+          "`%s` is %s's program. Ask them, or the admin."
+              .formatted(program.name(), program.author()));
+    }
   }
 
   private void examine(Exchange exchange, String name, String source, Consumer<ObjectNode> then) {
@@ -239,6 +253,7 @@ final class ProgramCalls {
 
   private static ObjectNode summary(Session<Tally> session, Deployment program) {
     ObjectNode json = Json.object().put("name", program.name()).put("since", program.since());
+    json.put("author", program.author());
     session
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));
