@@ -6,6 +6,7 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,10 +46,11 @@ final class Intake {
     var fresh = new ArrayList<byte[]>();
     var freshLate = new ArrayList<byte[]>();
     var lateLines = new ArrayList<Integer>();
+    BitSet held = log.index().held(stream, call.rows());
     for (int line = 0; line < call.rows().size(); line++) {
       byte[] row = call.rows().get(line);
       long clock = streams.clock(stream, row);
-      if (log.index().holds(stream, clock, row)) {
+      if (held.get(line)) {
         continue;
       }
       boolean first = seen.add(ByteBuffer.wrap(row));

@@ -8,6 +8,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,42 @@ class LogTest {
       }
       log = random.nextInt(600) == 0 ? new Log(disk, Scans.STREAMS) : log;
     }
+  }
+
+  /** Many facts share a moment, so pages end within one, and hashes of 16 bits collide. */
+  @Property(tries = 4)
+  void knowsExactlyItsFactsOnceTheyArePacked(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Disk disk = new World(seed).start("a", Host::disk).node();
+    var log = new Log(disk, Scans.STREAMS);
+    log.rename(1);
+    var held = new ArrayList<byte[]>();
+    var others = new ArrayList<byte[]>();
+    for (int entry = 0; entry < 100; entry++) {
+      for (int i = 0; i < 200; i++) {
+        held.add(Scans.scan("P" + held.size(), random.nextInt(10)));
+        others.add(Scans.scan("Q" + held.size(), random.nextInt(10)));
+      }
+      log.append(
+          List.of(
+              new Entry.Facts(Scans.SCAN, List.copyOf(held.subList(200 * entry, held.size())))));
+    }
+    log.append(
+        List.of(
+            new Entry.Close(List.of(log.index().advance(Scans.SCAN, Mark.NONE, 7), Mark.NONE))));
+    assertThat(log.tidy()).as("nothing is packed under a close that may be taken back").isFalse();
+    log.commit(log.length());
+    for (boolean more = true; more; ) {
+      more = log.tidy();
+      FactIndex reopened = new Log(disk, Scans.STREAMS).index();
+      assertThat(reopened.held(Scans.SCAN, held).cardinality()).isEqualTo(held.size());
+      assertThat(reopened.held(Scans.SCAN, others).cardinality()).isZero();
+      assertThat(reopened.advance(Scans.SCAN, log.marks().getFirst(), 9).count())
+          .isEqualTo(held.size());
+    }
+    byte[] index = Space.FACTS.key().toBytes();
+    assertThat(disk.scan(index, Space.after(index), 20_000, Integer.MAX_VALUE))
+        .hasSizeLessThan(5_000);
   }
 
   @Test

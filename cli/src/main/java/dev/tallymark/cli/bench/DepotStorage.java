@@ -10,6 +10,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.host.RocksPlace;
@@ -63,7 +64,10 @@ public final class DepotStorage {
       for (long from = 0; from + period <= seconds; from += period) {
         storage.play(traffic, depot, from, from + period);
       }
-      Thread.sleep(5_000); // for the compactions under way
+      // As a node does when it has been quiet for a while.
+      store.tidy();
+      Thread.sleep(5_000);
+      store.tidy();
       facts = storage.facts;
     }
     place.open().close(); // turns the write-ahead log into a table
@@ -110,7 +114,7 @@ public final class DepotStorage {
   }
 
   private void upload(int stream, List<byte[]> rows) {
-    rows.removeIf(row -> log.index().holds(stream, streams.clock(stream, row), row));
+    Invariant.check(log.index().held(stream, rows).isEmpty(), "no fact is in two uploads");
     log.append(List.of(new Entry.Facts(stream, rows)));
     facts += rows.size();
     uploads++;
@@ -121,6 +125,8 @@ public final class DepotStorage {
     List<Mark> marks =
         streams.all().stream().map(s -> log.index().advance(s, last.get(s), through)).toList();
     log.append(List.of(new Entry.Close(marks)));
+    log.commit(log.length());
+    while (log.tidy()) {}
   }
 
   private record Unsynced(Store store) implements Disk {

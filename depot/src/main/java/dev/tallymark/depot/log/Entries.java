@@ -24,7 +24,7 @@ public final class Entries {
     switch (entry) {
       case Entry.Facts(int stream, List<byte[]> rows) ->
           out.octet(FACTS).natural(stream).list(rows, (row, o) -> o.bytes(row));
-      case Entry.Close(List<Mark> marks) -> out.octet(CLOSE).list(marks, Mark::write);
+      case Entry.Close(List<Mark> marks) -> write(marks, out.octet(CLOSE));
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
       case Entry.State state ->
           out.octet(STATE)
@@ -47,7 +47,7 @@ public final class Entries {
   public static Entry read(In in) {
     return switch (in.octet()) {
       case FACTS -> new Entry.Facts(in.index(), in.list(In::bytes));
-      case CLOSE -> new Entry.Close(in.list(Mark::read));
+      case CLOSE -> new Entry.Close(marks(in));
       case JOIN -> new Entry.Join(in.text(), in.signed());
       case STATE ->
           new Entry.State(in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes());
@@ -57,6 +57,18 @@ public final class Entries {
               in.natural(), in.signed(), in.list(In::signed), in.list(In::natural), in.flag());
       default -> throw new In.Malformed("not an entry");
     };
+  }
+
+  /** Streams mostly close together, so the time is written once. */
+  private static void write(List<Mark> marks, Out out) {
+    long first = marks.isEmpty() ? 0 : marks.getFirst().through();
+    out.signed(first)
+        .list(marks, (mark, o) -> o.signed(mark.through() - first).natural(mark.count()));
+  }
+
+  private static List<Mark> marks(In in) {
+    long first = in.signed();
+    return in.list(_ -> new Mark(first + in.signed(), in.natural()));
   }
 
   /** About how many bytes the entry takes in memory, which is more than it takes elsewhere. */

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -9,11 +11,15 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
@@ -22,7 +28,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>Only the log has the rows. Here a fact is a key of its stream, its clock and 80 bits of a
  * salted hash, so new keys fall close together. Beside them is a count for each second, so that a
- * close reads few keys however much it covers.
+ * close reads few keys however much it covers. Once closed, the keys are packed into {@link Pages}.
  */
 public final class FactIndex {
   private static final int HASH_BYTES = Long.BYTES + Short.BYTES;
@@ -30,6 +36,7 @@ public final class FactIndex {
   private static final int SCAN_ITEMS = 4096;
   private static final long SECOND = 1000;
   private static final byte[] NOTHING = {};
+  private static final int STREAM_BYTES = PREFIX_BYTES - Long.BYTES;
 
   /** The second byte of a key. The order is part of the disk format. */
   private enum Kind {
@@ -37,7 +44,10 @@ public final class FactIndex {
     /** A fact that is in the companion, under the stream and the clock that it came with. */
     KEPT_LATE,
     /** How many facts have a clock that rounds up to this second. */
-    SECOND
+    SECOND,
+    PAGE,
+    /** How far a stream's facts are in pages. */
+    PACKED
   }
 
   private final Disk disk;
@@ -50,9 +60,16 @@ public final class FactIndex {
   private final long[] newest;
 
   private final OpenSeconds[] open;
+  private final Pages[] pages;
+  private final LongFunction<List<byte[]>> rowsAt;
   private LatestFacts latest;
 
-  FactIndex(Disk disk, Streams streams, LongSupplier salt) {
+  FactIndex(Disk disk, Streams streams, LongSupplier salt, LongFunction<List<byte[]>> rowsAt) {
+    this.rowsAt = rowsAt;
+    pages = new Pages[streams.count()];
+    Arrays.setAll(
+        pages,
+        s -> new Pages(disk, prefix(Kind.FACT, s), prefix(Kind.PAGE, s), prefix(Kind.PACKED, s)));
     this.disk = disk;
     this.streams = streams;
     this.salt = salt;
@@ -65,11 +82,60 @@ public final class FactIndex {
   }
 
   public boolean holds(int stream, long clock, byte[] row) {
-    if (clock > newest[stream]) {
-      return false;
+    return clock <= newest[stream] && held(stream, List.of(row)).get(0);
+  }
+
+  /** Which of the rows the log holds. It reads no page and no entry twice. */
+  public BitSet held(int stream, List<byte[]> rows) {
+    var held = new BitSet();
+    var packed = new TreeMap<byte[], List<Integer>>(Arrays::compareUnsigned);
+    for (int line = 0; line < rows.size(); line++) {
+      long clock = streams.clock(stream, rows.get(line));
+      if (clock <= newest[stream]) {
+        byte[] key = key(Kind.FACT, stream, clock, rows.get(line));
+        if (pages[stream].covers(key)) {
+          packed.computeIfAbsent(key, _ -> new ArrayList<>()).add(line);
+        } else if (latest.mayHold(stream, clock, hashIn(key)) && disk.get(key) != null) {
+          held.set(line);
+        }
+      }
     }
-    byte[] key = key(Kind.FACT, stream, clock, row);
-    return latest.mayHold(stream, clock, hashIn(key)) && disk.get(key) != null;
+    var byEntry = new TreeMap<Long, List<Integer>>();
+    pages[stream].find(
+        packed.navigableKeySet(),
+        (key, at) ->
+            byEntry
+                .computeIfAbsent(at, _ -> new ArrayList<>())
+                .addAll(requireNonNull(packed.get(key))));
+    byEntry.forEach(
+        (position, lines) -> {
+          var there = new HashSet<ByteBuffer>();
+          rowsAt.apply(position).forEach(row -> there.add(ByteBuffer.wrap(row)));
+          lines.stream()
+              .filter(line -> there.contains(ByteBuffer.wrap(rows.get(line))))
+              .forEach(held::set);
+        });
+    return held;
+  }
+
+  /** Packs a few keys of facts under committed closes, and says whether there may be more. */
+  boolean pack(List<Mark> marks) {
+    for (int stream = 0; stream < pages.length; stream++) {
+      Mark mark = marks.get(stream);
+      if (pages[stream].pack(
+          Space.after(prefix(Kind.FACT, stream, mark.through(), 0).array()), mark.count())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The facts are now to be found at this position. They are not packed yet. */
+  void move(Entry.Facts facts, long position, Batch batch) {
+    for (byte[] row : facts.rows()) {
+      long clock = streams.clock(facts.stream(), row);
+      batch.put(key(Kind.FACT, facts.stream(), clock, row), new Out().natural(position).toBytes());
+    }
   }
 
   public boolean keptLate(int stream, long clock, byte[] row) {
@@ -93,14 +159,14 @@ public final class FactIndex {
     return new Mark(through, last.count() + more);
   }
 
-  void add(List<Entry> entries, Batch batch) {
-    change(entries, 1, batch);
-    for (Entry entry : entries) {
-      if (entry instanceof Entry.Carried(Entry.Facts(int stream, List<byte[]> rows))) {
+  void add(long position, List<Entry> entries, Batch batch) {
+    change(position, entries, 1, batch);
+    for (int i = 0; i < entries.size(); i++) {
+      if (entries.get(i) instanceof Entry.Carried(Entry.Facts(int stream, List<byte[]> rows))) {
         // A copy that began after their first entry has counted them, but does not know them.
         List<byte[]> unknown =
             rows.stream().filter(row -> !holds(stream, streams.clock(stream, row), row)).toList();
-        change(List.of(new Entry.Facts(stream, unknown)), 1, batch);
+        change(position + i, List.of(new Entry.Facts(stream, unknown)), 1, batch);
         totals[stream] -= unknown.size();
       }
     }
@@ -112,7 +178,7 @@ public final class FactIndex {
   }
 
   void remove(Entry entry, Batch batch) {
-    change(List.of(entry), -1, batch);
+    change(0, List.of(entry), -1, batch);
   }
 
   /** Drops what it knows of the facts up to a time for each stream. They are closed. */
@@ -121,6 +187,7 @@ public final class FactIndex {
       long time = through.get(stream);
       if (totals[stream] > 0 && time != Time.NEVER) {
         forget(Kind.FACT, stream, time, batch);
+        forget(Kind.PAGE, stream, time, batch);
         forget(Kind.SECOND, stream, Math.floorDiv(time, SECOND), batch);
       }
       if (!Streams.isCompanion(stream) && totals[Streams.companionOf(stream)] > 0) {
@@ -133,6 +200,7 @@ public final class FactIndex {
   void restart(List<Long> facts, Batch batch) {
     batch.deletePrefix(Space.FACTS.key().toBytes());
     Arrays.setAll(totals, facts::get);
+    Arrays.stream(pages).forEach(Pages::clear);
     Arrays.fill(newest, Time.NEVER);
     Arrays.setAll(open, _ -> new OpenSeconds(Long.MIN_VALUE));
     latest = new LatestFacts(newest);
@@ -159,10 +227,11 @@ public final class FactIndex {
     latest = new LatestFacts(newest);
   }
 
-  private void change(List<Entry> entries, int sign, Batch batch) {
+  private void change(long position, List<Entry> entries, int sign, Batch batch) {
     var seconds = new TreeMap<Integer, Map<Long, Long>>();
-    for (Entry entry : entries) {
-      if (entry instanceof Entry.Facts(int stream, List<byte[]> rows)) {
+    for (int i = 0; i < entries.size(); i++) {
+      if (entries.get(i) instanceof Entry.Facts(int stream, List<byte[]> rows)) {
+        byte[] place = new Out().natural(position + i).toBytes();
         totals[stream] += (long) sign * rows.size();
         Map<Long, Long> changes = seconds.computeIfAbsent(stream, _ -> new LinkedHashMap<>());
         for (byte[] row : rows) {
@@ -170,12 +239,16 @@ public final class FactIndex {
           newest[stream] = Math.max(newest[stream], clock);
           changes.merge(Math.ceilDiv(clock, SECOND), (long) sign, Long::sum);
           byte[] key = key(Kind.FACT, stream, clock, row);
-          edit(batch, sign, key);
+          edit(batch, sign, key, place);
           latest.add(hashIn(key));
           if (Streams.isCompanion(stream)) {
             byte[] late = streams.unstamped(stream, row);
             int origin = stream - 1;
-            edit(batch, sign, key(Kind.KEPT_LATE, origin, streams.clock(origin, late), late));
+            edit(
+                batch,
+                sign,
+                key(Kind.KEPT_LATE, origin, streams.clock(origin, late), late),
+                NOTHING);
           }
         }
       }
@@ -196,9 +269,9 @@ public final class FactIndex {
     batch.put(key, new Out().natural(count).toBytes());
   }
 
-  private static void edit(Batch batch, int sign, byte[] key) {
+  private static void edit(Batch batch, int sign, byte[] key, byte[] value) {
     if (sign > 0) {
-      batch.put(key, NOTHING);
+      batch.put(key, value);
     } else {
       batch.delete(key);
     }
@@ -247,6 +320,10 @@ public final class FactIndex {
 
   private static long hashIn(byte[] key) {
     return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
+  }
+
+  private static byte[] prefix(Kind kind, int stream) {
+    return Arrays.copyOf(prefix(kind, stream, 0, 0).array(), STREAM_BYTES);
   }
 
   private static ByteBuffer prefix(Kind kind, int stream, long time, int more) {

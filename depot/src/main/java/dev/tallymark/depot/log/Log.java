@@ -53,7 +53,7 @@ public final class Log {
 
   public Log(Disk disk, Streams streams) {
     this.disk = disk;
-    index = new FactIndex(disk, streams, this::name);
+    index = new FactIndex(disk, streams, this::name, this::rowsAt);
     this.streams = streams;
     states = new States(disk);
     byte[] head = disk.get(HEAD);
@@ -187,8 +187,13 @@ public final class Log {
     Invariant.check(position <= length, "a member holds what is committed");
     committed = Math.max(committed, position);
     while (!expiries.isEmpty() && expiries.first() < committed) {
-      expire((Entry.Expire) read(expiries.removeFirst()));
+      expire(expiries.removeFirst());
     }
+  }
+
+  /** Makes the index a little smaller, and says whether it could go on. */
+  public boolean tidy() {
+    return index.pack(marks(committed));
   }
 
   /** Gives up all that it has, which has expired or was never committed, to go on from a base. */
@@ -205,7 +210,8 @@ public final class Log {
     rebase(from, batch);
   }
 
-  private void expire(Entry.Expire expiry) {
+  private void expire(long position) {
+    var expiry = (Entry.Expire) read(position);
     if (expiry.start() <= start()) {
       write(new Batch()); // this copy began after it
       return;
@@ -214,6 +220,11 @@ public final class Log {
     var batch = new Batch().deleteRange(key(start()), key(expiry.start()));
     states.dropBefore(expiry.start(), batch);
     index.forget(expiry.forgotten(), batch);
+    for (long at = position - 1;
+        at >= expiry.start() && read(at) instanceof Entry.Carried(var facts);
+        at--) {
+      index.move(facts, at, batch);
+    }
     joins.headMap(expiry.start()).clear();
     rebase(next, batch);
   }
@@ -275,7 +286,7 @@ public final class Log {
       batch.put(key(length), stored.encode(length, encoded));
       recent.put(length++, stored);
     }
-    index.add(entries, batch);
+    index.add(length - entries.size(), entries, batch);
     write(batch);
   }
 
@@ -321,6 +332,14 @@ public final class Log {
             && second instanceof Entry.Facts late
             && Streams.isCompanion(late.stream())
             && late.stream() == Streams.companionOf(onTime.stream()));
+  }
+
+  private List<byte[]> rowsAt(long position) {
+    return switch (position < start() ? null : read(position)) {
+      case Entry.Facts facts -> facts.rows();
+      case Entry.Carried carried -> carried.facts().rows();
+      case null, default -> List.of();
+    };
   }
 
   private boolean holdsAt(long position, Entry entry) {

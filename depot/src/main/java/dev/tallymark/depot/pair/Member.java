@@ -2,6 +2,7 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
@@ -34,6 +35,7 @@ public final class Member {
   private final Silence outOfStep;
   private final Orientation orientation;
   private final Failover failover;
+  private final Alarm tidying;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
@@ -47,6 +49,7 @@ public final class Member {
     peers = new Peers(site, host);
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
+    tidying = new Alarm(host.clock(), this::tidy);
     failover = new Failover(self, peers, outOfStep, steps);
   }
 
@@ -267,6 +270,7 @@ public final class Member {
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
       enter(null);
     }
+    tidy();
     orientation.tick();
     open();
     failover.tick();
@@ -278,6 +282,12 @@ public final class Member {
     long wall = self.host.clock().wallMillis();
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
     self.host.clock().after(delay, () -> tick(delay));
+  }
+
+  private void tidy() {
+    if (self.log.tidy()) {
+      tidying.within(1);
+    }
   }
 
   private void beat(Peers.Peer to) {

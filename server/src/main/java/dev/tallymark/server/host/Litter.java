@@ -4,6 +4,7 @@ import dev.tallymark.node.Space;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
@@ -16,25 +17,46 @@ import org.rocksdb.Slice;
  * quiet depot would hold on to its expired facts for days.
  */
 final class Litter {
-  private static final int MAX_RANGES = 256;
+  /** Ranges whose keys share this many first bytes are of one kind, and are taken together. */
+  private static final int KIND_BYTES = 4;
+
   private static final long MIN_BYTES = 64 << 10;
 
-  private final ConcurrentSkipListMap<byte[], byte[]> ranges =
+  /** Less than this part of the store is not worth rewriting a file for. */
+  private static final int LEAST_PART = 64;
+
+  private record Deleted(byte[] from, byte[] to) {
+    Deleted and(Deleted other) {
+      return new Deleted(
+          Arrays.compareUnsigned(from, other.from) < 0 ? from : other.from,
+          Arrays.compareUnsigned(to, other.to) > 0 ? to : other.to);
+    }
+  }
+
+  private final ConcurrentSkipListMap<byte[], Deleted> ranges =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private volatile boolean grown;
 
   void add(byte[] from, byte[] to) {
-    boolean ofFacts = from[0] == Space.LOG.ordinal() || from[0] == Space.FACTS.ordinal();
-    if (ofFacts && ranges.size() < MAX_RANGES) {
-      ranges.put(from, to);
+    if (from.length > 0 && (from[0] == Space.LOG.ordinal() || from[0] == Space.FACTS.ordinal())) {
+      ranges.merge(Arrays.copyOf(from, KIND_BYTES), new Deleted(from, to), Deleted::and);
+      grown = true;
     }
   }
 
   /** May run beside the writes. */
-  void clear(RocksDB db) throws RocksDBException {
-    for (var range = ranges.pollFirstEntry(); range != null; range = ranges.pollFirstEntry()) {
-      if (bytesIn(db, range.getKey(), range.getValue()) >= MIN_BYTES) {
+  void clear(RocksDB db, LongSupplier storeBytes) throws RocksDBException {
+    if (!grown) {
+      return;
+    }
+    grown = false;
+    long worthwhile = Math.max(MIN_BYTES, storeBytes.getAsLong() / LEAST_PART);
+    for (var kind : ranges.entrySet()) {
+      Deleted range = kind.getValue();
+      if (bytesIn(db, range.from, range.to) >= worthwhile) {
+        ranges.remove(kind.getKey(), range);
         try (var options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
-          db.compactRange(db.getDefaultColumnFamily(), range.getKey(), range.getValue(), options);
+          db.compactRange(db.getDefaultColumnFamily(), range.from, range.to, options);
         }
       }
     }

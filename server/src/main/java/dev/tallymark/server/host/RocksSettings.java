@@ -24,6 +24,11 @@ public record RocksSettings(
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  /** A depot's data stays for long, and most of it may never reach the last level. */
+  private CompressionType compression() {
+    return equals(DEPOT) ? CompressionType.ZSTD_COMPRESSION : CompressionType.LZ4_COMPRESSION;
+  }
+
   Options options() {
     // The options keep their own references to the cache and the filter.
     try (Cache cache = new LRUCache(cacheBytes, 0);
@@ -44,7 +49,7 @@ public record RocksSettings(
           .setWriteBufferSize(memtableBytes)
           .setMaxWriteBufferNumber(4)
           .setArenaBlockSize(memtableBytes / 8)
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setCompressionType(compression())
           .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setMaxBackgroundJobs(backgroundJobs)
           .setMaxOpenFiles(512)

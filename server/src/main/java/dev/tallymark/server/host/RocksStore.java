@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -28,6 +29,8 @@ final class RocksStore implements Store {
   /** Above every {@code Space}. It is in the store so that it is under a checksum. */
   static final byte[] FORMAT = {-1, -1};
 
+  private static final long BUSY_BYTES = 256 << 10;
+
   private final Options options;
   private final RocksDB db;
   private final RocksSettings settings;
@@ -36,6 +39,8 @@ final class RocksStore implements Store {
   private final MappedScratch scratch;
   private final Pace pace = new Pace();
   private final Litter litter = new Litter();
+  private final AtomicLong written = new AtomicLong();
+  private long writtenWhenTidied;
 
   private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
@@ -124,6 +129,7 @@ final class RocksStore implements Store {
         resizeMemtable();
       }
       db.write(unsynced, edits);
+      written.addAndGet(edits.getDataSize());
       for (Batch.Edit edit : batch.edits()) {
         if (edit instanceof Batch.DeleteRange(var from, var to)
             && Arrays.compareUnsigned(from, to) < 0) {
@@ -171,8 +177,14 @@ final class RocksStore implements Store {
 
   @Override
   public void tidy() {
+    // Under many writes RocksDB compacts by itself, and would only be made to do it twice.
+    long before = writtenWhenTidied;
+    writtenWhenTidied = written.get();
+    if (writtenWhenTidied - before > BUSY_BYTES) {
+      return;
+    }
     try {
-      litter.clear(db);
+      litter.clear(db, this::bytes);
     } catch (RocksDBException e) {
       throw failure(e);
     }
