@@ -48,7 +48,7 @@ After a storm it was 0.5 s, and after two faults at once 5.1 s.
 
 - **Resuming repeats more than "answers since the last `progress`" suggests.** With seed 1, 82 answers of `reached` came again at another node although they had
   arrived before the last `progress`. They follow from facts later than it. Nodes order their answers differently, so only the time can be carried over. To avoid it,
-  streamed answers would have to wait for closes, or the cursor would have to list them. The documentation now says "that the last `progress` did not cover".
+  streamed answers would have to wait for closes, or the cursor would have to list them. It now does list them: see `a-cursor-names-what-ran-ahead.md`.
 - **Recovery is paid for in bytes.** Depots sent 1.5 to 1.8 kB for each fact in seeds 3 and 4, with some 60 backfills and 30 faults at tally nodes in each. Which of the two costs more was not measured.
 - **An audit does not show a replica's disk**, because any node passes it to the owner. Emptying the other disk is what tests it.
 - Two process tests first failed on their own guard against empty comparisons: four depots include no idle one, so one machine gives no `cut_off` either. They now use six.

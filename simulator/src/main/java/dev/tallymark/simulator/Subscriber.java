@@ -157,7 +157,9 @@ final class Subscriber {
           progress = Math.max(progress, through);
         }
       }
-      cursor = Optional.of(event.cursor());
+      if (!event.cursor().isEmpty()) {
+        cursor = Optional.of(event.cursor());
+      }
     }
   }
 }

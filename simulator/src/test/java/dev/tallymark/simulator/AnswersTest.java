@@ -129,6 +129,59 @@ class AnswersTest {
   }
 
   @Test
+  void whatCameBeforeTheLastProgressDoesNotComeAgainThoughItFollowsFromLaterFacts() {
+    var fleet = new ScriptedFleet(2, 3, 1);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.scan("ahead", "d000", 100, "arrive");
+    fleet.close(5, "d000", "d001");
+    fleet.settle();
+    List<Tally.Event> first = fleet.events("t0", seen, Optional.empty());
+    assertThat(rowsOf(first)).containsExactly(List.of("ahead"));
+
+    fleet.scan("not so far ahead", "d001", 50, "arrive");
+    fleet.close(6, "d000", "d001");
+    fleet.settle();
+    List<Tally.Event> second = fleet.events("t1", seen, Optional.of(first.getLast().cursor()));
+    assertThat(rowsOf(second)).containsExactly(List.of("not so far ahead"));
+    List<Tally.Event> third = fleet.events("t1", seen, Optional.of(second.getLast().cursor()));
+    assertThat(rowsOf(fleet.events("t2", seen, Optional.of(third.getLast().cursor())))).isEmpty();
+  }
+
+  @Test
+  void norAfterResumingAtTheSameNodeOnTheWay() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.scan("ahead", "d000", 100, "arrive");
+    fleet.settle();
+    String ofAnswer = fleet.events("t0", seen, Optional.empty()).getLast().cursor();
+    fleet.close(5, "d000");
+    fleet.settle();
+    List<Tally.Event> again = fleet.events("t0", seen, Optional.of(ofAnswer));
+    assertThat(again).singleElement().isInstanceOf(Tally.Progress.class);
+    assertThat(rowsOf(fleet.events("t1", seen, Optional.of(again.getLast().cursor())))).isEmpty();
+  }
+
+  @Test
+  void aCursorStaysShortAndLosesNothingWhenManyAnswersAreAhead() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    String many = ".decl n(x: number)\n.output n\nn(x) :- scan{at: t}, x = range(0, 512).\n";
+    Deployment program = fleet.deploy("many", many + "n(t) :- scan{at: t, status: \"odd\"}.");
+    fleet.scan("p", "d000", 1_000, "arrive");
+    fleet.close(5, "d000");
+    fleet.settle();
+    String full = fleet.events("t0", program, Optional.empty()).getLast().cursor();
+    assertThat(full).hasSizeLessThan(6_000);
+    assertThat(rowsOf(fleet.events("t1", program, Optional.of(full)))).isEmpty();
+
+    fleet.scan("p", "d000", 2_000, "odd");
+    fleet.settle();
+    assertThat(rowsOf(fleet.events("t1", program, Optional.of(full))))
+        .containsExactly(List.of(2_000L));
+    assertThat(fleet.events("t0", program, Optional.empty()).getLast().cursor())
+        .hasSizeLessThan(100);
+  }
+
+  @Test
   void evidenceNamesANewDepotAtANodeThatIsCutOffFromTheCatalog() {
     var fleet = new ScriptedFleet(1, 3, 1);
     Deployment missing = fleet.deploy("missing", example("missing"));

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 public interface Tally {
   /** What a subscriber is told. {@code cursor} resumes after it, at any tally node. */
   sealed interface Event {
+    /** Empty if the last one that was not is to be used. */
     String cursor();
   }
 

@@ -14,6 +14,11 @@ final class Subscriber implements Tally.Subscription {
   /** Progress that holds for a subscriber that has the first {@code length} answers. */
   private record Goal(long length, long through) {}
 
+  /** A cursor that names answers is long, so only progress and one answer in so many have one. */
+  private static final int ANSWERS_A_LONG_CURSOR = 1024;
+
+  private static final long MAX_READ_AGAIN = 8L * Ahead.MAX;
+
   private final AnswerLog log;
   private final Alarm wake;
   private final Runnable sleeper;
@@ -21,6 +26,17 @@ final class Subscriber implements Tally.Subscription {
   /** It had every answer stamped up to this time before it came. */
   private final long had;
 
+  private final Ahead ahead;
+
+  /** What it had beyond its last progress, when it was told of that. */
+  private List<Long> named;
+
+  private long namedThrough;
+
+  /** It came with this many of the log's answers. */
+  private final long sent;
+
+  private long positionWhenTold;
   private long position;
   private long through;
   private long told = Time.NEVER;
@@ -35,11 +51,15 @@ final class Subscriber implements Tally.Subscription {
     Optional<Bookmark> bookmark = resumed.filter(mark -> mark.program() == log.program());
     had = bookmark.map(Bookmark::through).orElse(Time.NEVER);
     through = had;
-    position =
-        bookmark
-            .filter(mark -> mark.log() == log.name() && mark.position() <= log.length())
-            .map(Bookmark::position)
-            .orElse(0L);
+    named = bookmark.map(Bookmark::ahead).orElse(List.of());
+    namedThrough = bookmark.map(Bookmark::latest).orElse(Time.NEVER);
+    ahead = new Ahead(named, namedThrough);
+    Optional<Bookmark> here =
+        bookmark.filter(mark -> mark.log() == log.name() && mark.position() <= log.length());
+    sent = here.map(Bookmark::position).orElse(0L);
+    // What it had since its last progress is read again, unsent, for the next progress to name.
+    position = sent - Math.min(here.map(Bookmark::fresh).orElse(0L), MAX_READ_AGAIN);
+    positionWhenTold = position;
   }
 
   @Override
@@ -53,7 +73,9 @@ final class Subscriber implements Tally.Subscription {
     if (position < next.length) {
       for (AnswerLog.Stored stored : log.read(position, next.length, max)) {
         position++;
-        if (had == Time.NEVER || stored.tuple().stamp() > had) {
+        if ((had == Time.NEVER || stored.tuple().stamp() > had)
+            && ahead.add(stored, next.through)
+            && position > sent) {
           events.add(answerOf(stored));
         }
       }
@@ -62,6 +84,9 @@ final class Subscriber implements Tally.Subscription {
     if (goal == null && next.through > told && next.through >= through) {
       told = next.through;
       through = told;
+      positionWhenTold = position;
+      named = ahead.beyond(through);
+      namedThrough = ahead.latest();
       events.add(new Tally.Progress(through, cursor()));
     }
     if (goal == null && !suspended.equals(log.suspended())) {
@@ -94,10 +119,19 @@ final class Subscriber implements Tally.Subscription {
         need.parts().isEmpty()
             ? Optional.empty()
             : Optional.of(new SealId(log.program(), need).encode());
-    return new Tally.Answer(stored.relation(), stored.tuple().values(), need, seal, cursor());
+    String cursor = named.isEmpty() || position % ANSWERS_A_LONG_CURSOR == 0 ? cursor() : "";
+    return new Tally.Answer(stored.relation(), stored.tuple().values(), need, seal, cursor);
   }
 
   private String cursor() {
-    return new Bookmark(log.program(), log.name(), position, through).encode();
+    return new Bookmark(
+            log.program(),
+            log.name(),
+            position,
+            position - positionWhenTold,
+            through,
+            named,
+            namedThrough)
+        .encode();
   }
 }
