@@ -25,6 +25,7 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Flows and tally nodes
 - [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
 - [Answers and their evidence are kept at every tally node](answers-and-evidence-at-every-node.md): why a subscriber can resume anywhere.
+- [A cursor names the answers that ran ahead](a-cursor-names-what-ran-ahead.md): resuming without repeats from before the last `progress`.
 - [A slow lane is a place in the log](slow-lanes-are-places-in-the-log.md): slowing one program without slowing the others.
 - [A twin must not stop its node, nor its twin](a-twin-must-not-stop-its-node.md): threads and checkpoints, and a wrong guess about the tail.
 - [Compressing what leaves a depot](compressing-what-leaves-a-depot.md): 3.4 times fewer bytes, and a check that nearly went blind.
@@ -41,6 +42,7 @@ figures were measured and which options were only reasoned about. An entry descr
 
 ## The catalog and the server
 - [A voter rejoins at every start](a-voter-rejoins-at-every-start.md): Raft on disks that may forget.
+- [A program's id can be used twice](an-id-can-be-used-twice.md): when the catalog loses a change, check what an id means.
 - [News is pushed, and proposals have a basis](news-is-pushed-and-proposals-have-a-basis.md): reaching 1,200 nodes, and refusing a stale change.
 - [The real host: one thread, and one way in](one-thread-and-one-way-in.md): real sockets and disks, with no second path of recovery.
 - [Connections between nodes](connections-between-nodes.md): bounded queues, and noticing a dead peer cheaply.

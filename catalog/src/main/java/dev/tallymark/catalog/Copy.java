@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -15,6 +16,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's newest committed fleet. On disk it is the items that differ from the genesis. Nothing
@@ -22,6 +25,7 @@ import java.util.function.Consumer;
  * after it.
  */
 final class Copy {
+  private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
   private static final byte[] VERSION = Space.CATALOG.key().octet(0).toBytes();
   private static final byte[] ITEMS = Space.CATALOG.key().octet(1).toBytes();
 
@@ -31,6 +35,7 @@ final class Copy {
   private final Deque<Delta> recent = new ArrayDeque<>();
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
   private Fleet fleet;
+  private long refused;
 
   Copy(Disk disk, Fleet genesis, int deltasKept) {
     this.disk = disk;
@@ -99,6 +104,9 @@ final class Copy {
   }
 
   private void advance(Delta delta, Fleet next) {
+    if (givesAnOldIdANewMeaning(next)) {
+      return;
+    }
     save(delta);
     if (delta.isWhole()) {
       recent.clear();
@@ -111,6 +119,25 @@ final class Copy {
     }
     fleet = next;
     List.copyOf(watchers).forEach(watcher -> watcher.accept(next));
+  }
+
+  /**
+   * Only a catalog that has lost changes can. What this node keeps or has dropped under that id is
+   * another program's, so it stays as it is until the newcomer has been removed.
+   */
+  private boolean givesAnOldIdANewMeaning(Fleet next) {
+    for (Deployment program : next.programs().values()) {
+      if (program.id() <= version() && !program.equals(fleet.programs().get(program.name()))) {
+        if (refused != next.version()) {
+          refused = next.version();
+          LOG.error(
+              "the catalog has lost changes, and this node takes no news of it: remove the program {} and add it again",
+              program.name());
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   private void save(Delta delta) {

@@ -22,6 +22,8 @@ final class Ledger {
   /** Any subject may have been undone as late as this. */
   private long forgottenThrough;
 
+  private long reign;
+
   Ledger(Fleet genesis) {
     fleet = genesis;
   }
@@ -40,6 +42,13 @@ final class Ledger {
       }
     }
     return outcome;
+  }
+
+  /**
+   * Each leader's first entry. One leader's log never forks, so no id is given twice in a reign.
+   */
+  void begin(long newReign) {
+    reign = newReign;
   }
 
   /** Goes on from a committed fleet that the log should have had. Mostly it does have it. */
@@ -69,7 +78,7 @@ final class Ledger {
 
   private Outcome change(Change change) {
     Fleet before = fleet;
-    Transition transition = Transition.of(before, change);
+    Transition transition = Transition.of(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
       switch (change) {
@@ -97,6 +106,7 @@ final class Ledger {
     var out = new Out();
     Delta.whole(genesis, fleet).write(out);
     return out.natural(forgottenThrough)
+        .fixed(reign)
         .list(
             outcomes.entrySet(),
             (entry, o) -> o.fixed(entry.getKey()).octet(entry.getValue().ordinal()))
@@ -108,6 +118,7 @@ final class Ledger {
     var in = new In(saved);
     var ledger = new Ledger(Delta.read(in).over(genesis));
     ledger.forgottenThrough = in.natural();
+    ledger.reign = in.fixed();
     for (int left = in.index(); left > 0; left--) {
       ledger.outcomes.put(in.fixed(), Forms.readOutcome(in));
     }

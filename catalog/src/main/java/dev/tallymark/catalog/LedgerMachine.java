@@ -3,21 +3,25 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** The ledger as MicroRaft drives it. Operations and the snapshot's one chunk are bytes. */
 final class LedgerMachine implements StateMachine {
   private static final int NOTHING = 0;
   private static final int PROPOSAL = 1;
-  private static final int SALVAGE = 2;
+  private static final int NEW_LEADER = 2;
 
   private final Copy copy;
+  private final RandomGenerator random;
   private final Consumer<Fleet> committed;
   private Ledger ledger;
 
-  LedgerMachine(Copy copy, Consumer<Fleet> committed) {
+  LedgerMachine(Copy copy, RandomGenerator random, Consumer<Fleet> committed) {
+    this.random = random;
     this.copy = copy;
     this.committed = committed;
     ledger = new Ledger(copy.genesis());
@@ -37,7 +41,12 @@ final class LedgerMachine implements StateMachine {
     var outcome = Catalog.Outcome.ALREADY_SO;
     switch (in.octet()) {
       case PROPOSAL -> outcome = ledger.apply(Proposal.read(in));
-      case SALVAGE -> ledger.salvage(Delta.read(in).over(copy.genesis()));
+      case NEW_LEADER -> {
+        ledger.begin(in.fixed());
+        if (in.hasMore()) {
+          ledger.salvage(Delta.read(in).over(copy.genesis()));
+        }
+      }
       default -> {}
     }
     committed.accept(ledger.fleet());
@@ -47,9 +56,11 @@ final class LedgerMachine implements StateMachine {
   /** A new leader cannot tell yet whether its log reaches its copy, so it offers the copy. */
   @Override
   public Object getNewTermOperation() {
-    return copy.version() > ledger.fleet().version()
-        ? Forms.bytes(copy.whole(), (whole, out) -> whole.write(out.octet(SALVAGE)))
-        : nothing();
+    Out out = new Out().octet(NEW_LEADER).fixed(random.nextLong());
+    if (copy.version() > ledger.fleet().version()) {
+      copy.whole().write(out);
+    }
+    return out.toBytes();
   }
 
   @Override

@@ -28,7 +28,7 @@ final class Rejoin {
   private final Consumer<Image> done;
 
   private final SortedSet<String> unheard = new TreeSet<>();
-  private boolean anotherIsRunning;
+  private boolean anotherHasStarted;
   private boolean running;
 
   Rejoin(
@@ -73,7 +73,7 @@ final class Rejoin {
     if (!unheard.contains(from)) {
       return;
     }
-    anotherIsRunning |= in.flag();
+    anotherHasStarted |= !in.flag();
     Image joined = store.load().join(Image.read(in));
     copy.learn(Delta.read(in));
     turns.take(() -> store.replace(joined));
@@ -90,10 +90,12 @@ final class Rejoin {
           running = true;
           done.accept(image.last().index() == 0 ? startedAnew(image) : image);
         };
-    if (anotherIsRunning) {
-      finish.run();
+    // Two old disks are a majority, and a third voter that stayed up may have been cut off.
+    boolean alone = Catalogs.voters(copy.genesis()).size() == 1;
+    if (alone || anotherHasStarted) {
+      survey.run(image.last().index() == 0 || alone, finish);
     } else {
-      survey.run(image.last().index() == 0 || Catalogs.voters(copy.genesis()).size() == 1, finish);
+      finish.run();
     }
   }
 

@@ -5,11 +5,12 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * When no voter has stayed up, all their disks may be old or empty. Before they go on, they look
+ * When most voters have started anew, their disks may be old or empty. Before they go on, they look
  * for a newer copy at the other nodes.
  */
 final class Survey {
@@ -51,19 +52,37 @@ final class Survey {
       if (waited < PATIENCE_MILLIS && waited + PULL_MILLIS >= PATIENCE_MILLIS) {
         LOG.warn("{} cannot fetch version {} of the catalog from {}", host.name(), newest, ahead);
       }
-      host.network()
-          .send(
-              ahead.get(host.random().nextInt(ahead.size())),
-              Topic.CATALOG,
-              new Message.Pull(copy.version()).encode());
+      pull(ahead.get(host.random().nextInt(ahead.size())));
       host.clock().after(PULL_MILLIS, () -> check(blind, waited + PULL_MILLIS, done));
     } else if (blind && !halfOfTheSitesHeard()) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, 0, done));
+    } else if (!talliesAgree()) {
+      List<String> ahead =
+          otherTallies().filter(node -> herald.versionAt(node) > copy.version()).toList();
+      ahead.forEach(this::pull);
+      long wait = ahead.isEmpty() ? CHECK_MILLIS : PULL_MILLIS;
+      host.clock().after(wait, () -> check(blind, waited + wait, done));
     } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
       done.run();
     }
+  }
+
+  /**
+   * Tally nodes take each other's tuples by a program's id alone, so none may be left with a
+   * version that the voters will use again. A depot can be: a twin tells it what each id means.
+   */
+  private boolean talliesAgree() {
+    return otherTallies().allMatch(node -> herald.versionAt(node) == copy.version());
+  }
+
+  private Stream<String> otherTallies() {
+    return copy.genesis().tallies().stream().filter(node -> !node.equals(host.name()));
+  }
+
+  private void pull(String node) {
+    host.network().send(node, Topic.CATALOG, new Message.Pull(copy.version()).encode());
   }
 
   private boolean halfOfTheSitesHeard() {

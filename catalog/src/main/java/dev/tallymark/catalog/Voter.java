@@ -152,7 +152,8 @@ final class Voter implements Transport {
             .setTransport(this)
             .setStore(store)
             .setStateMachine(
-                new LedgerMachine(copy, fleet -> turns.whenDurable(() -> copy.learn(fleet))))
+                new LedgerMachine(
+                    copy, host.random(), fleet -> turns.whenDurable(() -> copy.learn(fleet))))
             .build();
     raft = node;
     turns.take(node::start);

@@ -3,11 +3,13 @@ package dev.tallymark.catalog;
 import static dev.tallymark.catalog.Cluster.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +53,33 @@ class SurveyTest {
     cluster.commit(add("b"));
     assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b");
     assertThat(cluster.newest().version()).isGreaterThan(Ledger.LEAP);
+  }
+
+  @Test
+  void twoOldDisksWaitForATallyNodeThatDoesNotVote() {
+    var cluster = new Cluster(3, 4, 1);
+    cluster.commit(add("a"));
+    cluster.world.run(2_000);
+    List<Machine<Catalog>> restored = cluster.tallies.subList(0, 2);
+    List<FakeDisk.Copy> backups = restored.stream().map(voter -> voter.disk().copy()).toList();
+    Machine<Catalog> holder = cluster.tallies.getLast();
+    cluster.depots.forEach(Machine::crash);
+    Runnable mendThird = cluster.world.network().isolate(List.of("t2"));
+    cluster.world.run(3_000);
+    assertThat(cluster.propose(holder, add("b"))).isEqualTo(Outcome.CHANGED);
+    cluster.world.run(1_000);
+
+    Runnable mendHolder = cluster.world.network().isolate(List.of(holder.name()));
+    restored.get(0).restore(backups.get(0));
+    restored.get(1).restore(backups.get(1));
+    mendThird.run();
+    restored.forEach(Machine::start);
+    cluster.world.run(60_000);
+    assertThat(cluster.propose(restored.getFirst(), add("c"))).isEqualTo(Outcome.UNKNOWN);
+    mendHolder.run();
+    cluster.world.run(10_000);
+    assertThat(cluster.propose(holder, add("c"))).isEqualTo(Outcome.CHANGED);
+    assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b", "c");
   }
 
   /** Lets a minute pass, and gives back what ends the loss. */

@@ -9,6 +9,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.node.link.LinkText;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -155,6 +156,35 @@ class IsolationTest {
             program ->
                 assertThat(ScriptedFleet.rowsOf(fleet.events("t2", program, Optional.empty())))
                     .hasSize(30));
+  }
+
+  @Test
+  void aDepotsSealsDoNotGrowWithThePrograms() {
+    assertThat(bytesOfSealsWith(40)).isPositive().isEqualTo(bytesOfSealsWith(1));
+  }
+
+  private static long bytesOfSealsWith(int programs) {
+    var quiet = new ScriptedFleet(1, 1, 1);
+    for (int i = 0; i < programs; i++) {
+      String source = OUT + "out(%d) :- scan{status: \"odd\"}.".formatted(i);
+      quiet.catalog.apply(new Change.AddProgram("p" + i, source, 0, true));
+    }
+    quiet.close(1, "d000");
+    quiet.settle();
+    long[] bytes = {0};
+    quiet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.from().startsWith("d000")
+                  && LinkText.isSeal(message.topic(), message.body())) {
+                bytes[0] += message.body().length;
+              }
+            });
+    quiet.close(2, "d000");
+    quiet.settle();
+    return bytes[0];
   }
 
   private long bytesIn(Space space) {

@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
@@ -16,6 +17,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -60,6 +62,8 @@ final class ScriptedFleet {
 
   final World world = new World(1);
   final FakeCatalog catalog;
+  private final boolean realCatalog;
+  private final Map<String, Catalog> catalogs = new TreeMap<>();
   private final Genesis genesis;
   private final ToLongFunction<String> tallyHeapBytes;
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
@@ -77,6 +81,17 @@ final class ScriptedFleet {
       int shards,
       Quotas quotas,
       ToLongFunction<String> tallyHeapBytes) {
+    this(depots, tallyNodes, shards, quotas, tallyHeapBytes, false);
+  }
+
+  private ScriptedFleet(
+      int depots,
+      int tallyNodes,
+      int shards,
+      Quotas quotas,
+      ToLongFunction<String> tallyHeapBytes,
+      boolean realCatalog) {
+    this.realCatalog = realCatalog;
     this.tallyHeapBytes = tallyHeapBytes;
     Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
     List<byte[]> stops =
@@ -94,6 +109,20 @@ final class ScriptedFleet {
     settle();
   }
 
+  /** It is changed through {@link #propose}, and {@link #catalog} is idle. */
+  static ScriptedFleet withRealCatalog(int depots, int tallyNodes) {
+    return new ScriptedFleet(depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, true);
+  }
+
+  /** At the first tally node, whose copy it gives back. */
+  Fleet propose(Change change) {
+    var outcomes = new ArrayList<Catalog.Outcome>();
+    tally("t0").call(_ -> requireNonNull(catalogs.get("t0")).propose(change, outcomes::add));
+    settle();
+    assertThat(outcomes).containsExactly(Catalog.Outcome.CHANGED);
+    return requireNonNull(catalogs.get("t0")).current();
+  }
+
   static String example(String program) {
     return read("programs/" + program + ".dl");
   }
@@ -108,7 +137,7 @@ final class ScriptedFleet {
             name ->
                 members.put(
                     name,
-                    world.start(name, host -> new DepotNode(host, genesis, catalog.at(host)))));
+                    world.start(name, host -> new DepotNode(host, genesis, catalogAt(host)))));
   }
 
   Machine<TallyNode> tally(String name) {
@@ -182,9 +211,19 @@ final class ScriptedFleet {
         .toList();
   }
 
+  private Catalog catalogAt(Host host) {
+    if (!realCatalog) {
+      return catalog.at(host);
+    }
+    boolean atTally = genesis.fleet().tallies().contains(host.name());
+    Catalog real = atTally ? Catalogs.member(host, genesis) : Catalogs.follower(host, genesis);
+    catalogs.put(host.name(), real);
+    return real;
+  }
+
   private TallyNode bootTally(Host host) {
     networks.put(host.name(), host.network());
-    return new TallyNode(host, genesis, catalog.at(host), tallyHeapBytes.applyAsLong(host.name()));
+    return new TallyNode(host, genesis, catalogAt(host), tallyHeapBytes.applyAsLong(host.name()));
   }
 
   private void call(

@@ -6,6 +6,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
@@ -17,6 +18,7 @@ import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -45,12 +47,19 @@ public final class Feed {
   /** The version of the catalog that parts and links follow, or none while it does not lead. */
   private OptionalLong following = OptionalLong.empty();
 
+  /** What each twin last ordered. */
+  private final Map<Twin, Order> orders = new HashMap<>();
+
+  /** The fleet that the parts are of, which for a moment is older than the catalog's. */
+  private Fleet followed;
+
   public Feed(Host host, Genesis genesis, Catalog catalog, String depot, CommittedLog log) {
     this.host = host;
 
     this.catalog = catalog;
     this.depot = depot;
     this.log = log;
+    followed = genesis.fleet();
     turn = new Alarm(host.clock(), this::turn);
     parts = new Parts(host, genesis, depot, log, new Unclaimed(links::size), () -> turn.within(0));
     host.network().listen(Topic.FLOW_REPLY, this::receive);
@@ -90,6 +99,14 @@ public final class Feed {
       following = OptionalLong.of(fleet.version());
       parts.follow(fleet);
       followTwins(fleet);
+      followed = fleet;
+      orders.keySet().retainAll(links.keySet());
+      links.forEach(
+          (twin, link) -> {
+            if (orders.get(twin) instanceof Order order && clashes(twin, order)) {
+              link.restart();
+            }
+          });
     }
     parts.work();
     links.values().forEach(Outlink::fill);
@@ -106,6 +123,20 @@ public final class Feed {
         links,
         twins,
         twin -> new Outlink(host, twin.node, new Route(Route.DEPOT, twin.shard), new Source(twin)));
+  }
+
+  /** Only if the catalog has lost a change that this node had heard of. */
+  private boolean clashes(Twin twin, Order order) {
+    Optional<Deployment> program = order.clashWith(followed);
+    program.ifPresent(
+        own ->
+            LOG.error(
+                "{} sends {} nothing, since the catalog has lost {} and given its id to another program: remove the program with id {}, and add it again",
+                depot,
+                twin.node,
+                own.name(),
+                own.id()));
+    return program.isPresent();
   }
 
   private final class Source implements Outlink.Sender {
@@ -125,6 +156,10 @@ public final class Feed {
             depot);
         return Optional.empty();
       }
+      if (clashes(twin, order)) {
+        return Optional.empty();
+      }
+      orders.put(twin, order);
       return Optional.of(new LogReader(log, parts.running(), twin.shard, order, turn::within));
     }
 

@@ -22,6 +22,7 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.Reigns;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
@@ -46,7 +47,11 @@ class LogReaderTest {
   private final Map<Long, Part> parts = new TreeMap<>(Map.of(1L, part(1), 2L, part(2)));
   private final LogReader reader =
       new LogReader(
-          new Ticking(), parts, 0, new Order(List.of(1L, 2L), Coverage.nothing()), _ -> {});
+          new Ticking(),
+          parts,
+          0,
+          new Order(List.of(1L, 2L), Reigns.NONE, Coverage.nothing()),
+          _ -> {});
 
   @Test
   void aProgramThatIsHeldStaysBehindAndTheOthersAreSealed() {

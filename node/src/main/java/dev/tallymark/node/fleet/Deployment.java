@@ -12,11 +12,20 @@ import dev.tallymark.seal.Out;
  *     to depots and twins is one program removed and another added.
  * @param quotas how many times the fleet's quotas of work and output it may use
  * @param author the name of the {@link Bearer} who added it
+ * @param reign the random number of the catalog's leader that gave the id. A catalog that has lost
+ *     changes can give an id again, but not in the same reign.
  */
 public record Deployment(
-    long id, String name, String source, long since, long origin, int quotas, String author) {
+    long id,
+    String name,
+    String source,
+    long since,
+    long origin,
+    int quotas,
+    String author,
+    long reign) {
   public Deployment(long id, String name, String source, long since) {
-    this(id, name, source, since, id, 1, Bearer.ADMIN);
+    this(id, name, source, since, id, 1, Bearer.ADMIN, 0);
   }
 
   public void write(Out out) {
@@ -26,11 +35,19 @@ public record Deployment(
         .signed(since)
         .natural(origin)
         .natural(quotas)
-        .text(author);
+        .text(author)
+        .fixed(reign);
   }
 
   public static Deployment read(In in) {
     return new Deployment(
-        in.natural(), in.text(), in.text(), in.signed(), in.natural(), in.index(), in.text());
+        in.natural(),
+        in.text(),
+        in.text(),
+        in.signed(),
+        in.natural(),
+        in.index(),
+        in.text(),
+        in.fixed());
   }
 }

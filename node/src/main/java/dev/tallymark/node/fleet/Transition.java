@@ -17,10 +17,15 @@ public record Transition(Fleet fleet, Outcome outcome) {
   public static final long MAX_SOURCE_CHARS = 8 << 20;
 
   public static Transition of(Fleet fleet, Change change) {
+    return of(fleet, change, 0);
+  }
+
+  /** A program that gets an id is marked with the {@linkplain Deployment#reign reign}. */
+  public static Transition of(Fleet fleet, Change change, long reign) {
     return switch (change) {
-      case Change.AddProgram add -> addProgram(fleet, add);
+      case Change.AddProgram add -> addProgram(fleet, add, reign);
       case Change.RemoveProgram(long id) -> removeProgram(fleet, id);
-      case Change.ResumeProgram resume -> resumeProgram(fleet, resume);
+      case Change.ResumeProgram resume -> resumeProgram(fleet, resume, reign);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -33,7 +38,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     };
   }
 
-  private static Transition addProgram(Fleet fleet, Change.AddProgram add) {
+  private static Transition addProgram(Fleet fleet, Change.AddProgram add, long reign) {
     Deployment held = fleet.programs().get(add.name());
     if (held != null) {
       return unchanged(
@@ -48,7 +53,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(fleet, false);
     }
     long id = fleet.version() + 1;
-    var program = new Deployment(id, add.name(), add.source(), add.since(), id, 1, add.author());
+    var program =
+        new Deployment(id, add.name(), add.source(), add.since(), id, 1, add.author(), reign);
     return withPrograms(fleet, with(fleet.programs(), add.name(), program));
   }
 
@@ -59,7 +65,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
         : unchanged(fleet, true);
   }
 
-  private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume) {
+  private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume, long reign) {
     for (Deployment held : fleet.programs().values()) {
       if (held.id() == resume.id()) {
         if (!fleet.retention().hasAllSince(held.since())) {
@@ -73,7 +79,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
                 held.since(),
                 held.origin(),
                 resume.quotas(),
-                held.author());
+                held.author(),
+                reign);
         return withPrograms(fleet, with(fleet.programs(), held.name(), program));
       }
     }

@@ -1,22 +1,33 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a twin opens a flow from a depot: the programs that it runs, and what it has of each. The
  * flow's seals speak of these programs and no others, so none can be sealed empty unheard of (I3).
  */
-public record Order(List<Long> programs, Coverage have) {
+public record Order(List<Long> programs, Reigns reigns, Coverage have) {
+  /** A program of the depot's by whose id the twin means another. */
+  public Optional<Deployment> clashWith(Fleet own) {
+    return own.programs().values().stream()
+        .filter(program -> !reigns.agreeWith(program) && programs.contains(program.id()))
+        .findFirst();
+  }
+
   public byte[] encode() {
     var out = ProgramSet.of(programs).write(new Out());
+    reigns.write(out);
     have.write(out);
     return out.toBytes();
   }
 
   public static Order decode(byte[] bytes) {
     var in = new In(bytes);
-    return new Order(ProgramSet.read(in), Coverage.read(in));
+    return new Order(ProgramSet.read(in), Reigns.read(in), Coverage.read(in));
   }
 }

@@ -252,7 +252,11 @@ final class ProgramCalls {
   }
 
   private static ObjectNode summary(Session<Tally> session, Deployment program) {
-    ObjectNode json = Json.object().put("name", program.name()).put("since", program.since());
+    ObjectNode json =
+        Json.object()
+            .put("name", program.name())
+            .put("id", program.id())
+            .put("since", program.since());
     json.put("author", program.author());
     session
         .ask(machines -> machines.role().suspended(program))

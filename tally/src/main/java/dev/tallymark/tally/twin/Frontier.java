@@ -15,6 +15,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
@@ -63,6 +64,7 @@ final class Frontier {
   private final Map<String, Source> byNode = new HashMap<>();
 
   private ProgramSet programs = ProgramSet.NONE;
+  private Reigns reigns = Reigns.NONE;
   private Fleet fleet;
   private @Nullable Roster roster;
   private @Nullable Mostly<Cut> cuts;
@@ -85,6 +87,7 @@ final class Frontier {
   /** New programs start at the start of every log. */
   void follow(Fleet newer, ProgramSet running) {
     fleet = newer;
+    reigns = Reigns.of(fleet);
     if (!running.equals(programs)) {
       List<Long> added = running.without(programs);
       programs = running;
@@ -334,7 +337,7 @@ final class Frontier {
 
     @Override
     public byte[] have() {
-      return new Order(programs, coverage).encode();
+      return new Order(programs, reigns, coverage).encode();
     }
 
     @Override

@@ -1,0 +1,48 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What a node means by its programs' ids: the {@linkplain Deployment#reign reign} of each, as runs.
+ * It grows with the catalog's elections, and not with the programs.
+ */
+public record Reigns(NavigableMap<Long, Long> byFirstId) {
+  public static final Reigns NONE = new Reigns(new TreeMap<>());
+
+  public static Reigns of(Fleet fleet) {
+    var byId = new TreeMap<Long, Long>();
+    fleet.programs().values().forEach(program -> byId.put(program.id(), program.reign()));
+    var runs = new TreeMap<Long, Long>();
+    byId.forEach(
+        (id, reign) -> {
+          if (runs.isEmpty() || !runs.lastEntry().getValue().equals(reign)) {
+            runs.put(id, reign);
+          }
+        });
+    return new Reigns(runs);
+  }
+
+  /** Only for an id that the node has. */
+  boolean agreeWith(Deployment program) {
+    Map.Entry<Long, Long> run = byFirstId.floorEntry(program.id());
+    return run != null && run.getValue() == program.reign();
+  }
+
+  void write(Out out) {
+    out.list(byFirstId.entrySet(), (run, o) -> o.natural(run.getKey()).fixed(run.getValue()));
+  }
+
+  static Reigns read(In in) {
+    var runs = new TreeMap<Long, Long>();
+    for (int left = in.index(); left > 0; left--) {
+      runs.put(in.natural(), in.fixed());
+    }
+    return new Reigns(runs);
+  }
+}

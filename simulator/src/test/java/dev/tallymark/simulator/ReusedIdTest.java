@@ -1,0 +1,87 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every voter's disk goes back to before a program that only one depot has heard of. */
+class ReusedIdTest {
+  private static final String SEEN =
+      """
+      .decl seen(parcel: symbol)
+      .output seen
+      seen(p) :- scan{parcel: p, status: "%s"}.
+      """;
+
+  private final ScriptedFleet fleet = ScriptedFleet.withRealCatalog(2, 1);
+
+  @Test
+  void theDepotDoesNotSendTheLostProgramsTuplesForTheNewOne() {
+    Deployment departed = loseAProgramAndUseItsIdAgain();
+    scanAndExpectNothingWrong(departed);
+
+    fleet.propose(new Change.RemoveProgram(departed.id()));
+    assertThat(fleet.answers("t0", add("departed", "depart"))).containsExactly(List.of("gone"));
+  }
+
+  @Test
+  void norAfterItIsSentTheWholeCatalog() {
+    Deployment departed = loseAProgramAndUseItsIdAgain();
+    Runnable mend = deafen("d001");
+    add("other", "odd");
+    // A herald that has just started remembers no steps.
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.settle();
+    mend.run();
+    scanAndExpectNothingWrong(departed);
+
+    fleet.propose(new Change.RemoveProgram(departed.id()));
+    assertThat(fleet.answers("t0", add("departed", "depart"))).containsExactly(List.of("gone"));
+  }
+
+  private Deployment loseAProgramAndUseItsIdAgain() {
+    FakeDisk.Copy backup = fleet.tally("t0").disk().copy();
+    Runnable mendFirst = deafen("d000");
+    Deployment lost = add("arrived", "arrive");
+    Runnable mendSecond = deafen("d001");
+    fleet.tally("t0").restore(backup);
+    mendFirst.run();
+    fleet.tally("t0").start();
+    fleet.settle();
+    Deployment departed = add("departed", "depart");
+    assertThat(departed.id()).isEqualTo(lost.id());
+    mendSecond.run();
+    return departed;
+  }
+
+  private void scanAndExpectNothingWrong(Deployment departed) {
+    fleet.settle();
+    fleet.scan("still here", "d001", 1, "arrive");
+    fleet.scan("gone", "d001", 2, "depart");
+    assertThat(fleet.answers("t0", departed)).doesNotContain(List.of("still here"));
+  }
+
+  private Deployment add(String name, String status) {
+    var change = new Change.AddProgram(name, SEEN.formatted(status), 0, true);
+    return requireNonNull(fleet.propose(change).programs().get(name));
+  }
+
+  private Runnable deafen(String depot) {
+    return fleet
+        .world
+        .network()
+        .lose(
+            message ->
+                message.topic() == Topic.CATALOG
+                    && (site(depot).contains(message.to())
+                        || site(depot).contains(message.from())));
+  }
+}
