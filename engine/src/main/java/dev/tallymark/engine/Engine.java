@@ -5,6 +5,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,7 +57,15 @@ public interface Engine {
   void advance(Cut cut);
 
   /**
-   * Works for about this many probes and tuples at most.
+   * The tuples from now until {@link #resume} are of one piece, with no cut among them. A candidate
+   * that comes when its need is met is otherwise decided at once; now it waits for the rest.
+   */
+  void pause();
+
+  void resume();
+
+  /**
+ * Works for about this many probes and tuples at most.
    *
    * @return whether nothing is left to do
    */
@@ -84,6 +93,12 @@ public interface Engine {
   default void save(OutputStream out) throws IOException {
     beginSave().write(out, Integer.MAX_VALUE);
   }
+
+  /**
+   * The values of each tuple of the relation that it may yet use: those that are on their way in,
+   * those that it keeps, and those that are pending as candidates. Good until it next runs.
+   */
+  Iterator<byte[]> held(String relation);
 
   /** The fuel that its runs have used. */
   long work();

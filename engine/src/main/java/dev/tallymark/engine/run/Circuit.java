@@ -60,6 +60,7 @@ final class Circuit implements QueryBuilder.Sources {
   private final Waiting.Context context;
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Integer, List<Decision>> decisionsByStratum = new HashMap<>();
+  private final Map<String, List<Decision>> decisionsByCandidate = new HashMap<>();
   private Store pending = new Store(List.of());
 
   Circuit(Schema schema, Stage stage, Pages pages) {
@@ -92,6 +93,13 @@ final class Circuit implements QueryBuilder.Sources {
 
   LiveTable table(String relation) {
     return requireNonNull(tables.get(relation), relation);
+  }
+
+  /** The table, and wherever its tuples are pending. */
+  List<Holder> holdersOf(String relation) {
+    var found = new ArrayList<Holder>(List.of(table(relation)));
+    found.addAll(decisionsByCandidate.getOrDefault(relation, List.of()));
+    return found;
   }
 
   @Override
@@ -142,6 +150,9 @@ final class Circuit implements QueryBuilder.Sources {
             delta(concat(test, step.then()), 0, step.head().arguments()),
             step.order().map(time -> delta(List.of(candidate), 0, List.of(time))).orElse(null));
     decisions.add(decision);
+    decisionsByCandidate
+        .computeIfAbsent(step.candidate().relation(), _ -> new ArrayList<>())
+        .add(decision);
     decisionsByStratum.computeIfAbsent(shape.stratum(head), _ -> new ArrayList<>()).add(decision);
     hold(head, decision);
     if (atOnce) {

@@ -34,11 +34,11 @@ final class Decider implements Agenda.Task {
     for (Decision decision : decisions) {
       decision.waiting().rewind();
     }
-    agenda.wake(task);
-  }
+    wake(); }
 
-  @Override
-  public boolean work() {
+ void wake() { agenda.wake(task); }
+
+ @Override public boolean work() { if (cuts.paused) { return true; }
     Cut cut = requireNonNull(cuts.deciding);
     if (deciding == null) {
       for (Decision decision : decisions) {

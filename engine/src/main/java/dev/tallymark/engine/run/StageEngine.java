@@ -49,7 +49,9 @@ public final class StageEngine implements Engine {
 
   private record Advance(Cut cut) implements Input {}
 
-  private enum Phase {
+  private record Pause(boolean begins) implements Input {}
+
+ private enum Phase {
     TICK,
     DECIDE,
     FORGET
@@ -167,6 +169,16 @@ public final class StageEngine implements Engine {
   }
 
   @Override
+  public void pause() {
+    inbox.add(new Pause(true));
+  }
+
+  @Override
+  public void resume() {
+    inbox.add(new Pause(false));
+  }
+
+  @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
@@ -180,9 +192,15 @@ public final class StageEngine implements Engine {
         case null -> giveRivalATurn();
         case Advance(Cut cut) -> workOn(cut);
         case Fact _, Received _ -> admitBatch();
-      }
+ case Pause(boolean begins) -> setPaused(begins); } } return false; }
+
+  private void setPaused(boolean paused) {
+    inbox.remove();
+    cuts.paused = paused;
+    if (!paused && cuts.deciding != null) {
+      circuit.deciders.forEach(Decider::wake);
+      rivalIsDue = rival != null;
     }
-    return false;
   }
 
   private void admitBatch() {
@@ -217,14 +235,14 @@ public final class StageEngine implements Engine {
       switch (inputs.next()) {
         case Fact(Port port, int _, byte[] values) -> port.expect(values);
         case Received(Port port, Tuple tuple) -> port.expect(tuple.values());
-        case Advance _ -> left = 0;
+        case Advance _, Pause _ -> left = 0;
       }
     }
     machine.symbols().fetchExpected();
   }
 
   // Each phase starts with the agenda empty.
-  private void workOn(Cut cut) {
+  private void workOn(Cut cut) { Invariant.check(!cuts.paused, "no cut comes in a pause");
     switch (phase) {
       case TICK -> {
         if (stateless || cut == finished) {
@@ -392,6 +410,18 @@ public final class StageEngine implements Engine {
 
   private static @Nullable Cut readCut(In in) {
     return in.flag() ? Cut.read(in) : null;
+  }
+
+  @Override
+  public Iterator<byte[]> held(String relation) {
+    Port port = received.get(relation);
+    var coming = new ArrayList<byte[]>();
+    for (Input input : inbox) {
+      if (input instanceof Received(Port to, Tuple tuple) && to.equals(port)) {
+        coming.add(tuple.values());
+      }
+    }
+    return new Held(coming, circuit.holdersOf(relation), codec);
   }
 
   @Override
