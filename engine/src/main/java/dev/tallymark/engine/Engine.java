@@ -65,7 +65,7 @@ public interface Engine {
   void resume();
 
   /**
- * Works for about this many probes and tuples at most.
+   * Works for about this many probes and tuples at most.
    *
    * @return whether nothing is left to do
    */

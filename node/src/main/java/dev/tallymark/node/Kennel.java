@@ -51,6 +51,10 @@ public final class Kennel {
     return new Leash(this, quotas, program.quotas(), clock, wake);
   }
 
+  public Commons commons() {
+    return new Commons(room(() -> true));
+  }
+
   Lodging.Room room(BooleanSupplier maySpill) {
     return lodging.room(() -> bytes, maySpill);
   }

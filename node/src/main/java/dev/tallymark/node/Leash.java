@@ -53,6 +53,8 @@ public final class Leash {
   private long work;
   private long explainedBytes;
   private long stateBytes;
+  private long sharedOnHeap;
+  private long sharedOnDisk;
   private long outputSinceRest;
   private boolean resting = true;
 
@@ -161,11 +163,17 @@ public final class Leash {
     stateBytes = bytes;
     long onDisk = room.diskBytes();
     long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
-    kennel.weigh(this, onHeap, onDisk, bytes - explainedBytes);
+    kennel.weigh(this, onHeap + sharedOnHeap, onDisk + sharedOnDisk, bytes - explainedBytes);
+  }
+
+  /** Its share of some {@link Commons}, which counts from when it is next weighed. */
+  public void share(long onHeap, long onDisk) {
+    sharedOnHeap = onHeap;
+    sharedOnDisk = onDisk;
   }
 
   public long diskBytes() {
-    return room.diskBytes();
+    return room.diskBytes() + sharedOnDisk;
   }
 
   /** The program has nothing left to do. */

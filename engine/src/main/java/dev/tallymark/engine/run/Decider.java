@@ -34,11 +34,18 @@ final class Decider implements Agenda.Task {
     for (Decision decision : decisions) {
       decision.waiting().rewind();
     }
-    wake(); }
+    wake();
+  }
 
- void wake() { agenda.wake(task); }
+  void wake() {
+    agenda.wake(task);
+  }
 
- @Override public boolean work() { if (cuts.paused) { return true; }
+  @Override
+  public boolean work() {
+    if (cuts.paused) {
+      return true;
+    }
     Cut cut = requireNonNull(cuts.deciding);
     if (deciding == null) {
       for (Decision decision : decisions) {

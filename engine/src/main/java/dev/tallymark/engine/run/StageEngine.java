@@ -51,7 +51,7 @@ public final class StageEngine implements Engine {
 
   private record Pause(boolean begins) implements Input {}
 
- private enum Phase {
+  private enum Phase {
     TICK,
     DECIDE,
     FORGET
@@ -192,7 +192,11 @@ public final class StageEngine implements Engine {
         case null -> giveRivalATurn();
         case Advance(Cut cut) -> workOn(cut);
         case Fact _, Received _ -> admitBatch();
- case Pause(boolean begins) -> setPaused(begins); } } return false; }
+        case Pause(boolean begins) -> setPaused(begins);
+      }
+    }
+    return false;
+  }
 
   private void setPaused(boolean paused) {
     inbox.remove();
@@ -242,7 +246,8 @@ public final class StageEngine implements Engine {
   }
 
   // Each phase starts with the agenda empty.
-  private void workOn(Cut cut) { Invariant.check(!cuts.paused, "no cut comes in a pause");
+  private void workOn(Cut cut) {
+    Invariant.check(!cuts.paused, "no cut comes in a pause");
     switch (phase) {
       case TICK -> {
         if (stateless || cut == finished) {

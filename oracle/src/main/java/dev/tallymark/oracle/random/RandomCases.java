@@ -35,6 +35,11 @@ public final class RandomCases {
     return around(new Programs(chance, World.ALL_STREAMS).text(), chance, 8 * World.LAST);
   }
 
+  /** As {@link #around}, with a history like that of {@link #lengthy}. */
+  public static Case lengthyAround(String program, long seed) {
+    return around(program, new Chance(seed), 8 * World.LAST);
+  }
+
   /** Random data for a given program over {@link #SCHEMA}. */
   public static Case around(String program, long seed) {
     return around(program, new Chance(seed), World.LAST);

@@ -124,17 +124,24 @@ final class Checkpoints {
         writing.abandon(evaluations);
         writing = null;
       }
+      evaluations.sharing().endCheckpoint();
       unsaved |= saving != null;
       saving = null;
       awaitTurn();
       return;
     }
     long start = now();
-    saveOne(saving);
+    boolean sharedAreSaved = saveShared(saving);
+    if (sharedAreSaved) {
+      saveOne(saving);
+    }
     spentMillis += now() - start;
     boolean impatient = writing == null && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS;
-    if (saving.left.stream().allMatch(program -> impatient && evaluations.strains(program.id()))) {
+    if (sharedAreSaved
+        && saving.left.stream()
+            .allMatch(program -> impatient && evaluations.strains(program.id()))) {
       finish(saving);
+      evaluations.sharing().endCheckpoint();
       saving = null;
       awaitTurn();
     } else {
@@ -149,6 +156,7 @@ final class Checkpoints {
   private Saving begin() {
     var given = new Out();
     places.writeGiven(given);
+    evaluations.sharing().beginCheckpoint();
     unsaved = false;
     spentMillis = 0;
     List<Deployment> programs = evaluations.all().stream().map(Evaluation::program).toList();
@@ -160,6 +168,11 @@ final class Checkpoints {
         blob.draft(),
         new ArrayList<>(programs),
         new ArrayList<>());
+  }
+
+  /** Writes some more of what the programs share, and says whether that was all. */
+  private boolean saveShared(Saving saving) {
+    return evaluations.sharing().saveSome(section -> saving.draft.add(out -> out.write(section)));
   }
 
   private void saveOne(Saving saving) {

@@ -14,6 +14,8 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.StageCuts;
+import dev.tallymark.tally.share.Share;
+import dev.tallymark.tally.share.Sharing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
@@ -21,12 +23,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One program on one twin: an engine for each of the plan's stages after the depots'. */
-final class Evaluation {
+final class Evaluation implements Sharing.Owner {
   /** Takes what leaves a stage. */
   interface Outlet {
     void accept(Planned planned, Item.Derived item);
+  }
+
+  /** Whoever gives it its turns and its cuts. */
+  interface Keeper {
+    void rouse(Evaluation evaluation);
+
+    StageCuts inputs(long program);
   }
 
   /** Without input, so few steps cannot change its size by much. */
@@ -35,7 +45,10 @@ final class Evaluation {
   private final Planned planned;
   private final Gauge gauge;
   private final Leash leash;
+  private final Sharing sharing;
+  private final Keeper keeper;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
+  private Share share = Share.NONE;
   private long backlog;
   private long weighAt;
   private boolean rested;
@@ -47,8 +60,16 @@ final class Evaluation {
   private boolean finishedMore = true;
 
   /** {@code saved} has a section for each stage, or is empty for a new program. */
-  Evaluation(Planned planned, Leash leash, Outlet outlet, Iterator<InputStream> saved)
+  Evaluation(
+      Planned planned,
+      Leash leash,
+      Outlet outlet,
+      Iterator<InputStream> saved,
+      Sharing sharing,
+      Keeper keeper)
       throws IOException {
+    this.sharing = sharing;
+    this.keeper = keeper;
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
@@ -59,15 +80,17 @@ final class Evaluation {
           leash.metered(
               (send, tuple) ->
                   outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple)));
-      Optional<Engine> engine =
-          restoring
-              ? Optional.of(
-                  Engines.restore(planned.setup(stage), sink, leash.pages(), saved.next()))
-              : leash.create(planned.setup(stage), sink);
-      engine.ifPresent(made -> stages.put(stage, new TallyStage(made)));
+      Sharing.Maker maker =
+          setup ->
+              restoring
+                  ? Optional.of(Engines.restore(setup, sink, leash.pages(), saved.next()))
+                  : leash.create(setup, sink);
+      sharing
+          .engine(planned, stage, this, maker, restoring)
+          .ifPresent(made -> stages.put(stage, new TallyStage(made)));
     }
     if (restoring) {
-      leash.restored(stateBytes());
+      leash.restored(ownBytes());
     }
   }
 
@@ -80,10 +103,36 @@ final class Evaluation {
     requireNonNull(stages.get(TallyStage.targetOf(send)))
         .engine()
         .receive(send.relation(), item.tuple());
-    backlog++;
-    received++;
     bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
+  }
+
+  @Override
+  public void handed() {
+    // It is awake for as long as it has a backlog.
+    if (backlog++ == 0) {
+      wake();
+    }
+    received++;
     leash.fed(1);
+  }
+
+  @Override
+  public void wake() {
+    keeper.rouse(this);
+  }
+
+  @Override
+  public void charge(Share newer) {
+    if (!newer.equals(share)) {
+      share = newer;
+      leash.share(share.onHeap(), share.onDisk());
+      leash.weigh(ownBytes(), this::unpagedBytes);
+    }
+  }
+
+  @Override
+  public @Nullable Cut cut(int stage) {
+    return keeper.inputs(planned.id()).at(stage);
   }
 
   Gauge gauge() {
@@ -120,7 +169,7 @@ final class Evaluation {
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || leash.work() >= weighAt) {
-      leash.weigh(stateBytes(), this::unpagedBytes);
+      leash.weigh(ownBytes(), this::unpagedBytes);
       weighAt = leash.work() + WORK_A_WEIGHING;
     }
     if (done) {
@@ -140,7 +189,12 @@ final class Evaluation {
     return since;
   }
 
+  /** With its share of what it has in common with others. */
   long stateBytes() {
+    return ownBytes() + share.onHeap() + share.onDisk();
+  }
+
+  private long ownBytes() {
     return stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }
 
@@ -164,7 +218,13 @@ final class Evaluation {
     long undefined =
         stages.values().stream().mapToLong(stage -> stage.engine().undefinedResults()).sum();
     return new Meters(
-        leash.work(), stateBytes(), received, bytesFromDepots, undefined, 0, Time.FOR_EVER);
+        leash.work(),
+        stateBytes(),
+        received,
+        bytesFromDepots + sharing.bytesFor(planned.id()),
+        undefined,
+        0,
+        Time.FOR_EVER);
   }
 
   /** Out of date while it sleeps. */

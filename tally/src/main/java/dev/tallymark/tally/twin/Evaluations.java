@@ -17,6 +17,7 @@ import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.share.Sharing;
+import dev.tallymark.tally.share.Tuning;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -61,7 +62,7 @@ final class Evaluations {
   /** Those that have come to rest since the last cut, and may wait for something else now. */
   private final Set<Long> unfiled = new LinkedHashSet<>();
 
-  private final Sharing sharing = new Sharing();
+  private final Sharing sharing;
   private final Kennel kennel;
   private final Clock clock;
   private final Runnable again;
@@ -78,9 +79,14 @@ final class Evaluations {
       Evaluation.Outlet outlet) {
     this.plans = plans;
     this.kennel = kennel;
+    sharing = new Sharing(kennel, Tuning.USUAL);
     this.clock = clock;
     this.again = again;
     this.outlet = outlet;
+  }
+
+  Sharing sharing() {
+    return sharing;
   }
 
   long version() {
@@ -138,7 +144,7 @@ final class Evaluations {
       if (item instanceof Item.Derived derived) {
         take(derived);
       } else if (item instanceof Item.Shared shared) {
-        sharing.take(shared, this::take);
+        sharing.take(shared);
       }
     }
     return true;
@@ -147,7 +153,7 @@ final class Evaluations {
   private void take(Item.Derived derived) {
     if (running.get(derived.program()) instanceof Evaluation evaluation) {
       evaluation.take(derived);
-      rouse(evaluation);
+      sharing.tookPrivately(1);
     }
   }
 
@@ -210,6 +216,7 @@ final class Evaluations {
 
   void stop() {
     ids().forEach(this::drop);
+    sharing.stop();
   }
 
   boolean areAtRest() {
@@ -274,6 +281,7 @@ final class Evaluations {
   List<Long> restore(Iterator<InputStream> sections) throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
+    sharing.restore(sections);
     for (Deployment program : in.list(Deployment::read)) {
       start(program, sections);
     }
@@ -288,9 +296,8 @@ final class Evaluations {
   private void start(Deployment program, Iterator<InputStream> saved) throws IOException {
     long id = program.id();
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
-    Planned planned = plans.apply(program);
-    running.put(id, new Evaluation(planned, leash, outlet, saved));
-    sharing.add(planned);
+    running.put(
+        id, new Evaluation(plans.apply(program), leash, outlet, saved, sharing, new Keeper()));
     inputs.exceptions().put(id, StageCuts.NONE);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));
@@ -322,6 +329,21 @@ final class Evaluations {
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
     return evaluation.leash().work() - before;
+  }
+
+  private final class Keeper implements Evaluation.Keeper {
+    @Override
+    public void rouse(Evaluation evaluation) {
+      // One that is being made is roused when it is.
+      if (running.containsKey(evaluation.program().id())) {
+        Evaluations.this.rouse(evaluation);
+      }
+    }
+
+    @Override
+    public StageCuts inputs(long program) {
+      return inputs.of(program);
+    }
   }
 
   private void drop(long program) {

@@ -64,6 +64,9 @@ public final class Twin {
   /** How soon a program that waits for its receivers looks again. */
   private static final long CROWDED_MILLIS = 5;
 
+  /** What the programs share is tidied in short steps, with this long between two rounds. */
+  private static final long TIDY_MILLIS = 200;
+
   private final Host host;
   private final int shard;
   private final Genesis genesis;
@@ -92,6 +95,8 @@ public final class Twin {
   private byte[] report = new byte[0];
   private boolean sealsMoved = true;
   private long cutDue;
+  private long tidyDue;
+  private boolean tidying;
   private boolean caughtUp;
   private boolean congested;
 
@@ -249,6 +254,13 @@ public final class Twin {
       evaluations.sealed(neighbours.inputs(frontier.cuts()));
       notary.retry();
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
+    }
+    if (now() >= tidyDue) {
+      tidying = evaluations.sharing().tidy();
+      tidyDue = now() + (tidying ? CUT_MILLIS : TIDY_MILLIS);
+    }
+    if (tidying) {
+      turn.by(tidyDue);
     }
     boolean more = evaluations.work(outboxes().anyMatch(Outbox::isCrowded));
     boolean atRest = evaluations.areAtRest();

@@ -1,0 +1,80 @@
+package dev.tallymark.tally.share;
+
+import dev.tallymark.engine.store.Cellar;
+import dev.tallymark.engine.store.RowHeap;
+import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Symbols;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.node.Commons;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The racks of one shelf or sieve, with the symbols and the pages that they have in common. */
+final class Cabinet {
+  private final Commons pages;
+  private final Symbols symbols;
+  private final List<Rack> racks = new ArrayList<>();
+  private final List<Cellar> cellars = new ArrayList<>();
+
+  // How far a collection of the symbols has marked.
+  private boolean collecting;
+  private int rack;
+  private int row = Rows.NONE;
+
+  Cabinet(Commons pages) {
+    this.pages = pages;
+    symbols = new Symbols(pages);
+  }
+
+  Rack rack(List<Type> types, int ownWords) {
+    racks.add(new Rack(types, ownWords, symbols, pages));
+    return racks.getLast();
+  }
+
+  /** For all the rows of a rack. */
+  RowHeap heap(Rack of) {
+    cellars.add(new Cellar(of.store.rows(), pages));
+    return new RowHeap(cellars.getLast());
+  }
+
+  /**
+   * Goes on forgetting the symbols that no row has. A symbol is marked whenever it is decoded, and
+   * rows come from nowhere else.
+   *
+   * @return how many of the rows that it might look at are left
+   */
+  int collect(int rows) {
+    if (!collecting && symbols.worthCollecting(0) && symbols.worthCollecting(rowBytes())) {
+      symbols.startCollecting();
+      collecting = true;
+      rack = 0;
+    }
+    int left = rows;
+    for (; collecting && left > 0 && rack < racks.size(); left--) {
+      row = racks.get(rack).store.rows().after(row);
+      if (row == Rows.NONE) {
+        rack++;
+      } else {
+        racks.get(rack).store.mark(row, symbols);
+      }
+    }
+    if (collecting && left > 0) {
+      collecting = !symbols.sweep(left);
+      return 0;
+    }
+    return left;
+  }
+
+  Share weight() {
+    long bytes = rowBytes() + symbols.bytes() + cellars.stream().mapToLong(Cellar::bytes).sum();
+    return new Share(Math.max(0, bytes - pages.diskBytes()), pages.diskBytes());
+  }
+
+  void close() {
+    pages.vacate();
+  }
+
+  private long rowBytes() {
+    return racks.stream().mapToLong(one -> one.store.bytes()).sum();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tallymark.tally.share;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.share.SharedStage;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.seal.Cut;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The stages of one program after the depots', with all shards in one. It sleeps as on a twin. */
+final class Chain implements Sharing.Owner {
+  interface Engineer {
+    Engine make(int stage, Sharing.Owner owner, Sharing.Maker maker) throws IOException;
+  }
+
+  private final Planned planned;
+  private final Set<String> answers;
+  private final List<Engine> engines = new ArrayList<>();
+  private final List<Optional<Cut>> finished = new ArrayList<>();
+  private final List<Optional<Cut>> given = new ArrayList<>();
+  private final List<Boolean> resting = new ArrayList<>();
+  private Optional<Cut> depots = Optional.empty();
+  long handed;
+
+  /** {@code saved} is empty for a new one. */
+  Chain(Planned planned, Set<String> answers, List<byte[]> saved, Engineer engineer) {
+    this.planned = planned;
+    this.answers = answers;
+    for (int number = 1; number < planned.plan().stages().size(); number++) {
+      int stage = number;
+      Engine.Sink sink = (send, tuple) -> take(planned.send(stage, send), tuple);
+      Sharing.Maker maker =
+          setup ->
+              Optional.of(
+                  saved.isEmpty()
+                      ? Engines.create(setup, sink)
+                      : Engines.restore(
+                          setup, sink, new ByteArrayInputStream(saved.get(stage - 1))));
+      try {
+        engines.add(engineer.make(stage, this, maker));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      finished.add(Optional.empty());
+      given.add(Optional.empty());
+      resting.add(false);
+    }
+  }
+
+  void take(Send send, Tuple tuple) {
+    if (send instanceof Send.Answer) {
+      answers.add(send.relation() + Values.decode(tuple.values()));
+    }
+    for (int stage = 1; stage <= engines.size(); stage++) {
+      if (SharedStage.reaches(send, stage)) {
+        engines.get(stage - 1).receive(send.relation(), tuple);
+        resting.set(stage - 1, false);
+      }
+    }
+  }
+
+  void sealed(Cut cut) {
+    depots = Optional.of(cut);
+  }
+
+  /** Says whether it has come to rest. */
+  boolean work(long fuel) {
+    boolean done = true;
+    for (int i = 0; i < engines.size(); i++) {
+      Engine engine = engines.get(i);
+      Optional<Cut> cut = Optional.ofNullable(cut(i + 1));
+      if (cut.isPresent() && !cut.equals(given.get(i)) && given.get(i).equals(finished.get(i))) {
+        given.set(i, cut);
+        if (!resting.get(i) || (engine.due().isReachedBy(cut.get()) && engine.awaits(cut.get()))) {
+          engine.advance(cut.get());
+          resting.set(i, false);
+        }
+      }
+      if (resting.get(i) || engine.run(fuel)) {
+        resting.set(i, true);
+        finished.set(i, given.get(i));
+      }
+      done &= resting.get(i) && cut.equals(finished.get(i));
+    }
+    return done;
+  }
+
+  void drain() {
+    while (!work(100_000)) {}
+  }
+
+  List<byte[]> save() {
+    drain();
+    var saved = new ArrayList<byte[]>();
+    for (Engine engine : engines) {
+      var out = new ByteArrayOutputStream();
+      try {
+        engine.save(out);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      saved.add(out.toByteArray());
+    }
+    return saved;
+  }
+
+  long stateBytes() {
+    return engines.stream().mapToLong(Engine::stateBytes).sum();
+  }
+
+  List<Engine.Holdup> holdups(Cut cut) {
+    return engines.stream().flatMap(engine -> engine.holdups(cut).stream()).toList();
+  }
+
+  @Override
+  public void handed() {
+    handed++;
+    wake();
+  }
+
+  @Override
+  public void wake() {
+    Collections.fill(resting, false);
+  }
+
+  @Override
+  public void charge(Share share) {}
+
+  @Override
+  public @Nullable Cut cut(int stage) {
+    Optional<Cut> cut = depots;
+    for (Optional<Cut> earlier : finished.subList(0, stage - 1)) {
+      cut = cut.flatMap(one -> earlier.map(one::meet));
+    }
+    return cut.orElse(null);
+  }
+}
