@@ -23,8 +23,15 @@ public interface Depot {
    */
   record Expired(List<Integer> lines, long through) implements Reply {}
 
-  /** Durable on both members: each stream asked for is closed through at least this time. */
-  record Closed(long through) implements Reply {}
+  /**
+   * Durable on both members: each stream asked for is closed through at least this time. {@code
+   * standing} is the least close that they now have, which may be later.
+   */
+  record Closed(long through, long standing) implements Reply {
+    public Closed(long through) {
+      this(through, through);
+    }
+  }
 
   /** Nothing was done, and asking again will not help. */
   record Refused(String reason) implements Reply {}

@@ -92,6 +92,8 @@ final class Intake {
     }
     List<Entry> entries =
         marks.equals(before) ? List.of() : List.of(new Entry.Close(List.copyOf(marks)));
-    return new Decision(entries, new Depot.Closed(through));
+    long standing =
+        closing.stream().mapToLong(stream -> marks.get(stream).through()).min().orElse(through);
+    return new Decision(entries, new Depot.Closed(through, standing));
   }
 }

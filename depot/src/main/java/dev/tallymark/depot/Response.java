@@ -20,7 +20,8 @@ sealed interface Response {
           out.octet(1).list(late, (line, o) -> o.natural(line));
       case Replied(Depot.Expired(List<Integer> lines, long through)) ->
           out.octet(7).list(lines, (line, o) -> o.natural(line)).signed(through);
-      case Replied(Depot.Closed(long through)) -> out.octet(2).signed(through);
+      case Replied(Depot.Closed(long through, long standing)) ->
+          out.octet(2).signed(through).signed(standing);
       case Replied(Depot.Refused(String reason)) -> out.octet(3).text(reason);
       case Replied(Depot.Overloaded()) -> out.octet(4);
       case Replied(Depot.Unavailable(String reason)) -> out.octet(5).text(reason);
@@ -37,7 +38,7 @@ sealed interface Response {
     return switch (in.octet()) {
       case 0 -> new Replied(new Depot.Acked(in.index(), in.list(In::index)));
       case 1 -> new Replied(new Depot.Late(in.list(In::index)));
-      case 2 -> new Replied(new Depot.Closed(in.signed()));
+      case 2 -> new Replied(new Depot.Closed(in.signed(), in.signed()));
       case 3 -> new Replied(new Depot.Refused(in.text()));
       case 4 -> new Replied(new Depot.Overloaded());
       case 5 -> new Replied(new Depot.Unavailable(in.text()));

@@ -68,7 +68,7 @@ class CallsTest {
   @Test
   void anOlderCloseChangesNothing() {
     rig.close(rig.a, 10);
-    assertThat(rig.close(rig.a, 9)).isEqualTo(new Depot.Closed(9));
+    assertThat(rig.close(rig.a, 9)).isEqualTo(new Depot.Closed(9, 10));
     assertThat(rig.history.entries()).hasSize(1);
   }
 

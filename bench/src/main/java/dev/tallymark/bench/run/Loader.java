@@ -110,7 +110,7 @@ public final class Loader implements AutoCloseable {
     long first = profile.closableAt(profile.start() - 1);
     long closed =
         some.stream().map(depot -> close(depot, first)).toList().stream()
-            .mapToLong(reply -> reply.join().json().get("through").asLong())
+            .mapToLong(reply -> reply.join().json().path("already").asLong(first))
             .min()
             .orElseThrow();
     return closed + profile.disorder() + 1;

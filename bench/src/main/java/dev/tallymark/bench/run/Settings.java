@@ -27,6 +27,7 @@ public record Settings(
     Pauses.Mode pauses,
     List<Incident> incidents,
     Hot hot,
+    double hubShare,
     Optional<Outage> outage,
     Optional<Crowd> crowd,
     int watchSeconds,
@@ -56,6 +57,7 @@ public record Settings(
         pauses,
         incidents,
         Hot.NONE,
+        Profile.HUB_SHARE,
         Optional.empty(),
         Optional.empty(),
         0,
@@ -76,6 +78,7 @@ public record Settings(
         pauses,
         incidents,
         hot,
+        hubShare,
         outage,
         crowd,
         watchSeconds,
@@ -89,7 +92,11 @@ public record Settings(
   }
 
   public Profile profile() {
-    Profile profile = Profile.of(seed, depots, Math.max(1, rate * 3600 / speed)).flat().with(hot);
+    Profile profile =
+        Profile.of(seed, depots, Math.max(1, rate * 3600 / speed))
+            .flat()
+            .with(hot)
+            .withHubShare(hubShare);
     // With no late uploads, the seed alone says which facts a history holds.
     return origin > 0 ? profile.withLateShare(0) : profile;
   }

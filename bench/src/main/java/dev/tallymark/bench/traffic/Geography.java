@@ -74,9 +74,9 @@ public final class Geography {
     return statics;
   }
 
-  /** A tenth of the facts; in a fleet so small that this is no skew, a quarter above the mean. */
-  double hubShare() {
-    return Math.max(0.1, 1.25 / active);
+  /** What is asked for; in a fleet so small that this is no skew, a quarter above the mean. */
+  double hubShare(double asked) {
+    return Math.max(asked, 1.25 / active);
   }
 
   /** The first routes are hot: a hundredth of them carry a twentieth of the trailers. */

@@ -19,7 +19,10 @@ public record Profile(
     long disorder,
     double lateShare,
     boolean waves,
-    Hot hot) {
+    Hot hot,
+    double hubShare) {
+  /** The hub of Northgate has a tenth of the facts. */
+  public static final double HUB_SHARE = 0.1;
 
   public Profile {
     if (depots < 1 || factsPerHour < 1 || disorder < 0 || lateShare < 0 || lateShare > 1) {
@@ -31,28 +34,42 @@ public record Profile(
   /** From time 0, with waves, five minutes of disorder and one late upload in 500. */
   public static Profile of(long seed, int depots, long factsPerHour) {
     return new Profile(
-        seed, depots, factsPerHour, 0, Duration.ofMinutes(5).toMillis(), 0.002, true, Hot.NONE);
+        seed,
+        depots,
+        factsPerHour,
+        0,
+        Duration.ofMinutes(5).toMillis(),
+        0.002,
+        true,
+        Hot.NONE,
+        HUB_SHARE);
   }
 
   public Profile startingAt(long time) {
-    return new Profile(seed, depots, factsPerHour, time, disorder, lateShare, waves, hot);
+    return new Profile(seed, depots, factsPerHour, time, disorder, lateShare, waves, hot, hubShare);
   }
 
   public Profile withDisorder(long millis) {
-    return new Profile(seed, depots, factsPerHour, start, millis, lateShare, waves, hot);
+    return new Profile(seed, depots, factsPerHour, start, millis, lateShare, waves, hot, hubShare);
   }
 
   public Profile withLateShare(double share) {
-    return new Profile(seed, depots, factsPerHour, start, disorder, share, waves, hot);
+    return new Profile(seed, depots, factsPerHour, start, disorder, share, waves, hot, hubShare);
   }
 
   public Profile with(Hot key) {
-    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, waves, key);
+    return new Profile(
+        seed, depots, factsPerHour, start, disorder, lateShare, waves, key, hubShare);
+  }
+
+  public Profile withHubShare(double share) {
+    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, waves, hot, share);
   }
 
   /** The same rate at every hour, as a benchmark at a stated load wants it. */
   public Profile flat() {
-    return new Profile(seed, depots, factsPerHour, start, disorder, lateShare, false, hot);
+    return new Profile(
+        seed, depots, factsPerHour, start, disorder, lateShare, false, hot, hubShare);
   }
 
   /** How far a depot may close once it has all uploads up to a time, refusing only late ones. */

@@ -57,7 +57,7 @@ public final class Traffic {
     double hub = meanFacts(true, fact -> fact.depot().equals(geography.hub()));
     double through = meanFacts(true, _ -> true);
     double direct = meanFacts(false, _ -> true);
-    double share = geography.hubShare();
+    double share = geography.hubShare(profile.hubShare());
     viaHub = hub <= share * through ? 1 : share * direct / (hub - share * (through - direct));
     interval = HOUR * (viaHub * through + (1 - viaHub) * direct) / profile.factsPerHour();
   }

@@ -10,6 +10,7 @@ import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.Settings;
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.bench.traffic.Hot;
+import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.TrafficFiles;
 import java.io.IOException;
@@ -82,6 +83,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--hot", description = "Puts a tenth of all facts on one `parcel` or `route`.")
   private String hot = "none";
+
+  @Option(names = "--hub-share", description = "The part of all facts that is the hub's, d000.")
+  private double hubShare = Profile.HUB_SHARE;
 
   @Option(
       names = "--outage",
@@ -210,6 +214,7 @@ public final class BenchCommand implements Callable<Integer> {
         Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
         incidents.stream().map(Incident::parse).toList(),
         Hot.valueOf(hot.toUpperCase(Locale.ROOT)),
+        hubShare,
         Optional.ofNullable(outage).map(text -> Outage.parse(text, depots, seconds)),
         crowd,
         watch,

@@ -108,10 +108,11 @@ final class DepotCalls {
         .<Depot.Reply>await(
             (machines, done) -> machines.role().close(through, streams, done),
             reply -> {
-              if (!(reply instanceof Depot.Closed(long closed))) {
+              if (!(reply instanceof Depot.Closed(long closed, long standing))) {
                 throw problem(reply);
               }
-              exchange.reply(200, Json.object().put("through", closed));
+              var json = Json.object().put("through", closed);
+              exchange.reply(200, standing > closed ? json.put("already", standing) : json);
             });
   }
 

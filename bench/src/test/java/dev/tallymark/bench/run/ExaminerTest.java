@@ -1,0 +1,69 @@
+package dev.tallymark.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.bench.programs.Program;
+import dev.tallymark.bench.programs.Shape;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Parcels A, B and C are scanned at 10, 20 and 30, and each answer needs a close 5 later. */
+class ExaminerTest {
+  private static final Program SEEN =
+      new Program(
+          "seen", Shape.all().getFirst(), Map.of(), "", "SELECT parcel, t + 5 AS need FROM scan");
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void scans() throws IOException {
+    try (var ledger = new Ledger(directory)) {
+      ledger.add(
+          "scan",
+          "0\tA\td\t10\tr\tout\t0\ts\n0\tB\td\t20\tr\tout\t0\ts\n0\tC\td\t30\tr\tout\t0\ts\n");
+    }
+  }
+
+  private static Analyst hearing(long since, Map<String, Integer> needs) {
+    var analyst = new Analyst(SEEN, since, _ -> 0);
+    needs.forEach(
+        (row, need) -> analyst.answer(new Heard(0, "t0#1", "", OptionalLong.of(need), "all", row)));
+    return analyst;
+  }
+
+  private Report.Verdict verdict(Analyst analyst, long lastClose) throws SQLException, IOException {
+    try (var judge = new Judge(new Ledger(directory), lastClose)) {
+      Examiner.prepare(judge);
+      try (var examiner = new Examiner(judge, lastClose)) {
+        return examiner.check(analyst, _ -> {});
+      }
+    }
+  }
+
+  @Test
+  void anAnswerFromBeforeItsSinceOrBeyondTheLastCloseIsWrong() throws SQLException, IOException {
+    assertThat(verdict(hearing(15, Map.of("A", 15, "B", 25, "C", 35)), 34))
+        .isEqualTo(new Report.Verdict(1, 2, 0, 0, 0, 0));
+  }
+
+  @Test
+  void findsWhatIsMissingMislabeledOrRepeated() throws SQLException, IOException {
+    Analyst analyst = hearing(0, Map.of("A", 15, "B", 24));
+    analyst.answer(new Heard(1, "t0#1", "", OptionalLong.of(15), "all", "A"));
+    assertThat(verdict(analyst, 99)).isEqualTo(new Report.Verdict(3, 0, 1, 1, 1, 0));
+  }
+
+  @Test
+  void aRemovedProgramOwesWhatItsProgressPromisedAndMayHaveMore() throws SQLException, IOException {
+    Analyst analyst = hearing(0, Map.of("A", 15, "C", 35));
+    analyst.progress(25);
+    analyst.remove();
+    assertThat(verdict(analyst, 99)).isEqualTo(new Report.Verdict(2, 0, 1, 0, 0, 0));
+  }
+}
