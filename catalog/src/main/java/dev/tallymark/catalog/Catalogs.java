@@ -25,18 +25,19 @@ public final class Catalogs {
     var copy = new Copy(host.disk(), genesis.fleet(), DELTAS_KEPT);
     var follower = new Follower(host, copy);
     var herald = new Herald(host, copy);
+    var survey = new Survey(host, copy, herald);
     Voter voter =
-        voters(genesis.fleet()).contains(host.name())
-            ? new Voter(host, copy, new Survey(host, copy, herald))
-            : null;
+        voters(genesis.fleet()).contains(host.name()) ? new Voter(host, copy, survey) : null;
     host.network()
         .listen(
             Topic.CATALOG,
             (from, body) -> {
-              switch (Message.decode(body)) {
+              Message message = Message.decode(body);
+              switch (message) {
                 case Message.Have(long version) -> herald.heard(from, version);
                 case Message.Request request when voter != null -> voter.serve(from, request);
-                case Message other -> follower.receive(from, other);
+                case Message.News _ when survey.awaits(from) -> follower.receive(from, message);
+                default -> follower.receiveFromTally(from, message);
               }
             });
     return follower;
@@ -46,7 +47,8 @@ public final class Catalogs {
   public static Catalog follower(Host host, Genesis genesis) {
     var follower = new Follower(host, new Copy(host.disk(), genesis.fleet(), 0));
     host.network()
-        .listen(Topic.CATALOG, (from, body) -> follower.receive(from, Message.decode(body)));
+        .listen(
+            Topic.CATALOG, (from, body) -> follower.receiveFromTally(from, Message.decode(body)));
     return follower;
   }
 

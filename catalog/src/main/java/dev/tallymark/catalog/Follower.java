@@ -87,6 +87,13 @@ final class Follower implements Catalog {
     ask(Optional.empty(), READ_MILLIS, outcome -> done.accept(outcome != Outcome.UNKNOWN));
   }
 
+  /** A depot's node has a copy too, but is not believed unasked. */
+  void receiveFromTally(String from, Message message) {
+    if (copy.fleet().tallies().contains(from)) {
+      receive(from, message);
+    }
+  }
+
   void receive(String from, Message message) {
     switch (message) {
       case Message.Notice _ -> sayVersion(from);

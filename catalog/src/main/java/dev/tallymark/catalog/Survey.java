@@ -4,7 +4,9 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class Survey {
   private final Host host;
   private final Copy copy;
   private final Herald herald;
+  private final Set<String> asked = new HashSet<>();
 
   Survey(Host host, Copy copy, Herald herald) {
     this.host = host;
@@ -42,6 +45,10 @@ final class Survey {
    */
   void run(boolean blind, Runnable done) {
     check(blind, 0, done);
+  }
+
+  boolean awaits(String node) {
+    return asked.contains(node);
   }
 
   private void check(boolean blind, long waited, Runnable done) {
@@ -65,6 +72,7 @@ final class Survey {
     } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
+      asked.clear();
       done.run();
     }
   }
@@ -82,6 +90,7 @@ final class Survey {
   }
 
   private void pull(String node) {
+    asked.add(node);
     host.network().send(node, Topic.CATALOG, new Message.Pull(copy.version()).encode());
   }
 

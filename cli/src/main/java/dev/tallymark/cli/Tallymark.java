@@ -5,6 +5,7 @@ import dev.tallymark.cli.bench.ChaosCommand;
 import dev.tallymark.cli.bench.ContrastCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
+import dev.tallymark.cli.fleet.CertifyCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
       UpCommand.class,
       DownCommand.class,
       ConfigureCommand.class,
+      CertifyCommand.class,
       AddDepotCommand.class,
       NodeCommand.class,
       SimulateCommand.class,

@@ -33,7 +33,11 @@ public final class DepotClient {
   private final Nodes nodes;
 
   public DepotClient(List<URI> members, String token, Patience patience) {
-    nodes = new Nodes(members, token, patience);
+    this(members, token, patience, Trust.SYSTEM);
+  }
+
+  public DepotClient(List<URI> members, String token, Patience patience, Trust trust) {
+    nodes = new Nodes(members, token, patience, trust);
   }
 
   /**

@@ -9,12 +9,13 @@ import java.util.List;
 public final class Health {
   private Health() {}
 
-  public static boolean serves(URI node, Patience patience) {
+  public static boolean serves(URI node, Patience patience, Trust trust) {
     try {
       new Nodes(
               List.of(node),
               "none",
-              new Patience(patience.attempt(), Duration.ZERO, patience.silence()))
+              new Patience(patience.attempt(), Duration.ZERO, patience.silence()),
+              trust)
           .call("GET", "/v1/health", "");
       return true;
     } catch (IOException _) {

@@ -5,7 +5,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,11 +18,6 @@ import tools.jackson.databind.json.JsonMapper;
  * outcome is unknown goes to the next node, until one gives a definite reply.
  */
 final class Nodes {
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(3))
-          .build();
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
 
@@ -37,10 +31,12 @@ final class Nodes {
 
   private final List<URI> urls;
   private final String token;
+  private final HttpClient http;
   private final Patience patience;
   private volatile int lastGood;
 
-  Nodes(List<URI> urls, String token, Patience patience) {
+  Nodes(List<URI> urls, String token, Patience patience, Trust trust) {
+    http = trust.http();
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("a client needs at least one node");
     }
@@ -57,7 +53,7 @@ final class Nodes {
     return insist(
         node -> {
           HttpResponse<String> response =
-              HTTP.send(
+              http.send(
                   request(node, path)
                       .method(method, HttpRequest.BodyPublishers.ofString(body))
                       .build(),
@@ -74,7 +70,7 @@ final class Nodes {
       throws IOException, InterruptedException {
     HttpRequest.Builder request = request(node, path);
     lastEventId.ifPresent(id -> request.header("Last-Event-ID", id));
-    var response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofPublisher());
+    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofPublisher());
     var lines = new Lines(response.body(), patience.silence());
     if (response.statusCode() == 200) {
       return lines;

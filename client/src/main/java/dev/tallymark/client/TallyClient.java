@@ -19,7 +19,11 @@ public final class TallyClient {
   private final Nodes nodes;
 
   public TallyClient(List<URI> tallies, String token, Patience patience) {
-    nodes = new Nodes(tallies, token, patience);
+    this(tallies, token, patience, Trust.SYSTEM);
+  }
+
+  public TallyClient(List<URI> tallies, String token, Patience patience, Trust trust) {
+    nodes = new Nodes(tallies, token, patience, trust);
   }
 
   /** Starts a program, from now on, and returns its analysis. A refusal has its diagnostics. */

@@ -42,7 +42,7 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
             "",
             Optional.empty(),
             Stream.concat(session.nodes().stream(), depots.stream().map(FlinkRun::site)).toList(),
-            tuning.parallelism());
+            tuning.parallelism(), Optional.empty());
     Run run;
     Future<Report.Cost> ingest;
     Future<Report.Cost> evaluation;

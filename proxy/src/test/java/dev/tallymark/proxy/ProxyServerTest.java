@@ -72,7 +72,10 @@ class ProxyServerTest {
     for (Endpoint node : config.nodes()) {
       var board =
           new Switchboard(
-              loop, new Credentials(node.name(), config.secret()), new Budget(1 << 30), 1_000);
+              loop,
+              new Credentials(node.name(), config.secret(), Optional.empty()),
+              new Budget(1 << 30),
+              1_000);
       var transport =
           new Transport(board, peer -> Optional.of(config.process(peer).peer()), (_, _) -> {});
       loop.listen(node.peer(), () -> transport.start(node.peer(), arrived::add));
@@ -113,7 +116,7 @@ class ProxyServerTest {
   }
 
   private HttpResponse<String> call(String method, String path, String body) throws Exception {
-    var uri = URI.create(config.process(Transport.PROXY).http().url() + path);
+    var uri = URI.create(config.process(Transport.PROXY).http().url(false) + path);
     return http.send(
         HttpRequest.newBuilder(uri).method(method, BodyPublishers.ofString(body)).build(),
         BodyHandlers.ofString());

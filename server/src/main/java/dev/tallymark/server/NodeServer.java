@@ -7,6 +7,7 @@ import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
+import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
@@ -17,6 +18,7 @@ import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Credentials;
 import dev.tallymark.server.wire.Loop;
 import dev.tallymark.server.wire.Switchboard;
+import dev.tallymark.server.wire.Tls;
 import dev.tallymark.server.wire.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ final class NodeServer {
   private final Genesis genesis;
   private final Path data;
   private final Access access;
+  private final Optional<Tls> tls;
   private final Loop loop = new Loop(Loop.threads(1));
   private final Meter meter;
   private final Transport transport;
@@ -44,9 +47,10 @@ final class NodeServer {
     this.data = data;
     self = config.process(name);
     access = Access.of(dir, self);
+    tls = new Keys(dir).of(self);
     var addresses = new HashMap<String, Address>();
     config.processes().forEach(process -> addresses.put(process.name(), process.peer()));
-    var credentials = new Credentials(name, config.secret());
+    var credentials = new Credentials(name, config.secret(), tls);
     var board =
         new Switchboard(
             loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
@@ -80,7 +84,7 @@ final class NodeServer {
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
     Api.addStats(routes, genesis, supervisor, access, meter::read);
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
-    loop.listen(self.http(), () -> routes.listen(self.http()));
+    loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     supervisor.start();
   }
 }

@@ -7,15 +7,18 @@ import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Loop;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.PemTrustOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -23,12 +26,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
 
 /**
  * The smallest fleet doing the main job inside one process, so that the JVM can record which
  * classes a node needs and keep them in a cache that all nodes share.
  */
 public final class Rehearsal {
+  public static final List<String> NODES = List.of("d000-a", "d000-b", "t0");
+
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final String SCHEMA =
@@ -53,6 +60,7 @@ public final class Rehearsal {
       """;
 
   private final Tokens tokens = Tokens.create(List.of("d000"));
+  private SocketFactory sockets = SocketFactory.getDefault();
   private final long start = System.nanoTime();
 
   private Rehearsal() {}
@@ -83,6 +91,9 @@ public final class Rehearsal {
     for (Endpoint node : config.nodes()) {
       new NodeServer(dir, node.name(), dir.defaultData().resolve(node.name())).start();
     }
+    if (new Keys(dir).authority().orElse(null) instanceof String pem) {
+      sockets = trusting(pem);
+    }
     Endpoint tally = config.process("t0");
     Endpoint depot = config.process("d000-b");
     call(depot, "GET /v1/health", "", "serving");
@@ -90,6 +101,17 @@ public final class Rehearsal {
     call(depot, "POST /v1/facts/scan", FACT, "acked");
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
     call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
+  }
+
+  private static SocketFactory trusting(String authority) throws IOException {
+    try {
+      var trust = new PemTrustOptions().addCertValue(Buffer.buffer(authority));
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagerFactory(Loop.threads(1)).getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (Exception e) {
+      throw new IOException(e);
+    }
   }
 
   private static List<Integer> freePorts(int count) throws IOException {
@@ -110,7 +132,7 @@ public final class Rehearsal {
             .formatted(line, tokens.admin(), body.length(), body);
     String last = "";
     while (System.nanoTime() - start < PATIENCE_NANOS) {
-      try (var socket = new Socket(node.host(), node.httpPort());
+      try (var socket = sockets.createSocket(node.host(), node.httpPort());
           var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
         socket.setSoTimeout(10_000);
         socket.getOutputStream().write(request.getBytes(UTF_8));

@@ -112,7 +112,7 @@ public final class Bench {
   }
 
   private Http thread(int connections) {
-    threads.add(new Http(cluster.token(), connections));
+    threads.add(new Http(cluster, connections));
     return threads.getLast();
   }
 

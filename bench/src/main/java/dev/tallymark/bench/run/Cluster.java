@@ -11,7 +11,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What clients use of {@code cluster.json}. */
 public record Cluster(
-    String token, String analystToken, Optional<String> proxy, List<Node> nodes, int shards) {
+    String token,
+    String analystToken,
+    Optional<String> proxy,
+    List<Node> nodes,
+    int shards,
+    Optional<String> authority) {
 
   /** Only a node on this machine has {@code data}, a {@code pidFile} and a {@code start}. */
   public record Node(
@@ -54,7 +59,8 @@ public record Cluster(
         json.path("analyst_token").asString(""),
         json.path("proxy").stringValueOpt(),
         nodes,
-        json.path("shards").size());
+        json.path("shards").size(),
+        json.path("authority").stringValueOpt());
   }
 
   public List<Node> tallies() {

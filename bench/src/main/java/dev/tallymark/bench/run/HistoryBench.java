@@ -221,7 +221,7 @@ public final class HistoryBench implements Listener.Ear {
   }
 
   private Http thread(int connections) {
-    threads.add(new Http(cluster.token(), connections));
+    threads.add(new Http(cluster, connections));
     return threads.getLast();
   }
 }

@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
@@ -34,12 +35,17 @@ final class Http implements AutoCloseable {
   private final HttpClient client;
   private final String token;
 
-  Http(String token, int connectionsToANode) {
-    this.token = token;
-    client =
-        vertx.createHttpClient(
-            new HttpClientOptions().setKeepAliveTimeout(0),
-            new PoolOptions().setHttp1MaxSize(connectionsToANode));
+  Http(Cluster cluster, int connectionsToANode) {
+    token = cluster.token();
+    var options = new HttpClientOptions().setKeepAliveTimeout(0);
+    cluster
+        .authority()
+        .ifPresent(
+            pem ->
+                options
+                    .setSsl(true)
+                    .setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(pem))));
+    client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(connectionsToANode));
   }
 
   void run(Runnable task) {

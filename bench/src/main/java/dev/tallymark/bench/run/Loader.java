@@ -61,10 +61,8 @@ public final class Loader implements AutoCloseable {
     depots = cluster.depots();
     mine = part.of(depots);
     threads =
-        Stream.generate(() -> new Http(cluster.token(), CONNECTIONS / THREADS))
-            .limit(THREADS)
-            .toList();
-    control = new Http(cluster.token(), 1);
+        Stream.generate(() -> new Http(cluster, CONNECTIONS / THREADS)).limit(THREADS).toList();
+    control = new Http(cluster, 1);
   }
 
   /**

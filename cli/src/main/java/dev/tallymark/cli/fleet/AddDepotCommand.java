@@ -2,17 +2,18 @@ package dev.tallymark.cli.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -61,7 +62,8 @@ public final class AddDepotCommand extends FleetCommand {
         configure(dir, dir.config());
       }
       FleetConfig config = dir.config();
-      announce(config, FleetDir.read(dir.tokensFile(), Tokens.class));
+      Authority.certifyNew(new Keys(dir), config.processes());
+      announce(new Keys(dir), config, FleetDir.read(dir.tokensFile(), Tokens.class));
       Share share = Share.remembered(dir);
       boolean runsHere = Files.exists(Share.file(dir));
       ClusterFile.write(
@@ -120,15 +122,16 @@ public final class AddDepotCommand extends FleetCommand {
     return host -> last.merge(host, first, (port, _) -> port + 1);
   }
 
-  private void announce(FleetConfig config, Tokens tokens) throws InterruptedException {
+  private void announce(Keys keys, FleetConfig config, Tokens tokens)
+      throws IOException, InterruptedException {
     ObjectNode body = Json.object().put("token_hash", tokens.hashes().depots().get(depot));
     body.set("nodes", Json.tree(requireNonNull(config.sites().get(depot))));
     var troubles = new StringBuilder();
-    try (var http = HttpClient.newBuilder().connectTimeout(PATIENCE).build()) {
+    try (var http = Trust.of(keys.authority()).http()) {
       for (String tally : config.tallies()) {
         var request =
             HttpRequest.newBuilder(
-                    URI.create(config.process(tally).http().url() + "/v1/depots/" + depot))
+                    URI.create(keys.url(config.process(tally)) + "/v1/depots/" + depot))
                 .header("Authorization", "Bearer " + tokens.admin())
                 .timeout(PATIENCE)
                 .PUT(BodyPublishers.ofString(body.toString()));

@@ -6,6 +6,7 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Transport;
 import java.io.IOException;
@@ -25,15 +26,17 @@ final class ClusterFile {
         Files.exists(dir.tokensFile())
             ? Optional.of(FleetDir.read(dir.tokensFile(), Tokens.class))
             : Optional.empty();
+    var keys = new Keys(dir);
     ObjectNode json = Json.object();
     tokens.ifPresent(all -> json.put("token", all.admin()).put("analyst_token", all.analyst()));
-    json.put("proxy", config.proxy().map(proxy -> proxy.http().url()).orElse(null));
+    json.put("proxy", config.proxy().map(keys::url).orElse(null));
     if (config.proxy().isPresent() && here.isPresent()) {
       json.put("proxy_pid_file", dir.pidFile(Transport.PROXY).toString());
       here.get().of(config.proxy().get()).forEach(json.putArray("proxy_start")::add);
     }
     json.put("clock", config.closeAllowanceMillis().isPresent() ? "wall" : "manual");
     config.closeAllowanceMillis().ifPresent(millis -> json.put("allowance_ms", millis));
+    keys.authority().ifPresent(pem -> json.put("authority", pem));
     json.set("shards", Json.tree(config.shards()));
     var sites = config.sites();
     ArrayNode nodes = json.putArray("nodes");
@@ -48,7 +51,7 @@ final class ClusterFile {
                     .put("spare", requireNonNull(sites.get(depot)).indexOf(node.name()) >= 2);
                 tokens.ifPresent(all -> entry.put("token", all.depots().get(depot)));
               });
-      entry.put("host", node.host()).put("url", node.http().url());
+      entry.put("host", node.host()).put("url", keys.url(node));
       here.filter(lines -> lines.share().has(node))
           .ifPresent(lines -> describeProcess(entry, node, lines));
     }

@@ -3,6 +3,7 @@ package dev.tallymark.cli.fleet;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "configure",
     description =
-        "Lays a fleet out over several hosts. Copy DIR/config to each, and run `up --host` there.")
+        "Lays a fleet out over several hosts. Copy DIR/config and its own DIR/keys/HOST to each, and run `up --host` there.")
 public final class ConfigureCommand extends FleetCommand {
   private static final Pattern HOST = Pattern.compile("[\\w.-]+");
   private static final int LAST_PORT = 65_535;
@@ -67,8 +68,11 @@ public final class ConfigureCommand extends FleetCommand {
     options.found(dir, blueprint, host -> port(taken.merge(host, 1, Integer::sum) - 1));
     ClusterFile.write(dir, dir.config(), Optional.empty());
     System.out.printf(
-        "Copy %s to DIR/config on each of the %s hosts, and run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
-        dir.fleetFile().getParent(), taken.size(), dir.clusterFile());
+        "Copy %s to DIR/config on each of the %s hosts%s, and run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
+        dir.fleetFile().getParent(),
+        taken.size(),
+        new Keys(dir).useTls() ? ", with its own DIR/keys/HOST" : "",
+        dir.clusterFile());
   }
 
   private int port(int number) {

@@ -8,10 +8,13 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
+import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
+import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
+import dev.tallymark.server.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +94,12 @@ final class FleetOptions {
       description = "How long answers and their evidence are kept (default: as facts are).")
   private @Nullable String retainAnswers;
 
+  @Option(
+      names = "--tls",
+      negatable = true,
+      description = "Mutual TLS between nodes, and HTTPS (default: unless all are on loopback).")
+  private @Nullable Boolean tls;
+
   @Mixin private QuotaOptions quotas = new QuotaOptions();
   @Mixin private OidcOptions oidc = new OidcOptions();
 
@@ -136,6 +145,13 @@ final class FleetOptions {
     oidc.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
     FleetConfig config = blueprint.place(tokens, nextPort).with(retention());
+    boolean exposed = !config.nodes().stream().map(Endpoint::host).allMatch(Address::isLoopback);
+    if (Objects.requireNonNullElse(tls, exposed)) {
+      Authority authority = Authority.found(new Keys(dir));
+      for (Endpoint process : config.processes()) {
+        authority.certify(process.host(), process.name());
+      }
+    }
     FleetDir.writeJson(dir.tokensFile(), tokens);
     FleetDir.writeJson(dir.fleetFile(), config);
   }
@@ -148,6 +164,7 @@ final class FleetOptions {
     agree(dir, "--tallies", tallies == null || tallies == config.tallies().size());
     agree(dir, "--shards", shards == null || shards == config.shards().size());
     agree(dir, "--spares", spares == null || spares == sites.firstEntry().getValue().size() - 2);
+    agree(dir, "--tls", tls == null || tls == new Keys(dir).useTls());
     agree(dir, "--clock", clock == null || (clock == ClockKind.wall) == closing.isPresent());
     agree(
         dir,

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.Rehearsal;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.wire.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URISyntaxException;
@@ -35,24 +37,26 @@ record Image(Path directory) {
   private static final String AOT_CACHE = "classes.aot";
   private static final int REHEARSAL_SECONDS = 90;
   private static final Pattern UNUSED =
-      Pattern.compile("(duckdb|picocli|tallymark-(bench|client|oracle|simulator|fakes)).*");
+      Pattern.compile(
+          "(duckdb|picocli|bc(pkix|prov|util)|tallymark-(bench|client|oracle|simulator|fakes)).*");
 
   static Image install(FleetDir dir) throws IOException, InterruptedException {
     Path build = buildDirectory();
     List<Path> jars = jars(build);
+    boolean tls = new Keys(dir).useTls();
     String version = version(jars);
     Path own = dir.root().resolve("runtime").resolve(version);
     if (Files.exists(own)) {
       return new Image(own);
     }
     if (!Files.isWritable(build)) {
-      make(jars, own);
+      make(jars, own, tls);
       return new Image(own);
     }
-    Path shared = build.resolve("images").resolve(version);
+    Path shared = build.resolve(tls ? "images-with-tls" : "images").resolve(version);
     try (var _ = Folders.lock(shared.resolveSibling("lock"))) {
       if (!Files.exists(shared)) {
-        make(jars, shared);
+        make(jars, shared, tls);
         Folders.deleteAllBut(shared);
       }
       Path draft = draftOf(own);
@@ -96,7 +100,7 @@ record Image(Path directory) {
     return List.of("-Djava.library.path=" + directory, "-cp", classPath);
   }
 
-  private static void make(List<Path> jars, Path directory)
+  private static void make(List<Path> jars, Path directory, boolean tls)
       throws IOException, InterruptedException {
     Path draft = draftOf(directory);
     for (Path jar : jars) {
@@ -106,7 +110,7 @@ record Image(Path directory) {
         Files.copy(jar, draft.resolve(name(jar)));
       }
     }
-    new Image(draft).rehearse();
+    new Image(draft).rehearse(tls);
     Files.move(draft, directory);
   }
 
@@ -128,9 +132,15 @@ record Image(Path directory) {
     }
   }
 
-  private void rehearse() throws IOException, InterruptedException {
+  private void rehearse(boolean tls) throws IOException, InterruptedException {
     System.err.println("Preparing the nodes' class cache, once for this build...");
     Path stage = Files.createTempDirectory("tallymark-rehearsal");
+    if (tls) {
+      Authority authority = Authority.found(new Keys(new FleetDir(stage)));
+      for (String node : Rehearsal.NODES) {
+        authority.certify(Address.LOOPBACK, node);
+      }
+    }
     Path cache = stage.resolve(AOT_CACHE);
     var command = new ArrayList<>(List.of(Jvm.java(), "-XX:AOTCacheOutput=" + cache));
     command.addAll(Jvm.depot(Jvm.DEPOT_HEAP));

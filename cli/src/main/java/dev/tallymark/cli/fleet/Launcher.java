@@ -3,10 +3,12 @@ package dev.tallymark.cli.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Presence;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -39,16 +42,20 @@ final class Launcher {
   private record Probe(boolean listens, boolean serves, String detail) {}
 
   private final FleetDir dir;
+  private final Keys keys;
+  private final Trust trust;
   private final StartLines lines;
   private final Duration patience;
   private final Map<Endpoint, Process> started = new LinkedHashMap<>();
   private long lastProgressNanos = System.nanoTime();
 
   /** It gives up when nothing has got any further for {@code patience}. */
-  Launcher(StartLines lines, Duration patience) {
+  Launcher(StartLines lines, Duration patience) throws IOException {
     this.lines = lines;
     this.patience = patience;
     dir = lines.dir();
+    keys = new Keys(dir);
+    trust = Trust.of(keys.authority());
   }
 
   /** Returns how many it started. */
@@ -143,13 +150,14 @@ final class Launcher {
         + "`.";
   }
 
-  private static Probe probe(Endpoint process) {
+  private Probe probe(Endpoint process) {
     try {
       var call =
           (HttpURLConnection)
-              URI.create(process.http().url() + "/v1/health")
-                  .toURL()
-                  .openConnection(Proxy.NO_PROXY);
+              URI.create(keys.url(process) + "/v1/health").toURL().openConnection(Proxy.NO_PROXY);
+      if (call instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(trust.http().sslContext().getSocketFactory());
+      }
       call.setConnectTimeout(PROBE_MILLIS);
       call.setReadTimeout(PROBE_MILLIS);
       call.setRequestProperty("Connection", "close");

@@ -1,7 +1,9 @@
 package dev.tallymark.cli.cluster;
 
+import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,12 +15,14 @@ public final class Cluster implements AutoCloseable {
   public static final Path SCHEMA = Shell.HOME.resolve("examples/northgate/schema.dl");
 
   private final Path dir;
+  private final HttpClient http;
   private final JsonNode file;
 
   /** The fleet that is in this directory. */
   public Cluster(Path dir) throws IOException {
     this.dir = dir;
     file = Json.MAPPER.readTree(Files.readString(dir.resolve("cluster.json")));
+    http = Trust.of(file.path("authority").stringValueOpt()).http();
   }
 
   /** {@code options} go to {@code up}. With no {@code --static} among them, one is made up. */
@@ -81,7 +85,7 @@ public final class Cluster implements AutoCloseable {
   public List<Node> nodes() {
     return file.get("nodes")
         .valueStream()
-        .map(entry -> new Node(entry, entry.path("token").asString(analystToken())))
+        .map(entry -> new Node(entry, entry.path("token").asString(analystToken()), http))
         .toList();
   }
 
@@ -91,7 +95,7 @@ public final class Cluster implements AutoCloseable {
 
   public Node proxy() {
     return new Node(
-        Json.object().put("name", "proxy").put("url", file.get("proxy").stringValue()), "");
+        Json.object().put("name", "proxy").put("url", file.get("proxy").stringValue()), "", http);
   }
 
   public void faults(String json) throws Exception {

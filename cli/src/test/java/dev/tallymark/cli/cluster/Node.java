@@ -15,8 +15,7 @@ import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** One node of a {@link Cluster}, known only by what {@code cluster.json} says of it. */
-public record Node(JsonNode entry, String token) {
-  static final HttpClient HTTP = HttpClient.newHttpClient();
+public record Node(JsonNode entry, String token, HttpClient http) {
 
   public String name() {
     return entry.get("name").stringValue();
@@ -32,7 +31,7 @@ public record Node(JsonNode entry, String token) {
 
   /** The same node, called with another token, or with none if it is empty. */
   public Node as(String other) {
-    return new Node(entry, other);
+    return new Node(entry, other, http);
   }
 
   public HttpRequest.Builder request(String path) {
@@ -41,7 +40,7 @@ public record Node(JsonNode entry, String token) {
   }
 
   public Reply send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    return new Reply(HTTP.send(request.build(), BodyHandlers.ofString()));
+    return new Reply(http.send(request.build(), BodyHandlers.ofString()));
   }
 
   public Reply call(String method, String path, String body)
@@ -72,7 +71,7 @@ public record Node(JsonNode entry, String token) {
   public Subscriber subscribe(String program, Optional<String> cursor) throws Exception {
     var request = request("/v1/programs/" + program + "/answers");
     cursor.ifPresent(id -> request.header("Last-Event-ID", id));
-    return new Subscriber(HTTP.send(request.build(), BodyHandlers.ofLines()));
+    return new Subscriber(http.send(request.build(), BodyHandlers.ofLines()));
   }
 
   public Subscriber subscribe(String program) throws Exception {

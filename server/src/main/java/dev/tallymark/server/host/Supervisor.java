@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.catalog.Mandate;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
@@ -31,7 +32,11 @@ public final class Supervisor<R> {
     void send(String to, Topic topic, byte[] body);
   }
 
-  public record Running<R>(Life life, Machines<R> machines) {}
+  public record Running<R>(Life life, Machines<R> machines) {
+    boolean admits(Envelope message) {
+      return Mandate.covers(machines.catalog().current(), message);
+    }
+  }
 
   /** The longest that damage can lie unnoticed on the disk of a running node. */
   private static final long SCRUB_MILLIS = TimeUnit.HOURS.toMillis(1);
@@ -115,7 +120,7 @@ public final class Supervisor<R> {
   }
 
   public void deliver(Envelope envelope) {
-    if (mailbox != null) {
+    if (mailbox != null && running().filter(it -> it.admits(envelope)).isPresent()) {
       mailbox.deliver(envelope);
     }
   }

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.server.Halt;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Loop;
+import dev.tallymark.server.wire.Tls;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -10,6 +11,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,7 +35,7 @@ public final class Routes {
   }
 
   /** On its loop. */
-  public Future<HttpServer> listen(Address address) {
+  public Future<HttpServer> listen(Address address, Optional<Tls> tls) {
     paths.forEach((path, methods) -> router.route(path).handler(it -> dispatch(it, methods)));
     var unknown = "No such path. There are: " + String.join(", ", paths.keySet()) + ".";
     router.errorHandler(404, it -> new Problem(404, unknown).send(it.response()));
@@ -47,6 +49,7 @@ public final class Routes {
             .setMaxHeaderSize(MAX_LINE_BYTES)
             .setTcpNoDelay(true)
             .setTcpKeepAlive(true);
+    tls.ifPresent(own -> own.secure(options));
     return loop.vertx()
         .createHttpServer(options)
         .requestHandler(router)

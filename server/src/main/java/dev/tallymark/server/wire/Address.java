@@ -6,10 +6,14 @@ public record Address(String host, int port) {
 
   /** What to bind: a fleet on loopback is out of other machines' reach, and any other is not. */
   public String listenHost() {
-    return host.equals("localhost") || host.startsWith("127.") ? host : "0.0.0.0";
+    return isLoopback(host) ? host : "0.0.0.0";
   }
 
-  public String url() {
-    return "http://" + host + ":" + port;
+  public static boolean isLoopback(String host) {
+    return host.equals("localhost") || host.startsWith("127.");
+  }
+
+  public String url(boolean tls) {
+    return (tls ? "https://" : "http://") + host + ":" + port;
   }
 }

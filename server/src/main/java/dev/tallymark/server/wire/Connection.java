@@ -179,6 +179,10 @@ public final class Connection {
       close();
       return;
     }
+    if (board.credentials().tls().isPresent() && !Tls.certifies(socket, peer)) {
+      close();
+      return;
+    }
     state = State.AWAITING_PROOF;
     expectedProof = board.credentials().proof(!dialed, theirHello, hello);
     gather(board.credentials().proof(dialed, hello, theirHello));

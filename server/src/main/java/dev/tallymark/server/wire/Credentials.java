@@ -6,24 +6,30 @@ import dev.tallymark.node.Format;
 import dev.tallymark.seal.Out;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** A process's name, and the secret by which it shows that it belongs to the fleet. */
+/**
+ * A process's name, and the secret by which it shows that it belongs to the fleet. Only with TLS
+ * does it also prove the name.
+ */
 public final class Credentials {
   private static final String ALGORITHM = "HmacSHA256";
   private static final int CHALLENGE_BYTES = 16;
 
   private final String name;
   private final Format format;
+  private final Optional<Tls> tls;
   private final SecretKeySpec key;
   private final SecureRandom random = new SecureRandom();
 
-  public Credentials(String name, String secret) {
-    this(name, secret, Format.WIRE);
+  public Credentials(String name, String secret, Optional<Tls> tls) {
+    this(name, secret, tls, Format.WIRE);
   }
 
-  Credentials(String name, String secret, Format format) {
+  Credentials(String name, String secret, Optional<Tls> tls, Format format) {
+    this.tls = tls;
     this.format = format;
     this.name = name;
     key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
@@ -31,6 +37,10 @@ public final class Credentials {
 
   public String name() {
     return name;
+  }
+
+  Optional<Tls> tls() {
+    return tls;
   }
 
   Format format() {

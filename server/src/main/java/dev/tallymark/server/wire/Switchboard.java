@@ -2,6 +2,7 @@ package dev.tallymark.server.wire;
 
 import dev.tallymark.node.Format;
 import dev.tallymark.server.Budget;
+import dev.tallymark.server.Halt;
 import io.vertx.core.Future;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetClient;
@@ -43,6 +44,7 @@ public final class Switchboard {
             .setConnectTimeout(CONNECT_MILLIS)
             .setTcpNoDelay(true)
             .setTcpKeepAlive(true);
+    credentials.tls().ifPresent(tls -> tls.secureForPeers(options));
     client = loop.vertx().createNetClient(options);
     loop.after(tickMillis, this::tick);
   }
@@ -51,8 +53,10 @@ public final class Switchboard {
   public Future<NetServer> listen(Address address, Connection.Listener listener) {
     var options =
         new NetServerOptions().setAcceptBacklog(BACKLOG).setTcpNoDelay(true).setTcpKeepAlive(true);
+    credentials.tls().ifPresent(tls -> tls.secureForPeers(options));
     return loop.vertx()
         .createNetServer(options)
+        .exceptionHandler(Halt::ifFatal)
         .connectHandler(socket -> connections.add(new Connection(this, socket, false, listener)))
         .listen(address.port(), address.listenHost());
   }

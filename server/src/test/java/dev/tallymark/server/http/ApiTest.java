@@ -182,7 +182,7 @@ class ApiTest {
         new Supervisor<>(
             "n", loop, (_, _, _) -> {}, new ScriptedStore(), make, Throwable::printStackTrace);
     address = Waits.freeAddress();
-    loop.listen(address, () -> api.apply(supervisor).listen(address));
+    loop.listen(address, () -> api.apply(supervisor).listen(address, Optional.empty()));
     supervisor.start();
     until(() -> !lives.isEmpty());
   }

@@ -36,7 +36,7 @@ class TransportTest {
     final Transport transport;
 
     Peer(String name, String secret, Address address) throws IOException {
-      this(new Credentials(name, secret), address);
+      this(new Credentials(name, secret, Optional.empty()), address);
     }
 
     Peer(Credentials credentials, Address address) throws IOException {
@@ -115,13 +115,17 @@ class TransportTest {
     Peer old = listed("a", "s");
     int now = Format.WIRE.version();
     var foreign =
-        new Peer(new Credentials("b", "s", new Format(now + 1, now + 1)), Waits.freeAddress());
+        new Peer(
+            new Credentials("b", "s", Optional.empty(), new Format(now + 1, now + 1)),
+            Waits.freeAddress());
     for (int i = 0; i < 30; i++) {
       foreign.send("a", new byte[1]);
       Thread.sleep(10);
     }
     assertThat(old.inbox).isEmpty();
-    new Peer(new Credentials("c", "s", new Format(now + 1, now)), Waits.freeAddress())
+    new Peer(
+            new Credentials("c", "s", Optional.empty(), new Format(now + 1, now)),
+            Waits.freeAddress())
         .reach("a", old);
   }
 
