@@ -3,6 +3,7 @@ package dev.tallymark.cli;
 import dev.tallymark.cli.bench.BenchCommand;
 import dev.tallymark.cli.bench.ChaosCommand;
 import dev.tallymark.cli.bench.ContrastCommand;
+import dev.tallymark.cli.crowd.CrowdCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.CertifyCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
       ProxyCommand.class,
       BenchCommand.class,
       ContrastCommand.class,
+      CrowdCommand.class,
       ChaosCommand.class
     })
 public final class Tallymark {

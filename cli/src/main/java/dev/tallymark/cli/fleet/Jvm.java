@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The options of each role's JVM. */
-final class Jvm {
+public final class Jvm {
   /** A limit, not a size: enough for the largest bodies, and a quiet depot uses a few MiB of it. */
   static final String DEPOT_HEAP = "2g";
 
@@ -77,7 +77,7 @@ final class Jvm {
 
   private Jvm() {}
 
-  static String java() {
+  public static String java() {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
@@ -89,7 +89,7 @@ final class Jvm {
   }
 
   /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */
-  static List<String> busy(String heap) {
+  public static List<String> busy(String heap) {
     int collectors = Math.min(4, Runtime.getRuntime().availableProcessors());
     return join(
         List.of(

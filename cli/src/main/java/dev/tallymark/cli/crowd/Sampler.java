@@ -1,0 +1,123 @@
+package dev.tallymark.cli.crowd;
+
+import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Traffic;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Does the depots' share of the programs, cheaply: `missing` sees every fact, and each other
+ * program a fixed share of the parcels. So a program brings the same load, whatever runs beside it.
+ */
+final class Sampler {
+  /** A new program sees no fact for so many closes, by when every twin has ordered it. */
+  private static final int CLOSES_UNSEEN = 3;
+
+  private record Part(Planned planned, Engine engine, long fromClose) {}
+
+  private final Genesis genesis;
+  private final Traffic traffic;
+  private final Roster roster;
+  private final List<Part> whole = new CopyOnWriteArrayList<>();
+  private final List<List<Part>> byLot = new ArrayList<>();
+  private final AtomicLong closes = new AtomicLong();
+  private long closed = Time.NEVER;
+  private List<List<Item.Derived>> byShard;
+
+  /** Each program but the first sees one parcel in {@code lots}. */
+  Sampler(Genesis genesis, Traffic traffic, int lots) {
+    this.genesis = genesis;
+    this.traffic = traffic;
+    roster = new Roster(genesis.fleet().sites().keySet());
+    IntStream.range(0, lots).forEach(_ -> byLot.add(new CopyOnWriteArrayList<>()));
+    byShard = empty();
+  }
+
+  /** From any thread. */
+  void add(Deployment program) {
+    Planned planned = Planned.of(program, genesis);
+    Engine engine =
+        Engines.create(
+            planned.setup(0),
+            (send, tuple) ->
+                planned.route(
+                    planned.send(0, send),
+                    tuple,
+                    shard ->
+                        byShard.get(shard).add(new Item.Derived(program.id(), 0, send, tuple))));
+    (whole.isEmpty() ? whole : byLot.get((int) (program.id() % byLot.size())))
+        .add(new Part(planned, engine, closes.get() + CLOSES_UNSEEN));
+  }
+
+  void remove(String name) {
+    byLot.forEach(lot -> lot.removeIf(part -> part.planned.program().name().equals(name)));
+  }
+
+  /** The tuples, by shard, of the uploads until this time. */
+  List<List<Item.Derived>> until(long time) {
+    traffic.until(time, upload -> upload.facts().forEach(this::give));
+    return take();
+  }
+
+  /** The tuples that a close brings. */
+  List<List<Item.Derived>> close(long through) {
+    Cut cut = Cut.level(roster, genesis.schema().streams().size(), through);
+    for (Part part :
+        Stream.concat(Stream.of(whole), byLot.stream()).flatMap(List::stream).toList()) {
+      if (hasBegun(part) && part.engine.run(Integer.MAX_VALUE) && part.engine.awaits(cut)) {
+        part.engine.advance(cut);
+        part.engine.run(Integer.MAX_VALUE);
+      }
+    }
+    List<List<Item.Derived>> derived = take();
+    closed = through;
+    closes.incrementAndGet();
+    return derived;
+  }
+
+  private boolean hasBegun(Part part) {
+    return closes.get() >= part.fromClose;
+  }
+
+  private void give(Fact fact) {
+    int stream = genesis.schema().streamNumber(fact.stream());
+    byte[] values = Values.encode(fact.values());
+    int lot = Math.floorMod(fact.values().getFirst().hashCode(), byLot.size());
+    for (List<Part> parts : List.of(whole, byLot.get(lot))) {
+      for (Part part : parts) {
+        if (hasBegun(part)) {
+          part.engine.fact(stream, values);
+          part.engine.run(Integer.MAX_VALUE);
+        }
+      }
+    }
+  }
+
+  private List<List<Item.Derived>> take() {
+    List<List<Item.Derived>> taken = byShard;
+    byShard = empty();
+    // What follows from static relations alone is older than the closes that were made meanwhile.
+    taken.forEach(items -> items.removeIf(item -> item.tuple().stamp() <= closed));
+    return taken;
+  }
+
+  private List<List<Item.Derived>> empty() {
+    return genesis.fleet().shards().stream()
+        .<List<Item.Derived>>map(_ -> new ArrayList<>())
+        .toList();
+  }
+}
