@@ -17,11 +17,9 @@ import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.twin.Twin;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -29,8 +27,8 @@ import java.util.stream.IntStream;
 /** A tally node: the twins that the catalog places on it, and a copy of all answers. */
 public final class TallyNode implements Tally {
   private final Host host;
-  private final Genesis genesis;
-  private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
+
+  private final Plans plans;
   private final List<ShardThread> shards;
   private final Answers answers;
   private final Inquiries inquiries;
@@ -44,7 +42,8 @@ public final class TallyNode implements Tally {
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
     this.host = host;
-    this.genesis = genesis;
+
+    plans = new Plans(host, genesis);
     var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =
@@ -103,9 +102,9 @@ public final class TallyNode implements Tally {
   }
 
   private void follow(Fleet fleet) {
-    plans.keySet().removeIf(fleet.removed()::test);
+
     answers.follow(fleet);
-    shards.forEach(shard -> shard.follow(fleet));
+    plans.follow(fleet, compiled -> shards.forEach(shard -> shard.follow(compiled)));
   }
 
   private void suspendHere(Suspended one) {
@@ -124,7 +123,7 @@ public final class TallyNode implements Tally {
   }
 
   private Planned planOf(Deployment program) {
-    return plans.computeIfAbsent(program.id(), _ -> Planned.of(program, genesis));
+    return plans.of(program);
   }
 
   private void receiveForward(String from, byte[] body) {

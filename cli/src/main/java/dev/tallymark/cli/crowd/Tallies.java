@@ -71,7 +71,7 @@ final class Tallies implements AutoCloseable {
   void awaitServing(String name) throws IOException, InterruptedException {
     while (!Health.serves(URI.create(config.process(name).http().url()), Patience.DEFAULT)) {
       if (!process(name).isAlive()) {
-        throw new IOException(name + " has stopped:\n" + Files.readString(dir.log(name)));
+        throw new IOException(name + " has stopped");
       }
       Thread.sleep(20);
     }
@@ -87,7 +87,21 @@ final class Tallies implements AutoCloseable {
 
   @Override
   public void close() {
-    running.values().forEach(process -> process.destroyForcibly().onExit().join());
+    running.forEach(
+        (name, process) -> {
+          if (!process.isAlive()) {
+            System.err.println(name + " has stopped by itself:\n" + logOf(name));
+          }
+          process.destroyForcibly().onExit().join();
+        });
+  }
+
+  private String logOf(String name) {
+    try {
+      return Files.readString(dir.log(name));
+    } catch (IOException e) {
+      return e.toString();
+    }
   }
 
   private static int freePort() {

@@ -8,8 +8,11 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +44,9 @@ final class Checkpoints {
       Runnable pledge,
       long version,
       Blob.Draft draft,
-      List<Deployment> left,
-      List<Deployment> saved) {}
+      Set<Deployment> left,
+      List<Deployment> saved,
+      List<Long> gone) {}
 
   private static final long CHECKPOINT_MILLIS = 10_000;
 
@@ -51,6 +55,11 @@ final class Checkpoints {
 
   /** How long a checkpoint waits for a program that strains, before it leaves that one out. */
   private static final long CHECKPOINT_PATIENCE_MILLIS = 20_000;
+
+  /** Thousands of small programs are saved in about so many steps, none much longer than this. */
+  private static final int STEPS = 50;
+
+  private static final long STEP_MILLIS = 2;
 
   private static final long CATCH_UP_MILLIS = CHECKPOINT_MILLIS;
   private static final long LONGEST_DELAY_MILLIS = 6 * CHECKPOINT_MILLIS;
@@ -117,22 +126,15 @@ final class Checkpoints {
     if (saving == null && unsaved) {
       saving = begin();
     }
-    // A program that has gone cannot be saved, and what it was given must not be claimed.
-    if (saving == null
-        || saving.left.stream().anyMatch(program -> evaluations.get(program.id()).isEmpty())) {
-      if (writing != null) {
-        writing.abandon(evaluations);
-        writing = null;
-      }
-      evaluations.sharing().endCheckpoint();
-      unsaved |= saving != null;
-      saving = null;
+    if (saving == null) {
       awaitTurn();
       return;
     }
     long start = now();
+    setAsideGone(saving);
     boolean sharedAreSaved = saveShared(saving);
-    if (sharedAreSaved) {
+    int most = sharedAreSaved ? 1 + evaluations.all().size() / STEPS : 0;
+    for (int i = 0; i < most && now() - start <= STEP_MILLIS; i++) {
       saveOne(saving);
     }
     spentMillis += now() - start;
@@ -166,13 +168,29 @@ final class Checkpoints {
         places.pledge(),
         evaluations.version(),
         blob.draft(),
-        new ArrayList<>(programs),
+        new LinkedHashSet<>(programs),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 
   /** Writes some more of what the programs share, and says whether that was all. */
   private boolean saveShared(Saving saving) {
     return evaluations.sharing().saveSome(section -> saving.draft.add(out -> out.write(section)));
+  }
+
+  /** A program that has gone cannot be saved, so it must not run again from this checkpoint. */
+  private void setAsideGone(Saving saving) {
+    if (writing != null && evaluations.get(writing.program().id()).isEmpty()) {
+      writing.abandon(evaluations);
+      writing = null;
+    }
+    for (Iterator<Deployment> left = saving.left.iterator(); left.hasNext(); ) {
+      long program = left.next().id();
+      if (evaluations.get(program).isEmpty()) {
+        saving.gone.add(program);
+        left.remove();
+      }
+    }
   }
 
   private void saveOne(Saving saving) {
@@ -194,7 +212,8 @@ final class Checkpoints {
   private void finish(Saving saving) {
     var all = new Out().bytes(saving.given);
     places.writeSent(all);
-    byte[] programs = evaluations.describe(saving.version, saving.saved, saving.left);
+    byte[] programs =
+        evaluations.describe(saving.version, saving.saved, List.copyOf(saving.left), saving.gone);
     saving.draft.commit(List.of(out -> out.write(all.toBytes()), out -> out.write(programs)));
     // One that is left out will be given everything again, so then no fact may expire (I8).
     host.disk().sync(saving.left.isEmpty() ? saving.pledge : () -> {});

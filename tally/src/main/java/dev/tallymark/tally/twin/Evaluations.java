@@ -263,16 +263,19 @@ final class Evaluations {
   }
 
   /** The section that {@link #restore} reads before those of the saved programs. */
-  byte[] describe(long asOfVersion, List<Deployment> saved, List<Deployment> leftOut) {
+  byte[] describe(
+      long asOfVersion, List<Deployment> saved, List<Deployment> leftOut, List<Long> gone) {
     // One that was suspended since it was saved gets another try.
-    List<Suspended> stopped =
-        suspended.values().stream()
-            .filter(one -> saved.stream().noneMatch(program -> program.id() == one.program()))
-            .toList();
+    var stopped = new TreeMap<>(suspended);
+    saved.forEach(program -> stopped.remove(program.id()));
+    // A restart may find a catalog that still has these, and what they were given is not asked
+    // again.
+    gone.forEach(
+        program -> stopped.putIfAbsent(program, new Suspended(program, "it has been removed")));
     return new Out()
         .natural(asOfVersion)
         .list(saved, Deployment::write)
-        .list(stopped, Suspended::write)
+        .list(stopped.values(), Suspended::write)
         .list(leftOut, Deployment::write)
         .toBytes();
   }
