@@ -1,9 +1,11 @@
 package dev.tallymark.flink;
 
+import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Pauses;
 import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.Settings;
+import dev.tallymark.flink.job.Questions;
 import dev.tallymark.flink.job.Tuning;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +92,15 @@ final class FlinkCommand implements Callable<Integer> {
   private List<String> jvm =
       List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch");
 
+  @Option(names = "--analysts", description = "Also runs this many analysts' programs, a job each.")
+  private int analysts;
+
+  @Option(names = "--one-job", description = "Puts those in the main job, to share its source.")
+  private boolean oneJob;
+
+  @Option(names = "--fetch-ms", description = "How long a broker gathers records for one fetch.")
+  private int fetchMillis;
+
   @Override
   public Integer call() throws Exception {
     var settings =
@@ -110,11 +121,21 @@ final class FlinkCommand implements Callable<Integer> {
       List<String> options =
           Stream.concat(Stream.of("-Xms8g", "-Xmx8g", "-XX:ParallelGCThreads=4"), jvm.stream())
               .toList();
-      var session = new Session(processes, parallelism, heartbeatTimeout, options);
+      var session =
+          new Session(
+              processes, parallelism * (oneJob ? 1 : 1 + analysts), heartbeatTimeout, options);
       var run =
           new FlinkRun(
               settings,
-              new Tuning(parallelism, bufferMillis, eagerTimers, closesAsData, checkpointSeconds),
+              new Programs(settings.profile(), Questions.SHAPES).take(analysts),
+              new Tuning(
+                  parallelism,
+                  bufferMillis,
+                  eagerTimers,
+                  closesAsData,
+                  checkpointSeconds,
+                  fetchMillis,
+                  oneJob),
               Brokers.start(processes, fsync),
               session);
       Report report =

@@ -1,5 +1,6 @@
 package dev.tallymark.flink;
 
+import dev.tallymark.bench.programs.Program;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Ledger;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +27,14 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.kafka.clients.producer.Producer;
 
 /** The benchmark's run, against Kafka and Flink. In its report the brokers stand for the depots. */
-record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session session) {
+record FlinkRun(
+    Settings settings, List<Program> analysts, Tuning tuning, Brokers brokers, Session session) {
   private static final long DRAIN = 120 * Timetable.SECOND;
 
   Report run(Path home, Path records) throws Exception {
@@ -53,13 +57,18 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
         var beside = Executors.newCachedThreadPool()) {
       brokers.createTopics(depots.size());
       session.awaitWorkers(1);
-      session.submit(
-          new Job(brokers.addresses(), traffic.geography(), subscriber.port(), tuning),
-          settings.programs());
+      Function<List<Program>, Job> job =
+          some ->
+              new Job(brokers.addresses(), traffic.geography(), subscriber.port(), tuning, some);
+      session.submit(job.apply(tuning.oneJob() ? analysts : List.of()), settings.programs());
+      for (Program program : tuning.oneJob() ? List.<Program>of() : analysts) {
+        session.submit(job.apply(List.of(program)), List.of());
+      }
+      session.awaitSlotsTaken();
       session.startSpare();
       List<Producer<byte[], byte[]>> producers =
           depots.parallelStream().map(_ -> DepotProducer.connect(brokers)).toList();
-      int sinks = tuning.parallelism() * settings.programs().size();
+      int sinks = tuning.parallelism() * (settings.programs().size() + analysts.size());
       Patience.until("the sinks", () -> subscriber.sinksThrough(Long.MIN_VALUE) == sinks);
       session.awaitWorkers(2);
       // A spare that has never run the job would spend the failover loading classes.
@@ -68,8 +77,16 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
               ? Optional.empty()
               : Optional.of(
                   session.submit(
-                      new Job(brokers.addresses(), traffic.geography(), understudy.port(), tuning),
+                      new Job(
+                          brokers.addresses(),
+                          traffic.geography(),
+                          understudy.port(),
+                          tuning,
+                          List.of()),
                       settings.programs()));
+      if (rehearsal.isPresent()) {
+        session.awaitSlotsTaken();
+      }
       traffic.peek();
 
       var timetable = new Timetable(settings);
@@ -82,7 +99,8 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
               ledger,
               new Totals());
       rehearsal.ifPresent(
-          job -> beside.submit(() -> cancel(job, timetable.measuredFrom() - Timetable.SECOND)));
+          client ->
+              beside.submit(() -> cancel(client, timetable.measuredFrom() - Timetable.SECOND)));
       ingest = beside.submit(() -> meter(brokers.nodes(), timetable));
       evaluation = beside.submit(() -> meter(session.nodes(), timetable));
       List<Future<Incident>> incidents = run.play(traffic, uplinks(run, depots, producers), beside);
@@ -100,11 +118,12 @@ record FlinkRun(Settings settings, Tuning tuning, Brokers brokers, Session sessi
     for (String program : settings.programs()) {
       workloads.add(Workload.named(program, home));
     }
-    return run.report(
-        workloads,
-        Map.of("missing", "fleet", "scans_per_region", "group"),
-        ingest.get(),
-        evaluation.get());
+    var coordination = new HashMap<>(Map.of("missing", "fleet", "scans_per_region", "group"));
+    for (Program program : analysts) {
+      workloads.add(Workload.of(program));
+      coordination.put(program.name(), program.shape().family().isMonotone() ? "none" : "fleet");
+    }
+    return run.report(workloads, coordination, ingest.get(), evaluation.get());
   }
 
   /** A depot has no process here. It is in the cluster to be given its pauses. */

@@ -64,16 +64,18 @@ final class Session {
     return Stream.concat(workers.stream(), Stream.of(manager)).toList();
   }
 
-  /** Returns when the job has taken every free slot. */
+  /** Returns when the job is accepted. */
   JobClient submit(Job job, List<String> programs) throws Exception {
 
     Configuration configuration = GlobalConfiguration.loadConfiguration(directory.toString());
     var flink =
         StreamExecutionEnvironment.createRemoteEnvironment("127.0.0.1", restPort, configuration);
     job.define(flink, programs);
-    JobClient client = flink.executeAsync("northgate");
+    return flink.executeAsync("northgate");
+  }
+
+  void awaitSlotsTaken() throws InterruptedException {
     Patience.until("the job's slots", () -> overview().path("slots-available").asInt(-1) == 0);
-    return client;
   }
 
   /** Only once the job is placed, so that it is known who runs it. */

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     mixinStandardHelpOptions = true,
-    subcommands = FlinkCommand.class,
+    subcommands = {FlinkCommand.class, Crowds.class},
     description =
         "Runs Tallymark and Flink in turn on the same new traffic, checks every answer, and prints one table. Exits 1 if a run failed.")
 public final class Versus implements Callable<Integer> {

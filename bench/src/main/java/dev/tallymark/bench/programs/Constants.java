@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Fills a shape's blanks. Analysts crowd round the busy depots and routes, and round numbers. */
@@ -66,12 +65,15 @@ final class Constants {
     return inDatalog(template, literals);
   }
 
+  /** A duration is in milliseconds. */
+  static long number(String value) {
+    return DURATION.matcher(value).matches()
+        ? Duration.parse((value.endsWith("d") ? "P" : "PT") + value).toMillis()
+        : Long.parseLong(value);
+  }
+
   private static String sqlLiteral(String value) {
-    Matcher duration = DURATION.matcher(value);
-    if (!duration.matches()) {
-      return value.replace('"', '\'');
-    }
-    return Duration.parse((value.endsWith("d") ? "P" : "PT") + value).toMillis() + "::BIGINT";
+    return value.startsWith("\"") ? value.replace('"', '\'') : number(value) + "::BIGINT";
   }
 
   private String symbol(String kind, RandomGenerator random) {

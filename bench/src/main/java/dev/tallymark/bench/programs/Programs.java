@@ -26,16 +26,26 @@ public final class Programs {
 
   private record Question(String shape, Map<String, String> constants) {}
 
-  private final List<Shape> deck =
-      Shape.all().stream()
-          .flatMap(shape -> Collections.nCopies(shape.weight(), shape).stream())
-          .toList();
+  private final List<Shape> deck;
   private final Set<Question> asked = new HashSet<>();
   private final Constants constants;
   private final RandomGenerator random;
   private double position;
 
   public Programs(Profile profile) {
+    this(profile, List.of());
+  }
+
+  /** Of only the shapes with these names, unless none is named. */
+  public Programs(Profile profile, List<String> shapes) {
+    deck =
+        Shape.all().stream()
+            .filter(shape -> shapes.isEmpty() || shapes.contains(shape.name()))
+            .flatMap(shape -> Collections.nCopies(shape.weight(), shape).stream())
+            .toList();
+    if (!deck.stream().map(Shape::name).toList().containsAll(shapes)) {
+      throw new IllegalArgumentException("one of " + shapes + " is not a shape");
+    }
     constants = new Constants(new Traffic(profile));
     random = new SplittableRandom(profile.seed());
     position = random.nextDouble();
@@ -54,7 +64,7 @@ public final class Programs {
   }
 
   public Program next() {
-    while (true) {
+    for (int dealt = 0; dealt < deck.size(); dealt++) {
       position = (position + GOLDEN) % 1;
       Shape shape = deck.get((int) (position * deck.size()));
       // In a small fleet, a shape can run out of questions.
@@ -70,5 +80,7 @@ public final class Programs {
         }
       }
     }
+    throw new IllegalArgumentException(
+        "these shapes have no more than about " + asked.size() + " questions");
   }
 }

@@ -37,7 +37,7 @@ final class Analysts {
     this.crowd = crowd;
     this.settings = settings;
     this.cluster = cluster;
-    programs = new Programs(settings.profile());
+    programs = new Programs(settings.profile(), crowd.shapes());
     control = threads.apply(PUTS_AT_ONCE);
     listening =
         IntStream.range(0, LISTENING_THREADS)

@@ -1,12 +1,18 @@
 package dev.tallymark.bench.run;
 
 import dev.tallymark.bench.programs.Programs;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The analysts of a run: how many programs they have, and what they do meanwhile. */
-public record Crowd(int programs, int replacedAMinute, Optional<Intruder> intruder) {
+/**
+ * The analysts of a run: how many programs they have, and what they do meanwhile.
+ *
+ * @param shapes the only ones that they use, or empty for all
+ */
+public record Crowd(
+    int programs, List<String> shapes, int replacedAMinute, Optional<Intruder> intruder) {
   /**
    * A program that is a burden, added at one of the measured seconds. Written like {@code
    * runaway@30}.

@@ -1,6 +1,5 @@
 package dev.tallymark.bench.run;
 
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -25,11 +24,14 @@ final class Examiner implements AutoCloseable {
   private final Statement sql;
   private final long lastClose;
 
-  /** Adds what the shapes' queries use to the judge's tables, once. */
-  static void prepare(Judge judge) throws SQLException, IOException {
+  /**
+   * Once, before any is made. The scans are sorted, so that a query about one depot skips the
+   * others.
+   */
+  static void prepare(Judge judge) throws SQLException {
     try (Connection connection = judge.duplicate();
         Statement sql = connection.createStatement()) {
-      sql.execute(Workload.resource("analysts.sql").orElseThrow());
+      sql.execute("CREATE TABLE followed AS FROM with_next ORDER BY depot");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tallymark.bench.run;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -48,6 +50,11 @@ final class Judge implements AutoCloseable {
     for (String table : TABLES) {
       load(table, table.substring(0, table.indexOf('(')));
     }
+    try {
+      sql.execute(Workload.resource("analysts.sql").orElseThrow());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Report.Verdict check(Workload workload, Consumer<Expected> each) throws SQLException {
@@ -77,7 +84,7 @@ final class Judge implements AutoCloseable {
       }
     }
     return new Report.Verdict(
-        count("expected"),
+        count("(SELECT DISTINCT answer FROM expected)"),
         count("(SELECT answer FROM heard EXCEPT SELECT answer FROM expected)"),
         count("(SELECT answer FROM expected EXCEPT SELECT answer FROM heard)"),
         count("heard h JOIN expected e USING (answer) WHERE h.need IS DISTINCT FROM e.need"),

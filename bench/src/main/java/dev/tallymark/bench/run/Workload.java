@@ -2,6 +2,7 @@ package dev.tallymark.bench.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.bench.programs.Program;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -28,6 +29,14 @@ public record Workload(String name, String source, String query) {
           "reached",
           "worst_depot",
           "cut_off");
+
+  /** An analyst's program that has run from the start. */
+  public static Workload of(Program program) {
+    return new Workload(
+        program.name(),
+        program.source(),
+        "WITH scan AS (FROM with_next) FROM (" + program.query() + ")");
+  }
 
   /** One of the examples under {@code home}, or one of the benchmark's own programs. */
   public static Workload named(String name, Path home) throws IOException {

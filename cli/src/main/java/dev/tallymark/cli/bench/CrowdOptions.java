@@ -7,6 +7,7 @@ import dev.tallymark.bench.traffic.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -18,6 +19,9 @@ final class CrowdOptions {
       description =
           "Also runs this many analysts' programs, each with a subscriber. --programs is then `missing`, unless given.")
   private int analysts;
+
+  @Option(names = "--shapes", split = ",", description = "Their programs have only these shapes.")
+  private List<String> shapes = List.of();
 
   @Option(names = "--replace", description = "How many of those are replaced each minute.")
   private int replace = 10;
@@ -43,6 +47,7 @@ final class CrowdOptions {
         : Optional.of(
             new Crowd(
                 analysts,
+                shapes,
                 replace,
                 Optional.ofNullable(intruder).map(text -> Crowd.Intruder.parse(text, seconds))));
   }
@@ -53,7 +58,7 @@ final class CrowdOptions {
       return false;
     }
     Files.createDirectories(written);
-    for (Program program : new Programs(profile).take(analysts)) {
+    for (Program program : new Programs(profile, shapes).take(analysts)) {
       Files.writeString(written.resolve(program.name() + ".dl"), program.source());
     }
     return true;

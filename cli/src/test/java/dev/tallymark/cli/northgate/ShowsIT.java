@@ -79,6 +79,29 @@ class ShowsIT {
     assertThat(bench.output()).contains("missing", "p99");
   }
 
+  @Test
+  void aCrowdOfAnalystsThatComeAndGoGetsEveryAnswer() throws Exception {
+    assertThat(
+            bench(
+                "--analysts=120 --replace=120 --intruder=backfill@3 --speed=36000 --warmup=3 --seconds=5"))
+        .contains("from PUT to live", "all right");
+  }
+
+  @Test
+  void aHistoryIsLoadedBackfilledAndChecked() throws Exception {
+    assertThat(bench("--history=30 --sample=2 --speed=600 --warmup=0 --seconds=3"))
+        .contains("the backfill of missing took", "all right")
+        .doesNotContain("\n0 answers checked");
+  }
+
+  private static String bench(String options) throws Exception {
+    Shell.Outcome bench =
+        Shell.tallymark(
+            (Object[]) ("bench --depots=3 --rate=1000 --seed=1 " + options).split(" ", -1));
+    Shell.succeed(bench);
+    return bench.output();
+  }
+
   private static Path directoryOf(String output) {
     Matcher matcher = FLEET.matcher(output);
     assertThat(matcher.find()).as(output).isTrue();

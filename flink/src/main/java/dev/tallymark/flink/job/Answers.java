@@ -27,6 +27,10 @@ public record Answers(int port, String program, boolean batched) implements Sink
     return need + "\t" + depots + "\t" + row;
   }
 
+  static String streamed(String row) {
+    return "\t\t" + row;
+  }
+
   @Override
   public SinkWriter<String> createWriter(WriterInitContext task) throws IOException {
     var socket = new Socket(InetAddress.getLoopbackAddress(), port);

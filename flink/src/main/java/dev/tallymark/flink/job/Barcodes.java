@@ -2,7 +2,7 @@ package dev.tallymark.flink.job;
 
 /** Two letters and fourteen digits in one long, which spares the job every string. */
 public final class Barcodes {
-  private static final int SERIAL_BITS = 48;
+  static final int SERIAL_BITS = 48;
   private static final int DIGITS = 14;
 
   private Barcodes() {}

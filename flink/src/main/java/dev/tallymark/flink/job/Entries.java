@@ -13,7 +13,10 @@ import java.util.List;
 public final class Entries {
   private static final int CLOSE = -1;
   private static final int HEADER = 2 * Integer.BYTES;
-  private static final int ROW = 2 * Long.BYTES + 1;
+  private static final int ROW = 3 * Long.BYTES + Short.BYTES + 1;
+
+  static final List<String> STATUSES = List.of("delivered", "pickup", "depart", "arrive", "out");
+  static final int DELIVERED = 0;
 
   private Entries() {}
 
@@ -28,15 +31,15 @@ public final class Entries {
   public static byte[] scans(int depot, List<Fact.Scan> scans) {
     var text = new StringBuilder();
     for (Fact.Scan scan : scans) {
-      text.append(scan.route()).append('\t').append(scan.status()).append('\t');
-      text.append(scan.due()).append('\t').append(scan.signer()).append('\n');
+      text.append(scan.signer()).append('\n');
     }
     byte[] rest = text.toString().getBytes(UTF_8);
     var entry = ByteBuffer.allocate(HEADER + scans.size() * ROW + rest.length);
     entry.putInt(depot).putInt(scans.size());
     for (Fact.Scan scan : scans) {
       entry.putLong(Barcodes.pack(scan.parcel())).putLong(scan.at());
-      entry.put((byte) (scan.status().equals("delivered") ? 1 : 0));
+      entry.putLong(scan.due()).putShort(Short.parseShort(scan.route().substring(1)));
+      entry.put((byte) STATUSES.indexOf(scan.status()));
     }
     return entry.put(rest).array();
   }
@@ -66,6 +69,18 @@ public final class Entries {
   }
 
   static boolean delivered(ByteBuffer entry, int row) {
-    return entry.get(HEADER + row * ROW + 2 * Long.BYTES) == 1;
+    return status(entry, row) == DELIVERED;
+  }
+
+  static long due(ByteBuffer entry, int row) {
+    return entry.getLong(HEADER + row * ROW + 2 * Long.BYTES);
+  }
+
+  static int route(ByteBuffer entry, int row) {
+    return entry.getShort(HEADER + row * ROW + 3 * Long.BYTES);
+  }
+
+  static int status(ByteBuffer entry, int row) {
+    return entry.get(HEADER + row * ROW + 3 * Long.BYTES + Short.BYTES);
   }
 }

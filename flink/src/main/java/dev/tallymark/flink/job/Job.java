@@ -1,5 +1,6 @@
 package dev.tallymark.flink.job;
 
+import dev.tallymark.bench.programs.Program;
 import dev.tallymark.bench.traffic.Geography;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,12 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 
 /** The programs as one job, over one source with a partition for each depot. */
-public record Job(String brokers, Geography geography, int subscriberPort, Tuning tuning) {
+public record Job(
+    String brokers,
+    Geography geography,
+    int subscriberPort,
+    Tuning tuning,
+    List<Program> analysts) {
   public static final String TOPIC = "scans";
 
   private static final class AsItIs extends AbstractDeserializationSchema<byte[]> {
@@ -41,9 +47,18 @@ public record Job(String brokers, Geography geography, int subscriberPort, Tunin
             .setProperty("register.consumer.metrics", "false")
             .setProperty("enable.metrics.push", "false")
             .setProperty("receive.buffer.bytes", "-1")
+            .setProperty("fetch.min.bytes", tuning.fetchMillis() > 0 ? "1000000" : "1")
+            .setProperty(
+                "fetch.max.wait.ms",
+                Integer.toString(tuning.fetchMillis() > 0 ? tuning.fetchMillis() : 500))
             .build();
     DataStream<byte[]> entries =
         flink.fromSource(source, WatermarkStrategy.forGenerator(_ -> new Closes()), "depots");
+    for (Program program : analysts) {
+      Questions.ask(program, geography, new Blocks(entries))
+          .sinkTo(
+              new Answers(subscriberPort, program.name(), !program.shape().family().isMonotone()));
+    }
     for (String program : programs) {
       switch (program) {
         case "missing" -> missing(entries).sinkTo(new Answers(subscriberPort, program, true));
