@@ -55,11 +55,7 @@ public final class Values {
   public static int offset(byte[] values, int column) {
     int at = 0;
     for (int skipped = 0; skipped < column; skipped++) {
-      int length = (values[at] & SYMBOL) == 0 ? 0 : (int) headAt(values, at);
-      while ((values[at] & MORE) != 0) {
-        at++;
-      }
-      at += 1 + length;
+      at = next(values, at);
     }
     return at;
   }
@@ -68,6 +64,46 @@ public final class Values {
   public static long number(byte[] values, int column) {
     long zigzag = headAt(values, offset(values, column));
     return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** A hash of one column's value, the same in whichever tuple and column it stands. */
+  public static long hash(byte[] values, int column) {
+    int start = offset(values, column);
+    long hash = 0;
+    for (int at = start, end = next(values, start); at < end; at++) {
+      hash = (hash + values[at] + 1) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 32;
+    }
+    return hash;
+  }
+
+  private static int next(byte[] values, int start) {
+    int first = values[start];
+    if ((first & MORE) == 0) {
+      return start + 1 + ((first & SYMBOL) == 0 ? 0 : first & LOW);
+    }
+    int at = start;
+    while ((values[at] & MORE) != 0) {
+      at++;
+    }
+    return at + 1 + ((first & SYMBOL) == 0 ? 0 : (int) headAt(values, start));
+  }
+
+  /** That of the value's {@code String} or {@code Long}, mostly without making one. */
+  private static int hashCodeOf(byte[] values, int column) {
+    int start = offset(values, column);
+    if ((values[start] & SYMBOL) == 0) {
+      return Long.hashCode(number(values, column));
+    }
+    int end = next(values, start);
+    int hash = 0;
+    for (int at = end - (int) headAt(values, start); at < end; at++) {
+      if (values[at] < 0) {
+        return decode(values).get(column).hashCode();
+      }
+      hash = 31 * hash + values[at];
+    }
+    return hash;
   }
 
   private static long headAt(byte[] values, int start) {
@@ -155,10 +191,9 @@ public final class Values {
     if (shards == 1 || key.isEmpty()) {
       return 0;
     }
-    List<Object> decoded = decode(values);
     long hash = 0;
     for (int column : key) {
-      hash = (hash + decoded.get(column).hashCode()) * 0x9E3779B97F4A7C15L;
+      hash = (hash + hashCodeOf(values, column)) * 0x9E3779B97F4A7C15L;
       hash ^= hash >>> 29;
     }
     return (int) ((hash >>> 32) * shards >>> 32);

@@ -1,8 +1,8 @@
 package dev.tallymark.server;
 
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Diagnostic;
@@ -65,14 +65,21 @@ final class CompilingExaminer implements Examiner {
     }
   }
 
-  private Result<Explanation> compile(Source source) {
+  private Result<Accepted> compile(Source source) {
     try {
       List<Diagnostic> inputs =
           Language.check(schema, source).value().map(CompilingExaminer::inputs).orElse(List.of());
       if (!inputs.isEmpty()) {
         return Result.refused(inputs);
       }
-      return Compiler.explain(schema, source, layout);
+      return Compiler.explain(schema, source, layout)
+          .then(
+              explanation ->
+                  Result.of(
+                      new Accepted(
+                          (ObjectNode) Json.tree(explanation),
+                          FindExtracts.in(Compiler.compile(schema, source, layout).orElseThrow())),
+                      List.of()));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", source.name(), bug);
       var diagnostic =
@@ -99,9 +106,9 @@ final class CompilingExaminer implements Examiner {
         .toList();
   }
 
-  private static Verdict verdict(Result<Explanation> result) {
+  private static Verdict verdict(Result<Accepted> result) {
     if (result.value().isPresent()) {
-      return new Accepted((ObjectNode) Json.tree(result.value().get()));
+      return result.value().get();
     }
     ArrayNode diagnostics = Json.MAPPER.createArrayNode();
     result.diagnostics().forEach(diagnostic -> diagnostics.add(json(diagnostic)));

@@ -38,6 +38,10 @@ public final class Form {
     return id;
   }
 
+  int bytes() {
+    return Long.BYTES + bytes.length;
+  }
+
   public Stage stage(Schema schema) {
     return FormReader.read(bytes, schema);
   }

@@ -14,10 +14,25 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
    */
   public record Remainder(List<Integer> sends, Form form) {}
 
+  /** About how much of the catalog it takes. */
+  public int bytes() {
+    return extracts.stream().mapToInt(extract -> extract.form().bytes()).sum()
+        + remainder.map(left -> left.form.bytes()).orElse(0);
+  }
+
   public void write(Out out) {
     out.list(extracts, (extract, o) -> extract.form().write(o.natural(extract.send())));
     out.flag(remainder.isPresent());
     remainder.ifPresent(left -> left.form.write(out.list(left.sends, (n, o) -> o.natural(n))));
+  }
+
+  public static void write(Optional<Outline> outline, Out out) {
+    out.flag(outline.isPresent());
+    outline.ifPresent(one -> one.write(out));
+  }
+
+  public static Optional<Outline> readOptional(In in) {
+    return in.flag() ? Optional.of(read(in)) : Optional.empty();
   }
 
   public static Outline read(In in) {

@@ -2,13 +2,20 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.node.Leash;
 
-/** What the feed lends one part. */
+/** What a program lends its parts. */
 interface Berth {
+  long id();
+
+  long since();
+
   Leash leash();
 
   /** Differs from one turn of the feed to the next. */
   long turn();
 
-  /** Asks for {@link Part#work} to be called, in a later turn. */
+  /** Asks for its parts to be given time, in a later turn. */
   void wake();
+
+  /** Tells the leash how much its parts hold now. */
+  void weigh();
 }

@@ -1,5 +1,7 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.fleet.Planned;
@@ -30,26 +32,34 @@ record Derivation(List<List<byte[]>> byShard) {
 
   /** Gathers what a depot's engine sends. */
   static final class Collector implements Engine.Sink {
-    private final Planned planned;
+    private final long program;
+    private final List<Integer> numbers;
+    private final List<Send> sends;
+    private final int shards;
     private final List<List<byte[]>> bodies = new ArrayList<>();
     private final List<Packer> packers = new ArrayList<>();
     private long bytes;
 
-    Collector(Planned planned) {
-      this.planned = planned;
+    /** {@code numbers} are those that the stage's sends have in the program's plan. */
+    Collector(long program, List<Integer> numbers, Stage stage, int shards) {
+      this.program = program;
+      this.numbers = numbers;
+      sends = stage.sends();
+      this.shards = shards;
     }
 
     @Override
     public void accept(int send, Tuple tuple) {
-      while (packers.size() < planned.genesis().fleet().shards().size()) {
+      while (packers.size() < shards) {
         var toShard = new ArrayList<byte[]>();
         bodies.add(toShard);
         packers.add(new Packer(toShard::add));
       }
-      var item = new Item.Derived(planned.id(), 0, send, tuple);
-      planned.route(
-          planned.send(0, send),
+      var item = new Item.Derived(program, 0, numbers.get(send), tuple);
+      Planned.route(
+          sends.get(send),
           tuple,
+          shards,
           shard -> {
             packers.get(shard).add(item);
             bytes += tuple.values().length + Long.BYTES;

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +42,13 @@ public final class Feed {
   private final String depot;
   private final CommittedLog log;
   private final Alarm turn;
-  private final Parts parts;
+  private final Genesis genesis;
   private final Map<Twin, Outlink> links = new LinkedHashMap<>();
+
+  private final Map<Twin, LogReader> readers = new LinkedHashMap<>();
+
+  /** Null while it does not lead. */
+  private @Nullable Parts parts;
 
   /** The version of the catalog that parts and links follow, or none while it does not lead. */
   private OptionalLong following = OptionalLong.empty();
@@ -61,7 +67,7 @@ public final class Feed {
     this.log = log;
     followed = genesis.fleet();
     turn = new Alarm(host.clock(), this::turn);
-    parts = new Parts(host, genesis, depot, log, new Unclaimed(links::size), () -> turn.within(0));
+    this.genesis = genesis;
     host.network().listen(Topic.FLOW_REPLY, this::receive);
     catalog.watch(_ -> turn.within(0));
     log.watch(this::logChanged);
@@ -77,7 +83,11 @@ public final class Feed {
     if (!log.leads()) {
       links.values().forEach(Outlink::stop);
       links.clear();
-      parts.drop(_ -> true);
+      readers.clear();
+      if (parts != null) {
+        parts.stop();
+        parts = null;
+      }
       following = OptionalLong.empty();
     }
     turn.within(0);
@@ -97,7 +107,7 @@ public final class Feed {
     Fleet fleet = catalog.current();
     if (!following.equals(OptionalLong.of(fleet.version()))) {
       following = OptionalLong.of(fleet.version());
-      parts.follow(fleet);
+      parts().follow(fleet);
       followTwins(fleet);
       followed = fleet;
       orders.keySet().retainAll(links.keySet());
@@ -108,8 +118,19 @@ public final class Feed {
             }
           });
     }
-    parts.work();
+    parts().work();
     links.values().forEach(Outlink::fill);
+  }
+
+  private Parts parts() {
+    if (parts == null) {
+      parts =
+          new Parts(
+              Works.of(host, genesis, depot, log, links::size),
+              () -> turn.within(0),
+              program -> readers.values().forEach(reader -> reader.lose(program)));
+    }
+    return parts;
   }
 
   private void followTwins(Fleet fleet) {
@@ -119,6 +140,7 @@ public final class Feed {
         twins.add(new Twin(shard, node));
       }
     }
+    readers.keySet().retainAll(twins);
     Link.keepOnly(
         links,
         twins,
@@ -160,7 +182,10 @@ public final class Feed {
         return Optional.empty();
       }
       orders.put(twin, order);
-      return Optional.of(new LogReader(log, parts.running(), twin.shard, order, turn::within));
+      
+      var reader = new LogReader(log, parts(), twin.shard, order, turn::within);
+      readers.put(twin, reader);
+      return Optional.of(reader);
     }
 
     @Override

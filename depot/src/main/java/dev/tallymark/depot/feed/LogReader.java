@@ -1,132 +1,323 @@
 package dev.tallymark.depot.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
-import dev.tallymark.node.Leash;
-import dev.tallymark.node.link.Coverage;
-import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.depot.feed.Pack.Stray;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Packer;
-import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Squeeze;
-import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.flow.Outflow;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One twin's place in the log, program by program. A program that is behind, or that the depot
- * cannot run, stays at its own position and is sealed only that far; the others go on without it.
+ * One twin's place in the log. The pack is sent each extract's tuples once. A program that is
+ * behind, or that the depot cannot run, stays at its own position, is sent its own tuples and is
+ * sealed only that far; the others go on without it.
  */
 final class LogReader implements Outlink.Cursor {
-  private static final int ENTRIES_A_TURN = 512;
+  /** A few milliseconds. */
+  private static final long LIVE_WORK_A_TURN = 40_000;
 
-  /** Counts an entry once for each program that is at it. */
-  private static final int VISITS_A_TURN = 8_192;
+  /** Old entries get less, for every twin may be catching up at once. */
+  private static final long OLD_WORK_A_TURN = 10_000;
+
+  private static final long WORK_A_STEP = 10;
 
   /** Programs further than this behind the log are a backfill, which gives way to the others. */
   private static final int BACKFILL_ENTRIES = 64;
 
-  /** Without closes, a seal still tells the twin how much it need not ask for again. */
-  private static final long POSITION_SEAL_MILLIS = 2_000;
-
-  /**
-   * A seal costs both ends by the program, so one that no live answer waits for is spaced by this.
-   */
-  private static final int PROGRAMS_A_MILLI = 8;
+  /** So many that start together share their tuples, rather than each start at its own since. */
+  private static final int CROWD = 32;
 
   private final CommittedLog log;
-  private final Map<Long, Part> parts;
+  private final Parts parts;
+  private final Dispatcher dispatcher;
   private final int shard;
   private final LongConsumer again;
-  private final List<Long> programs;
-  private final TreeMap<Long, List<Long>> programsAt = new TreeMap<>();
-  private @Nullable DepotClaim sealed;
-  private long sealedAt;
-  private boolean moved;
-  private boolean passedPromise;
-  private boolean pressing;
-  private long lookDue = Long.MIN_VALUE;
+  private final Pack pack;
+  private final Sealer sealer;
+  private @Nullable Harvest begun;
+  private Pace pace = Pace.FREE;
+  private byte[] terms = Pace.FREE.encode();
+  private boolean mustered;
+  private Fuel fuel = new Fuel(0);
 
   /** {@code again} asks for another turn within so many milliseconds. */
-  LogReader(CommittedLog log, Map<Long, Part> parts, int shard, Order order, LongConsumer again) {
+  LogReader(CommittedLog log, Parts parts, int shard, Order order, LongConsumer again) {
     this.log = log;
     this.parts = parts;
     this.shard = shard;
     this.again = again;
-    programs = order.programs();
-    programs.forEach(program -> place(program, order.have().of(program).position()));
+    dispatcher = parts.dispatcher();
+    pack = new Pack(order);
+    sealer = new Sealer(log, parts, pack, again);
+  }
+
+  /** The depot no longer runs the program, so it must not be sealed any further (I3). */
+  void lose(long program) {
+    pack.expel(program);
   }
 
   @Override
   public void fill(Outflow flow, long now) {
-    var packer = new Packer(body -> flow.send(Squeeze.pack(body), now));
-    Pace pace = Pace.decode(flow.terms());
-    int entries = 0;
-    int visits = 0;
-    Long position = programsAt.lowerKey(log.length());
-    while (position != null && entries < ENTRIES_A_TURN && visits < VISITS_A_TURN) {
-      boolean room =
-          isBackfill(position) && position < programsAt.lastKey()
-              ? flow.hasRoomToSpare()
-              : flow.hasRoom();
-      if (room && step(position, flow, pace, packer)) {
-        entries++;
-        visits += programsAt.getOrDefault(position + 1, List.of()).size();
-        position = programsAt.lowerKey(Math.min(position + 2, log.length()));
-      } else {
-        position = programsAt.lowerKey(position);
-      }
+    if (!parts.isReady()) {
+      return;
+    }
+    if (!Arrays.equals(terms, flow.terms())) {
+      terms = flow.terms();
+      pace = Pace.decode(terms);
+    }
+    if (!mustered) {
+      muster();
+    }
+    var packer =
+        new Packer(
+            body -> {
+              fuel.spendOnBytes(body.length);
+              flow.send(Squeeze.pack(body), now);
+            });
+    movePack(flow, packer);
+    boolean more = !fuel.isLeft();
+    if (pack.strayCount() > 0) {
+      moveStrays(flow, packer);
+      more |= !fuel.isLeft();
+      more |= regroup(0);
     }
     packer.flush();
-    if (pressing || now >= lookDue) {
-      pressing = false;
-      lookDue = now + programs.size() / PROGRAMS_A_MILLI;
-      seal(flow, now);
-    } else {
-      again.accept(lookDue - now);
-    }
-    if (entries == ENTRIES_A_TURN || visits >= VISITS_A_TURN) {
+    sealer.look(flow, now, log.length() - BACKFILL_ENTRIES);
+    if (more) {
       again.accept(0);
     }
   }
 
-  /** Takes the programs at a position past its entry, as many as can go. */
-  private boolean step(long position, Outflow flow, Pace pace, Packer packer) {
-    boolean any = false;
-    for (long program : requireNonNull(programsAt.remove(position))) {
-      Part part = parts.get(program);
-      Optional<Derivation> derived =
-          part != null && flow.hasRoom() && allows(pace, program, position)
-              ? part.at(position)
-              : Optional.empty();
-      derived.ifPresent(derivation -> derivation.toShard(shard).forEach(packer::addAll));
-      place(program, derived.isPresent() ? position + 1 : position);
-      any |= derived.isPresent();
+  private void muster() {
+    mustered = true;
+    pack.members().filter(program -> parts.running(program) == null).toList().forEach(pack::expel);
+    regroup(CROWD);
+    if (pack.size() > 0 && isBackfill(pack.position())) {
+      pack.moveTo(Math.max(pack.position(), Math.min(parts.first(), dispatcher.passed())));
     }
-    moved |= any;
-    if (any && !(log.read(position) instanceof Entry.Facts)) {
-      passedPromise = true;
-      pressing |= !isBackfill(position);
-    }
-    return any;
   }
 
-  private boolean isBackfill(long position) {
-    return log.length() - position > BACKFILL_ENTRIES;
+  /** The largest group is the pack, so that the most is shared and the fewest are exceptions. */
+  private boolean regroup(int least) {
+    long most = Math.max(least, pack.size());
+    Long where = null;
+    for (var group : pack.strays().entrySet()) {
+      long fit = group.getValue().size() > most ? countFit(group.getValue(), least) : 0;
+      if (fit > most) {
+        most = fit;
+        where = group.getKey();
+      }
+    }
+    if (where != null) {
+      pack.regroupAt(where, this::isFit);
+    }
+    return where != null;
   }
 
-  private boolean allows(Pace pace, long program, long position) {
+  private long countFit(List<Stray> group, int least) {
+    return group.stream().filter(stray -> (stray.placed || least > 0) && isFit(stray)).count();
+  }
+
+  private void movePack(Outflow flow, Packer packer) {
+    refuel(pack.position());
+    if (pack.size() == 0) {
+      pack.moveTo(dispatcher.passed());
+    }
+    while (true) {
+      long position = pack.position();
+      pack.admit(stray -> (stray.placed || !isBackfill(position)) && isFit(stray));
+      if (position >= dispatcher.passed()
+          || pack.size() == 0
+          || !fuel.isLeft()
+          || !hasRoom(flow, position)
+          || !stepPack(position, packer)) {
+        return;
+      }
+      pack.moveTo(position + 1);
+    }
+  }
+
+  /** Sends what the pack derives from one entry, and leaves behind whoever cannot pass it. */
+  private boolean stepPack(long position, Packer packer) {
+    Entry entry = read(position);
+    if (terms.length > 0) {
+      Stream.of(pace.held(), pace.stops().keySet(), pace.limits().keySet())
+          .flatMap(Collection::stream)
+          .filter(program -> pack.has(program) && !allows(program, position))
+          .forEach(pack::expel);
+    }
+    for (StatefulPart part : dispatcher.behind()) {
+      if (part.position() <= position) {
+        pack.expel(part.program());
+      }
+    }
+    if (pack.size() == 0
+        || (entry instanceof Entry.Facts facts && !share(position, facts, packer))) {
+      return false;
+    }
+    for (Set<StatefulPart> deriving : dispatcher.derivingFrom(position)) {
+      for (StatefulPart part : deriving) {
+        fuel.spend(1);
+        if (pack.has(part.program())) {
+          send(part.derivations().at(position, fuel), packer);
+        }
+      }
+    }
+    sealer.passed(entry, isBackfill(position));
+    return true;
+  }
+
+  private boolean share(long position, Entry.Facts facts, Packer packer) {
+    Harvest harvest = parts.extracts().harvest(position, null, begun);
+    begun = harvest;
+    if (!parts.extracts().gather(harvest, position, facts, null, fuel)) {
+      return false;
+    }
+    begun = null;
+    for (SharedExtract heavy : harvest.heavy()) {
+      heavy.readers().forEach(reader -> pack.expel(reader.id()));
+    }
+    for (Harvest.Sheaf sheaf : harvest.toShard(shard)) {
+      if (isRead(sheaf.extract())) {
+        sheaf.share(shard, packer);
+      }
+    }
+    return true;
+  }
+
+  private boolean isRead(SharedExtract extract) {
+    for (Program reader : extract.readers()) {
+      if (pack.has(reader.id())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The foremost first, so that a long backfill does not hold up one that is nearly live. */
+  private void moveStrays(Outflow flow, Packer packer) {
+    NavigableMap<Long, List<Stray>> strays = pack.strays();
+    long end = dispatcher.passed();
+    fuel = new Fuel(LIVE_WORK_A_TURN);
+    boolean old = false;
+    Long position = strays.lowerKey(end);
+    while (position != null && fuel.isLeft()) {
+      long at = position;
+      if (!old && isBackfill(at)) {
+        old = true;
+        refuel(at);
+      }
+      if (at == pack.position()) {
+        pack.admit(stray -> stray.placed && isFit(stray));
+      }
+      long[] furthest = {at};
+      if (hasRoom(flow, at)) {
+        pack.visit(
+            at,
+            stray -> {
+              if (fuel.isLeft() && flow.hasRoom()) {
+                stepStray(stray, packer);
+                furthest[0] = Math.max(furthest[0], stray.position);
+              }
+            });
+      }
+      position = strays.lowerKey(furthest[0] > at ? Math.min(furthest[0] + 1, end) : at);
+    }
+    pack.admit(stray -> stray.placed && isFit(stray));
+  }
+
+  private void stepStray(Stray stray, Packer packer) {
+    Program program = parts.running(stray.program);
+    long position = stray.position;
+    if (program == null || !allows(stray.program, position)) {
+      return;
+    }
+    if (!stray.placed) {
+      stray.placed = true;
+      fuel.spend(Fuel.A_SEARCH);
+      stray.position = Math.max(position, Math.min(program.first(), dispatcher.passed()));
+      if (stray.position > position) {
+        sealer.skipped(isBackfill(stray.position));
+        return;
+      }
+    }
+    if (!hasEvaluated(program, position)) {
+      return;
+    }
+    Entry entry = read(position);
+    for (;
+        entry instanceof Entry.Facts facts && stray.sent < program.reads().size();
+        stray.sent++) {
+      if (!sendAlone(stray, program, facts, packer)) {
+        return;
+      }
+    }
+    if (program.stateful() instanceof StatefulPart part) {
+      send(part.derivations().at(position, fuel), packer);
+    }
+    stray.sent = 0;
+    stray.position++;
+    sealer.passed(entry, isBackfill(position));
+  }
+
+  /** Sends a stray the tuples of the next of its extracts, if they can be had now. */
+  private boolean sendAlone(Stray stray, Program program, Entry.Facts facts, Packer packer) {
+    Program.Read read = program.reads().get(stray.sent);
+    Harvest harvest = parts.extracts().harvest(stray.position, read.extract, stray.begun);
+    stray.begun = harvest;
+    if (!parts.extracts().gather(harvest, stray.position, facts, read.extract, fuel)) {
+      return false;
+    }
+    if (!harvest.heavy().isEmpty()) {
+      Optional<Derivation> derived = program.alone(read).at(stray.position, facts, fuel);
+      if (derived.isEmpty()) {
+        return false;
+      }
+      send(derived.get(), packer);
+    }
+    for (Harvest.Sheaf sheaf : harvest.toShard(shard)) {
+      for (Tuple tuple : sheaf.tuples(shard)) {
+        if (tuple.stamp() >= program.since()) {
+          packer.add(new Item.Derived(program.id(), 0, read.send, tuple));
+        }
+      }
+    }
+    stray.begun = null;
+    return true;
+  }
+
+  /** Whether it could go on with the pack, from where it is. */
+  private boolean isFit(Stray stray) {
+    return stray.sent == 0
+        && stray.begun == null
+        && parts.running(stray.program) instanceof Program program
+        && allows(stray.program, stray.position)
+        && (stray.position >= dispatcher.passed() || hasEvaluated(program, stray.position));
+  }
+
+  private boolean hasEvaluated(Program program, long position) {
+    return !(program.stateful() instanceof StatefulPart part)
+        || dispatcher.hasEvaluated(part, position);
+  }
+
+  private boolean allows(long program, long position) {
+    if (terms.length == 0) {
+      return true;
+    }
     Long limit = pace.limits().get(program);
     Long stop = pace.stops().get(program);
     return !pace.held().contains(program)
@@ -134,72 +325,28 @@ final class LogReader implements Outlink.Cursor {
         && (limit == null || !isBackfill(position) || log.prefix(position).horizon() < limit);
   }
 
-  private void place(long program, long position) {
-    programsAt.computeIfAbsent(position, _ -> new ArrayList<>()).add(program);
+  /** A backfill leaves room for those that are ahead of it. */
+  private boolean hasRoom(Outflow flow, long position) {
+    boolean foremost =
+        (pack.size() == 0 || pack.position() <= position)
+            && pack.strays().higherKey(position) == null;
+    return isBackfill(position) && !foremost ? flow.hasRoomToSpare() : flow.hasRoom();
   }
 
-  private void seal(Outflow flow, long now) {
-    var holding = new ArrayList<DepotClaim.Holding>();
-    var suspended = new ArrayList<Suspended>();
-    var undefined = new ArrayList<DepotClaim.Undefined>();
-    for (long program : programs) {
-      if (parts.get(program) instanceof Part part) {
-        holding.addAll(part.holding());
-        part.leash().stopped().ifPresent(reason -> suspended.add(new Suspended(program, reason)));
-        if (part.undefinedResults() > 0) {
-          undefined.add(new DepotClaim.Undefined(program, part.undefinedResults()));
-        }
-      }
-    }
-    boolean current = runningBefore(log.length()).isEmpty();
-    List<Long> backfilling = runningBefore(log.length() - BACKFILL_ENTRIES);
-    if (sealed == null
-        || passedPromise
-        || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
-        || (current && !sealed.current())
-        || !backfilling.equals(sealed.backfilling())
-        || !holding.equals(sealed.holding())
-        || !suspended.equals(sealed.suspended())) {
-      sealed = new DepotClaim(coverage(), current, backfilling, holding, suspended, undefined);
-      sealedAt = now;
-      moved = false;
-      passedPromise = false;
-      flow.seal(sealed.encode(), now);
-    }
+  private Entry read(long position) {
+    fuel.spend(isBackfill(position) ? Fuel.A_READ : WORK_A_STEP);
+    return log.read(position);
   }
 
-  private List<Long> runningBefore(long position) {
-    return programsAt.headMap(position).values().stream()
-        .flatMap(List::stream)
-        .filter(program -> parts.get(program) instanceof Part part && isAwaited(part.leash()))
-        .sorted()
-        .toList();
+  private void send(Derivation derivation, Packer packer) {
+    derivation.toShard(shard).forEach(packer::addAll);
   }
 
-  private static boolean isAwaited(Leash leash) {
-    return leash.stopped().isEmpty() && !leash.strains();
+  private void refuel(long position) {
+    fuel = new Fuel(isBackfill(position) ? OLD_WORK_A_TURN : LIVE_WORK_A_TURN);
   }
 
-  private Coverage coverage() {
-    long usual =
-        programsAt.entrySet().stream()
-            .max(Comparator.comparingInt(group -> group.getValue().size()))
-            .map(Map.Entry::getKey)
-            .orElse(log.length());
-    var coverage = new Coverage(reach(usual), new TreeMap<>());
-    programsAt.forEach(
-        (position, group) -> {
-          if (position != usual) {
-            Reach reach = reach(position);
-            group.forEach(program -> coverage.exceptions().put(program, reach));
-          }
-        });
-    return coverage;
-  }
-
-  private Reach reach(long position) {
-    CommittedLog.Prefix prefix = log.prefix(position);
-    List<String> joined = prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
-    return new Reach(position, prefix.digest(), prefix.marks(), prefix.horizon(), joined);
+  private boolean isBackfill(long position) {
+    return log.length() - position > BACKFILL_ENTRIES;
   }
 }

@@ -1,151 +1,205 @@
 package dev.tallymark.depot.feed;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tallymark.depot.CommittedLog;
-import dev.tallymark.node.Host;
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of all programs at a leading member. A turn does a bounded amount, for those that have
- * something to do, however many programs there are and whatever they are.
+ * The parts of all programs at a member, for as long as it leads. A turn does a bounded amount, for
+ * those that have something to do, however many programs there are and whatever they are.
  */
 final class Parts {
-  private static final long WORK_A_TURN = 128_000;
+  /** For the newest entries, which answers wait for. */
+  private static final long LIVE_WORK_A_TURN = 64_000;
+
+  private static final long OTHER_WORK_A_TURN = 32_000;
   private static final long WORK_A_VISIT = 100;
-  private static final int STARTS_A_TURN = 8;
+  private static final long WORK_A_START = 1_000;
+  private static final long WORK_A_COMPILATION = 16_000;
 
-  private final Host host;
-  private final Genesis genesis;
-  private final String depot;
-  private final CommittedLog log;
-  private final Unclaimed unclaimed;
+  private final Works works;
   private final Runnable again;
+  private final LongConsumer lost;
   private final Kennel kennel;
-  private final Map<Long, Part> running = new TreeMap<>();
-
-  /** Compiling takes milliseconds, so they start a few in each turn. */
+  private final Extracts extracts;
+  private final Dispatcher dispatcher;
+  private final Long2ObjectLinkedOpenHashMap<Program> running =
+      new Long2ObjectLinkedOpenHashMap<>();
   private final TreeMap<Long, Deployment> unstarted = new TreeMap<>();
+  private final TreeMap<Long, Suspended> suspended = new TreeMap<>();
 
-  private final Set<Long> stateful = new TreeSet<>();
-  private final LinkedHashSet<Long> awake = new LinkedHashSet<>();
-  private long logLength;
+  /** Those that have had an engine of their own. */
+  private final Set<Program> leashed = new LinkedHashSet<>();
+
+  private final LinkedHashSet<Program> awake = new LinkedHashSet<>();
+  private boolean swept;
+  private boolean ready;
   private long turns;
 
-  /** {@code again} asks for another turn. */
-  Parts(
-      Host host,
-      Genesis genesis,
-      String depot,
-      CommittedLog log,
-      Unclaimed unclaimed,
-      Runnable again) {
-    this.unclaimed = unclaimed;
-    this.host = host;
-    this.genesis = genesis;
-    this.depot = depot;
-    this.log = log;
+  /** {@code again} asks for another turn. {@code lost} is told of programs that stop running. */
+  Parts(Works works, Runnable again, LongConsumer lost) {
+    this.works = works;
     this.again = again;
-    kennel = new Kennel(genesis.quotas().atDepot());
+    this.lost = lost;
+    kennel = new Kennel(works.genesis().quotas().atDepot());
+    extracts = new Extracts(works);
+    dispatcher = new Dispatcher(works, again);
   }
 
-  /** By program. It changes as they do. */
-  Map<Long, Part> running() {
-    return running;
+  /** Null if the program is unknown here, removed or suspended. */
+  @Nullable Program running(long program) {
+    return running.get(program);
+  }
+
+  /** Whether the programs that it found on taking the lead have all been started. */
+  boolean isReady() {
+    return ready;
+  }
+
+  Extracts extracts() {
+    return extracts;
+  }
+
+  Dispatcher dispatcher() {
+    return dispatcher;
+  }
+
+  Collection<Suspended> suspended() {
+    return suspended.values();
+  }
+
+  /** No program derives anything from the entries before this one. */
+  long first() {
+    long since = Time.FOR_EVER;
+    for (Program program : running.values()) {
+      if (!program.startsAtSince()) {
+        return works.log().start();
+      }
+      since = Math.min(since, program.since());
+    }
+    return works.log().firstFor(since);
+  }
+
+  /** By program, for those where a functor has had no value. */
+  SortedMap<Long, Long> undefinedResults() {
+    var counts = new TreeMap<Long, Long>();
+    for (SharedExtract extract : extracts.withUndefined()) {
+      extract
+          .readers()
+          .forEach(one -> counts.merge(one.id(), extract.undefinedResults(), Long::sum));
+    }
+    for (Program program : leashed) {
+      if (program.undefinedResults() > 0) {
+        counts.merge(program.id(), program.undefinedResults(), Long::sum);
+      }
+    }
+    return counts;
   }
 
   void follow(Fleet fleet) {
     LongPredicate removed = fleet.removed();
-    // Only stateful parts write. With none known, an earlier life may have left something.
-    if (running.isEmpty() || stateful.stream().anyMatch(removed::test)) {
-      Space.dropRemoved(host.disk(), Space.FEED.key().toBytes(), removed);
+    List<Program> gone = running.values().stream().filter(one -> removed.test(one.id())).toList();
+    boolean wrote = gone.stream().anyMatch(one -> one.stateful() != null);
+    wrote |= suspended.keySet().removeIf(removed::test);
+    // Only stateful parts write. At first, an earlier life may have left something.
+    if (wrote || !swept) {
+      Space.dropRemoved(works.host().disk(), Space.FEED.key().toBytes(), removed);
+      swept = true;
     }
-    drop(removed);
+    gone.forEach(this::drop);
+    unstarted.keySet().removeIf(removed::test);
     for (Deployment program : fleet.programs().values()) {
-      if (!running.containsKey(program.id())) {
+      if (!running.containsKey(program.id()) && !suspended.containsKey(program.id())) {
         unstarted.put(program.id(), program);
       }
     }
   }
 
-  void drop(LongPredicate gone) {
-    for (long program : running.keySet().stream().filter(gone::test).toList()) {
-      requireNonNull(running.remove(program)).leash().release();
-      stateful.remove(program);
-      awake.remove(program);
-    }
-    unstarted.keySet().removeIf(gone::test);
+  void stop() {
+    leashed.forEach(Program::release);
+    dispatcher.stop();
   }
 
   void work() {
     turns++;
-    for (int left = Math.min(STARTS_A_TURN, unstarted.size()); left > 0; left--) {
-      start(Planned.of(unstarted.pollFirstEntry().getValue(), genesis));
+    var starting = new Fuel(OTHER_WORK_A_TURN);
+    while (!unstarted.isEmpty() && starting.isLeft()) {
+      start(unstarted.pollFirstEntry().getValue(), starting);
     }
-    if (logLength != log.length()) {
-      logLength = log.length();
-      awake.addAll(stateful);
+    ready |= unstarted.isEmpty();
+    boolean more = dispatcher.work(new Fuel(LIVE_WORK_A_TURN), new Fuel(OTHER_WORK_A_TURN), ready);
+    var fuel = new Fuel(OTHER_WORK_A_TURN);
+    for (int left = awake.size(); left > 0 && fuel.isLeft(); left--) {
+      visit(awake.removeFirst(), fuel);
     }
-
-    long work = 0;
-    for (int left = awake.size(); left > 0 && work < WORK_A_TURN; left--) {
-      if (running.get(awake.removeFirst()) instanceof Part part) {
-        long before = part.leash().work();
-        part.work();
-        work += WORK_A_VISIT + part.leash().work() - before;
-      }
-    }
-    if (!awake.isEmpty() || !unstarted.isEmpty()) {
+    if (more || !awake.isEmpty() || !unstarted.isEmpty()) {
       again.run();
     }
   }
 
-  private void start(Planned planned) {
-    var berth = new Lent(planned.program());
-    if (planned.plan().stages().getFirst().stateless()) {
-      running.put(planned.id(), new StatelessPart(planned, log, unclaimed, berth));
-    } else {
-      running.put(planned.id(), new StatefulPart(planned, log, host, depot, berth));
-      stateful.add(planned.id());
-      awake.add(planned.id());
+  long turn() {
+    return turns;
+  }
+
+  void wake(Program program) {
+    awake.add(program);
+    again.run();
+  }
+
+  Leash leash(Program program, Deployment deployment) {
+    leashed.add(program);
+    return kennel.leash(deployment, works.host().clock(), program::wake);
+  }
+
+  private void visit(Program program, Fuel fuel) {
+    long before = program.leash().work();
+    program.workAlone();
+    fuel.spend(WORK_A_VISIT + program.leash().work() - before);
+    program
+        .stopped()
+        .ifPresent(
+            reason -> {
+              suspended.put(program.id(), new Suspended(program.id(), reason));
+              drop(program);
+            });
+  }
+
+  private void start(Deployment deployment, Fuel fuel) {
+    fuel.spend(deployment.outline().isPresent() ? WORK_A_START : WORK_A_COMPILATION);
+    Outline outline =
+        deployment.outline().orElseGet(() -> Planned.of(deployment, works.genesis()).outline());
+    var program = new Program(deployment, outline, works, this);
+    running.put(program.id(), program);
+    if (program.stateful() instanceof StatefulPart part) {
+      dispatcher.add(part, program::first);
+      fuel.spendOnBytes(part.bytes());
     }
   }
 
-  private final class Lent implements Berth {
-    private final long program;
-    private final Leash leash;
-
-    Lent(Deployment deployment) {
-      program = deployment.id();
-      leash = kennel.leash(deployment, host.clock(), this::wake);
+  private void drop(Program program) {
+    running.remove(program.id());
+    if (program.stateful() instanceof StatefulPart part) {
+      dispatcher.remove(part);
     }
-
-    @Override
-    public Leash leash() {
-      return leash;
-    }
-
-    @Override
-    public long turn() {
-      return turns;
-    }
-
-    @Override
-    public void wake() {
-      awake.add(program);
-      again.run();
-    }
+    program.release();
+    leashed.remove(program);
+    awake.remove(program);
+    lost.accept(program.id());
   }
 }

@@ -1,26 +1,25 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import dev.tallymark.node.Alarm;
-import dev.tallymark.node.Batch;
 import dev.tallymark.node.Blob;
-import dev.tallymark.node.Host;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
-import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins, negation and counts within the depot. It reads the log once and keeps what it derives on
  * disk, by position. Neither that nor its checkpoint is replicated: the log gives both again.
+ *
+ * <p>It has no engine until a fact passes its guard, and it sees only the closes that its engine
+ * waits for. Between such entries it sleeps, and the {@link Dispatcher} reads the log for it.
  */
-final class StatefulPart implements Part {
+final class StatefulPart {
   private static final long WORK_A_TURN = 32_000;
 
   /**
@@ -43,65 +45,55 @@ final class StatefulPart implements Part {
    */
   private static final long MAX_SAVED_STATIC_WORK = 5_000_000;
 
-  private static final int ENTRIES_A_TURN = 64;
-  private static final long CHECKPOINT_MILLIS = 30_000;
-
-  /** Answers wait for a close, and all depots close at once, so a checkpoint lets it pass. */
-  private static final long AFTER_CLOSE_MILLIS = 300;
-
-  private static final long NOT_DUE = Long.MAX_VALUE;
+  private static final long WORK_AN_ENTRY = 100;
+  private static final long WORK_AN_ENGINE = 2_000;
+  private static final long CLEAN = Long.MAX_VALUE;
 
   private record Saved(long position, Engine engine) {}
 
-  private final Planned planned;
+  private final Outline.Remainder remainder;
+  private final Works works;
   private final CommittedLog log;
-  private final Host host;
-  private final Alarm saving;
-  private final Roster roster;
-  private final Blob checkpoint;
   private final Berth berth;
-  private final Leash leash;
-  private final Derivation.Collector collector;
+  private final Guard guard;
+  private final boolean needsAFact;
+  private final Derivations derivations;
+  private Derivation.@Nullable Collector collector;
   private @Nullable Engine engine;
-  private Cut cut;
+
+  /** The last that the engine was given, and what it then waited for. */
+  private List<Mark> marks = List.of();
+
+  private @Nullable Due due;
+  private @Nullable List<DepotClaim.Holding> holding;
 
   /** The entries before this one are evaluated. */
   private long position;
+
+  /** The first entry that the engine was given since its checkpoint. */
+  private long unsavedFrom = CLEAN;
+
+  /** The facts of the entry at its position that pass its guard, if someone has found them. */
+  private @Nullable List<byte[]> offered;
 
   private boolean withinEntry;
   private boolean started;
   private boolean slowToRestore;
 
-  /** Nothing was derived from here on, so the disk need not be asked. */
-  private long quietFrom;
-
-  private long savedAt;
-  private long saveAt = NOT_DUE;
-
-  StatefulPart(Planned planned, CommittedLog log, Host host, String depot, Berth berth) {
+  private StatefulPart(Outline.Remainder remainder, Works works, Berth berth, Fitting fitting) {
+    this.remainder = remainder;
+    this.works = works;
     this.berth = berth;
-    leash = berth.leash();
-    saving = new Alarm(host.clock(), berth::wake);
-    this.planned = planned;
-    this.log = log;
-    this.host = host;
-    roster = new Roster(List.of(depot));
-    collector = new Derivation.Collector(planned);
-    checkpoint = new Blob(host.disk(), keyOf(planned.id()).octet(0).toBytes());
-    Optional<Saved> saved = checkpoint.read(this::restore);
-    position = saved.map(Saved::position).orElse(0L);
-    quietFrom = position;
-    savedAt = host.clock().steadyMillis();
-    cut = cutOf(log.prefix(position).marks());
-    saved.ifPresent(one -> leash.restored(one.engine.stateBytes()));
-    engine =
-        saved
-            .map(Saved::engine)
-            .or(() -> leash.create(planned.setup(0), leash.metered(collector)))
-            .orElse(null);
-    if (engine != null) {
-      engine.advance(cut);
-    }
+    log = works.log();
+    guard = fitting.guard();
+    needsAFact = fitting.needsAFact();
+    derivations = new Derivations(works.host().disk(), berth.id());
+  }
+
+  /** Empty if it could never send anything from this depot. */
+  static Optional<StatefulPart> of(Outline.Remainder remainder, Works works, Berth berth) {
+    var part = new StatefulPart(remainder, works, berth, works.fit(remainder.form()));
+    return part.needsAFact && part.guard.passesNothing() ? Optional.empty() : Optional.of(part);
   }
 
   /** Starts every key of one program. */
@@ -109,112 +101,198 @@ final class StatefulPart implements Part {
     return Space.FEED.key().fixed(program);
   }
 
-  @Override
-  public Optional<Derivation> at(long asked) {
-    if (asked >= position) {
-      return Optional.empty();
-    }
-    byte[] stored = asked >= quietFrom ? null : host.disk().get(keyAt(asked));
-    return Optional.of(stored == null ? Derivation.NOTHING : Derivation.decode(stored));
+  /** Takes up its checkpoint, if it has one. Nothing between that and {@code from} concerns it. */
+  void resume(long from) {
+    checkpoint()
+        .read(this::restore)
+        .ifPresent(
+            saved -> {
+              engine = saved.engine;
+              position = saved.position;
+              started = true;
+              due = engine.due();
+              berth.leash().restored(engine.stateBytes());
+              derivations.keptBefore(position);
+            });
+    position = Math.max(position, from);
   }
 
-  @Override
-  public void work() {
-    if (engine != null && !withinEntry) {
-      saveIfDue(engine);
-    }
+  long program() {
+    return berth.id();
+  }
 
-    long until = leash.work() + WORK_A_TURN;
-    for (int i = 0;
-        engine != null && hasWork() && i < ENTRIES_A_TURN && leash.work() < until;
-        i++) {
-      if (started && !withinEntry) {
-        give(log.read(position), engine);
-        withinEntry = true;
+  Guard guard() {
+    return guard;
+  }
+
+  boolean needsAFact() {
+    return needsAFact;
+  }
+
+  /** While it is awake. */
+  long position() {
+    return position;
+  }
+
+  Derivations derivations() {
+    return derivations;
+  }
+
+  /** Whether entries may go by without it, unless they pass its guard or it awaits them. */
+  boolean maySleep() {
+    return !withinEntry && (needsAFact || due != null);
+  }
+
+  boolean awaits(Cut cut) {
+    return due != null && due.isReachedBy(cut);
+  }
+
+  /** The entries that it slept through did not concern it. */
+  void wakeAt(long entry) {
+    position = entry;
+  }
+
+  void offer(byte[] fact) {
+    if (offered == null) {
+      offered = new ArrayList<>();
+    }
+    offered.add(fact);
+  }
+
+  /** Works for a while, on the entries before {@code end}. */
+  void work(long end, Fuel turn) {
+    var fuel = new Fuel(WORK_A_TURN, turn);
+    while (position < end
+        && fuel.isLeft()
+        && (engine == null || berth.leash().stopped().isEmpty())) {
+      if (!withinEntry && !begin(fuel)) {
+        position++;
+      } else if (engine == null) {
+        return;
+      } else {
+        run(engine, fuel);
       }
-      boolean done = leash.run(engine);
-      leash.weigh(engine.stateBytes() + collector.bytes());
-      if (done && started) {
-        withinEntry = false;
-        finishEntry(engine);
-      } else if (done) {
-        started = true;
-        slowToRestore = leash.work() > MAX_SAVED_STATIC_WORK;
-      }
-    }
-
-    if (leash.stopped().isPresent()) {
-      engine = null;
-      collector.take();
-      leash.release();
-    } else if (hasWork()) {
-      berth.wake();
     }
   }
 
-  @Override
-  public List<DepotClaim.Holding> holding() {
-    return engine == null
-        ? List.of()
-        : engine.holdups(cut).stream()
-            .map(h -> new DepotClaim.Holding(planned.id(), h.stream(), h.needed()))
-            .toList();
+  /** Its checkpoint, or the lack of one, is as good for any position up to this. */
+  long savedThrough(long reached) {
+    return Math.min(unsavedFrom, reached);
   }
 
-  @Override
-  public long undefinedResults() {
+  boolean hasEngine() {
+    return engine != null;
+  }
+
+  boolean isUnsaved() {
+    return unsavedFrom != CLEAN;
+  }
+
+  /** False if it is in the middle of an entry. */
+  boolean save(Fuel fuel) {
+    if (withinEntry) {
+      return false;
+    }
+    if (engine != null && !slowToRestore && engine.stateBytes() <= MAX_SAVED_BYTES) {
+      byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
+      checkpoint().write(List.of(out -> out.write(place), engine::save));
+      fuel.spendOnBytes(engine.stateBytes());
+      fuel.spend(WORK_AN_ENGINE);
+      unsavedFrom = CLEAN;
+    }
+    return true;
+  }
+
+  /** What its candidates wait for. That may be out of date by the closes that it slept through. */
+  List<DepotClaim.Holding> holding() {
+    if (holding == null) {
+      holding =
+          engine == null
+              ? List.of()
+              : engine.holdups(works.cut(log.prefix(position).marks())).stream()
+                  .map(h -> new DepotClaim.Holding(berth.id(), h.stream(), h.needed()))
+                  .toList();
+    }
+    return holding;
+  }
+
+  long undefinedResults() {
     return engine == null ? 0 : engine.undefinedResults();
   }
 
-  @Override
-  public Leash leash() {
-    return leash;
+  long bytes() {
+    return engine == null ? 0 : engine.stateBytes() + requireNonNull(collector).bytes();
   }
 
-  private boolean hasWork() {
-    return leash.stopped().isEmpty() && position < log.length();
+  void drop() {
+    engine = null;
+    collector = null;
+    due = null;
   }
 
-  private void give(Entry entry, Engine engine) {
-    switch (entry) {
-      case Entry.Facts(int stream, var rows) -> {
-        leash.fed(rows.size());
-        rows.forEach(row -> engine.fact(stream, row));
-      }
-      case Entry.Close(var marks) -> {
-        cut = cutOf(marks);
-        engine.advance(cut);
-      }
-      default -> {}
+  /** Gives the engine the entry at its position, unless that does not concern it. */
+  private boolean begin(Fuel fuel) {
+    Entry entry = log.read(position);
+    List<byte[]> facts = entry instanceof Entry.Facts all ? passing(all, fuel) : List.of();
+    fuel.spend(WORK_AN_ENTRY);
+    if (maySleep()
+        && facts.isEmpty()
+        && !(due != null
+            && entry instanceof Entry.Close(var closed)
+            && awaits(works.cut(closed)))) {
+      return false;
+    }
+    if (engine == null) {
+      fuel.spend(WORK_AN_ENGINE);
+      Fitting fitting = works.fit(remainder.form());
+      engine =
+          berth.leash().create(works.setup(fitting, berth.since()), sink(fitting)).orElse(null);
+    }
+    withinEntry = true;
+    unsavedFrom = Math.min(unsavedFrom, position);
+    if (engine != null) {
+      give(engine, entry, facts);
+    }
+    return true;
+  }
+
+  private List<byte[]> passing(Entry.Facts entry, Fuel fuel) {
+    List<byte[]> facts = offered;
+    offered = null;
+    if (facts == null) {
+      facts = entry.rows().stream().filter(row -> guard.passes(entry.stream(), row)).toList();
+      fuel.spend(entry.rows().size());
+    }
+    return facts;
+  }
+
+  private void give(Engine engine, Entry entry, List<byte[]> facts) {
+    // A candidate whose need is met already is decided with its fact, so it needs the last close.
+    List<Mark> latest = log.prefix(position + 1).marks();
+    if (!latest.equals(marks)) {
+      marks = latest;
+      engine.advance(works.cut(marks));
+    }
+    if (entry instanceof Entry.Facts(int stream, _)) {
+      berth.leash().fed(facts.size());
+      facts.forEach(fact -> engine.fact(stream, fact));
     }
   }
 
-  private void finishEntry(Engine engine) {
-    leash.rest();
-    Derivation derived = collector.take();
-    if (!derived.byShard().isEmpty()) {
-      host.disk().write(new Batch().put(keyAt(position), derived.encode()));
-      quietFrom = position + 1;
-    }
-    position++;
-    long now = host.clock().steadyMillis();
-    if (saveAt == NOT_DUE
-        && now - savedAt >= CHECKPOINT_MILLIS
-        && !slowToRestore
-        && engine.stateBytes() <= MAX_SAVED_BYTES) {
-      saveAt = log.read(position - 1) instanceof Entry.Close ? now + AFTER_CLOSE_MILLIS : now;
-    }
-    saveIfDue(engine);
-  }
-
-  private void saveIfDue(Engine engine) {
-    if (host.clock().steadyMillis() < saveAt) {
-      saving.by(saveAt);
-    } else {
-      saveAt = NOT_DUE;
-      byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
-      checkpoint.write(List.of(out -> out.write(place), engine::save));
-      savedAt = host.clock().steadyMillis();
+  private void run(Engine engine, Fuel fuel) {
+    Leash leash = berth.leash();
+    long before = leash.work();
+    boolean done = leash.run(engine);
+    fuel.spend(1 + leash.work() - before);
+    berth.weigh();
+    holding = null;
+    if (done) {
+      slowToRestore |= !started && leash.work() > MAX_SAVED_STATIC_WORK;
+      started = true;
+      leash.rest();
+      derivations.put(position++, requireNonNull(collector).take());
+      withinEntry = false;
+      due = engine.due();
     }
   }
 
@@ -224,15 +302,23 @@ final class StatefulPart implements Part {
     Invariant.check(
         saved <= log.length() && log.prefix(saved).digest() == place.fixed(),
         "what was committed stays in the log");
+    Fitting fitting = works.fit(remainder.form());
     return new Saved(
-        saved, Engines.restore(planned.setup(0), leash.metered(collector), sections.next()));
+        saved,
+        Engines.restore(
+            works.setup(fitting, berth.since()),
+            sink(fitting),
+            berth.leash().pages(),
+            sections.next()));
   }
 
-  private Cut cutOf(List<Mark> marks) {
-    return new Cut(roster, marks.size(), Time.NEVER, (stream, _) -> marks.get(stream).through());
+  private Engine.Sink sink(Fitting fitting) {
+    collector =
+        new Derivation.Collector(berth.id(), remainder.sends(), fitting.stage(), works.shards());
+    return berth.leash().metered(collector);
   }
 
-  private byte[] keyAt(long entry) {
-    return keyOf(planned.id()).octet(1).fixed(entry).toBytes();
+  private Blob checkpoint() {
+    return new Blob(works.host().disk(), keyOf(berth.id()).octet(0).toBytes());
   }
 }

@@ -1,120 +1,107 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.depot.CommittedLog;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Leash;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.link.DepotClaim;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Filters and projections. It keeps nothing: a slow receiver makes it read the log again (I6). An
- * entry is mostly evaluated at once, when it is asked for. One that takes long is left to {@link
- * #work}, because this is the thread that acknowledges facts.
+ * An extract that is too heavy to share, evaluated for one program and on its leash. It keeps
+ * nothing: a slow receiver makes it read the log again (I6). An entry that takes long is left to
+ * {@link #work}, because this is the thread that acknowledges facts.
  */
-final class StatelessPart implements Part {
+final class StatelessPart {
   private static final long WORK_A_TURN = 32_000;
-
   private static final long NONE = -1;
 
   private record Known(long position, Derivation derived, long bytes) {
     static final Known NOTHING = new Known(NONE, Derivation.NOTHING, 0);
   }
 
-  private final long program;
-  private final CommittedLog log;
   private final Unclaimed unclaimed;
   private final Berth berth;
   private final Leash leash;
-  private final List<Integer> streams;
   private final Repeats repeats;
   private final Derivation.Collector collector;
+  private final Undefined undefined;
   private @Nullable Engine engine;
-  private long underWay = NONE;
+  private Repeats.@Nullable Reading underWay;
   private long turn = NONE;
   private long workBeforeTurn;
+  private long undefinedBefore;
 
   /** Kept apart, so that a twin elsewhere in the log cannot displace it before it is fetched. */
   private Known lastSlow = Known.NOTHING;
 
-  // An entry that is read again is not counted again.
-  private long undefined;
-  private long undefinedBefore;
-  private long countedThrough = NONE;
-
-  StatelessPart(Planned planned, CommittedLog log, Unclaimed unclaimed, Berth berth) {
-    program = planned.id();
-    this.unclaimed = unclaimed;
-    this.log = log;
+  StatelessPart(Works works, Form form, int send, Berth berth) {
+    unclaimed = works.unclaimed();
     this.berth = berth;
     leash = berth.leash();
-    streams = planned.streams();
-    repeats = new Repeats(planned.plan().stages().getFirst());
-    collector = new Derivation.Collector(planned);
-    engine = leash.create(planned.setup(0), leash.metered(this::collect)).orElse(null);
+    Fitting fitting = works.fit(form);
+    repeats = new Repeats(fitting.stage(), works.room());
+    collector =
+        new Derivation.Collector(berth.id(), List.of(send), fitting.stage(), works.shards());
+    undefined = new Undefined(works.log().length());
+    engine =
+        leash
+            .create(works.setup(fitting, berth.since()), leash.metered(this::collect))
+            .orElse(null);
   }
 
-  @Override
-  public Optional<Derivation> at(long position) {
+  /** Empty if that is not known yet, or never will be. */
+  Optional<Derivation> at(long position, Entry.Facts entry, Fuel fuel) {
     if (engine == null) {
       return Optional.empty();
     }
     if (position == lastSlow.position) {
       return Optional.of(lastSlow.derived);
     }
-    if (!(log.read(position) instanceof Entry.Facts(int stream, var rows))
-        || !streams.contains(stream)) {
-      return Optional.of(Derivation.NOTHING);
+    if (unclaimed.claim(this, position) instanceof Derivation kept) {
+      return Optional.of(kept);
     }
-    Optional<Derivation> kept = unclaimed.claim(program, position);
-    if (kept.isPresent()) {
-      return kept;
-    }
-    if (underWay != NONE || !hasTime()) {
+    if (underWay != null || !hasTime()) {
       berth.wake();
       return Optional.empty();
     }
 
-    repeats.start(position);
-    for (byte[] row : rows) {
-      engine.fact(stream, row);
+    underWay = new Repeats.Reading(position);
+    for (byte[] row : entry.rows()) {
+      engine.fact(entry.stream(), row);
     }
-    leash.fed(rows.size());
-    underWay = position;
+    leash.fed(entry.rows().size());
+    long before = leash.work();
     Optional<Known> known = evaluate(engine);
-    known.ifPresent(one -> unclaimed.keep(program, position, one.derived, one.bytes));
+    fuel.spend(leash.work() - before);
+    known.ifPresent(one -> unclaimed.keep(this, position, one.derived, one.bytes));
     return known.map(Known::derived);
   }
 
-  @Override
-  public void work() {
-    if (leash.stopped().isPresent()) {
-      engine = null;
-      collector.take();
-      lastSlow = Known.NOTHING;
-      leash.release();
-    } else if (engine != null && underWay != NONE) {
+  /** Works for a while. If there is more to do, it asks its berth to wake it again. */
+  void work() {
+    if (engine != null && underWay != null) {
       evaluate(engine).ifPresent(known -> lastSlow = known);
     }
   }
 
-  @Override
-  public List<DepotClaim.Holding> holding() {
-    return List.of();
+  void drop() {
+    engine = null;
+    collector.take();
+    repeats.forget();
+    lastSlow = Known.NOTHING;
   }
 
-  @Override
-  public long undefinedResults() {
-    return undefined;
+  long bytes() {
+    return (engine == null ? 0 : engine.stateBytes()) + collector.bytes() + lastSlow.bytes;
   }
 
-  @Override
-  public Leash leash() {
-    return leash;
+  long undefinedResults() {
+    return undefined.count();
   }
 
   private Optional<Known> evaluate(Engine engine) {
@@ -122,24 +109,22 @@ final class StatelessPart implements Part {
     while (!done && hasTime() && leash.stopped().isEmpty()) {
       done = leash.run(engine);
     }
-    leash.weigh(engine.stateBytes() + collector.bytes() + lastSlow.bytes + repeats.bytes());
+    berth.weigh();
     if (!done) {
       berth.wake();
       return Optional.empty();
     }
-
     leash.rest();
-    undefined += underWay > countedThrough ? engine.undefinedResults() - undefinedBefore : 0;
+    long position = requireNonNull(underWay).position();
+    undefined.add(position, engine.undefinedResults() - undefinedBefore);
     undefinedBefore = engine.undefinedResults();
-    countedThrough = Math.max(countedThrough, underWay);
     long bytes = collector.bytes();
-    var known = new Known(underWay, collector.take(), bytes);
-    underWay = NONE;
-    return Optional.of(known);
+    underWay = null;
+    return Optional.of(new Known(position, collector.take(), bytes));
   }
 
   private void collect(int send, Tuple tuple) {
-    if (repeats.isNews(send, tuple.values())) {
+    if (repeats.isNews(requireNonNull(underWay), tuple, berth.since())) {
       collector.accept(send, tuple);
     }
   }

@@ -1,8 +1,8 @@
 package dev.tallymark.depot.feed;
 
 import java.util.LinkedHashMap;
-import java.util.Optional;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What was derived for one twin and the others have not asked for yet. They mostly follow closely,
@@ -12,16 +12,15 @@ final class Unclaimed {
   private static final long MAX_BYTES = 4 << 20;
   private static final long OVERHEAD = 128;
 
-  private record Place(long program, long position) {}
+  private record Place(Object maker, long position) {}
 
   private static final class Kept {
-    final Derivation derivation;
-    final long bytes;
+    final Object made;
+    long bytes;
     int claims = 1;
 
-    Kept(Derivation derivation, long bytes) {
-      this.derivation = derivation;
-      this.bytes = bytes;
+    Kept(Object made) {
+      this.made = made;
     }
   }
 
@@ -33,31 +32,39 @@ final class Unclaimed {
     this.twins = twins;
   }
 
-  Optional<Derivation> claim(long program, long position) {
-    var place = new Place(program, position);
+  @Nullable Object claim(Object maker, long position) {
+    var place = new Place(maker, position);
     Kept found = kept.get(place);
     if (found == null) {
-      return Optional.empty();
+      return null;
     }
     if (++found.claims >= twins.getAsInt()) {
-      drop(place, found);
+      drop(place);
     }
-    return Optional.of(found.derivation);
+    return found.made;
   }
 
-  /** For a place that is not here. */
-  void keep(long program, long position, Derivation derivation, long size) {
-    if (twins.getAsInt() > 1 && size + OVERHEAD <= MAX_BYTES) {
-      kept.put(new Place(program, position), new Kept(derivation, size + OVERHEAD));
-      bytes += size + OVERHEAD;
+  void keep(Object maker, long position, Object made, long size) {
+    if (twins.getAsInt() > 1) {
+      var place = new Place(maker, position);
+      drop(place);
+      kept.put(place, new Kept(made));
+      reweigh(maker, position, made, size);
+    }
+  }
+
+  /** For what has grown since it was kept. */
+  void reweigh(Object maker, long position, Object made, long size) {
+    if (kept.get(new Place(maker, position)) instanceof Kept found && found.made.equals(made)) {
+      bytes += size + OVERHEAD - found.bytes;
+      found.bytes = size + OVERHEAD;
       while (bytes > MAX_BYTES) {
-        drop(kept.firstEntry().getKey(), kept.firstEntry().getValue());
+        drop(kept.firstEntry().getKey());
       }
     }
   }
 
-  private void drop(Place place, Kept dropped) {
-    kept.remove(place);
-    bytes -= dropped.bytes;
+  private void drop(Place place) {
+    bytes -= kept.remove(place) instanceof Kept dropped ? dropped.bytes : 0;
   }
 }

@@ -10,14 +10,11 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Kennel;
-import dev.tallymark.node.Leash;
-import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
@@ -44,7 +41,7 @@ class LogReaderTest {
 
   private final List<Forward> wire = new ArrayList<>();
   private final Outflow flow = new Outflow(FLOW, wire::add);
-  private final Map<Long, Part> parts = new TreeMap<>(Map.of(1L, part(1), 2L, part(2)));
+  private final Parts parts = parts();
   private final LogReader reader =
       new LogReader(
           new Ticking(),
@@ -84,17 +81,24 @@ class LogReaderTest {
 
   private DepotClaim fill(Pace pace) {
     flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, pace.encode()), 0);
-    reader.fill(flow, 0);
+    for (int turn = 0; turn < 20; turn++) {
+      parts.work();
+      reader.fill(flow, 0);
+    }
     return DepotClaim.decode(((Forward.Seal) wire.getLast()).claim());
   }
 
-  private static Part part(long id) {
+  private static Parts parts() {
     String source = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
-    var program = new Deployment(id, "p" + id, source, 0);
-    Clock clock = new World(1).start("d", Host::clock).node();
-    Leash leash = new Kennel(Quotas.DEFAULT).leash(program, clock, () -> {});
-    return new StatelessPart(
-        Planned.of(program, GENESIS), new Ticking(), new Unclaimed(() -> 1), new Still(leash));
+    Fleet fleet = GENESIS.fleet();
+    for (String name : List.of("p1", "p2")) {
+      fleet = Transition.of(fleet, new Change.AddProgram(name, source, 0, true)).fleet();
+    }
+    Host host = new World(1).start("d", made -> made).node();
+    var parts =
+        new Parts(Works.of(host, GENESIS, "d000", new Ticking(), () -> 1), () -> {}, _ -> {});
+    parts.follow(fleet);
+    return parts;
   }
 
   /** For each time from 1 on, a fact and then a close. */
@@ -128,15 +132,5 @@ class LogReaderTest {
     private static List<Mark> marks(long time) {
       return List.of(new Mark(time, time), new Mark(time, 0));
     }
-  }
-
-  private record Still(Leash leash) implements Berth {
-    @Override
-    public long turn() {
-      return 0;
-    }
-
-    @Override
-    public void wake() {}
   }
 }

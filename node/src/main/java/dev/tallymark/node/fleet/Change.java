@@ -1,6 +1,8 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.share.Outline;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A request to change the catalog. Each is safe to make twice. */
@@ -9,10 +11,25 @@ public sealed interface Change {
    * Refused if the name holds another program, the catalog is full, or facts since then may have
    * expired. Without {@code exactSince}, any since is the same.
    */
-  record AddProgram(String name, String source, long since, boolean exactSince, String author)
+  record AddProgram(
+      String name,
+      String source,
+      long since,
+      boolean exactSince,
+      String author,
+      Optional<Outline> outline)
       implements Change {
+    public AddProgram(String name, String source, long since, boolean exactSince, String author) {
+      this(name, source, since, exactSince, author, Optional.empty());
+    }
+
     public AddProgram(String name, String source, long since, boolean exactSince) {
       this(name, source, since, exactSince, Bearer.ADMIN);
+    }
+
+    /** Spares the depots compiling it. */
+    public AddProgram with(Outline made) {
+      return new AddProgram(name, source, since, exactSince, author, Optional.of(made));
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Optional;
 
 /**
  * A running program.
@@ -14,6 +16,7 @@ import dev.tallymark.seal.Out;
  * @param author the name of the {@link Bearer} who added it
  * @param reign the random number of the catalog's leader that gave the id. A catalog that has lost
  *     changes can give an id again, but not in the same reign.
+ * @param outline made by the node that accepted it. Without one, each depot compiles it.
  */
 public record Deployment(
     long id,
@@ -23,9 +26,9 @@ public record Deployment(
     long origin,
     int quotas,
     String author,
-    long reign) {
+    long reign, Optional<Outline> outline) {
   public Deployment(long id, String name, String source, long since) {
-    this(id, name, source, since, id, 1, Bearer.ADMIN, 0);
+    this(id, name, source, since, id, 1, Bearer.ADMIN, 0, Optional.empty());
   }
 
   public void write(Out out) {
@@ -37,6 +40,7 @@ public record Deployment(
         .natural(quotas)
         .text(author)
         .fixed(reign);
+Outline.write(outline, out);
   }
 
   public static Deployment read(In in) {
@@ -48,6 +52,6 @@ public record Deployment(
         in.natural(),
         in.index(),
         in.text(),
-        in.fixed());
+        in.fixed(), Outline.readOptional(in));
   }
 }

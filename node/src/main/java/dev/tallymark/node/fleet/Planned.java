@@ -11,6 +11,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -52,12 +53,13 @@ public record Planned(
     Plan plan =
         Compiler.compile(genesis.schema(), new Source(program.name(), program.source()), layout)
             .orElseThrow();
+    Outline outline = FindExtracts.in(plan);
+    // Depots go by the catalog's. Tuples of any other extract would be dropped, and seem absent.
+    Invariant.check(
+        program.outline().orElse(outline).equals(outline),
+        "a program has the outline that it was accepted with");
     return new Planned(
-        program,
-        plan,
-        genesis,
-        plan.stages().stream().map(EveryShard::derives).toList(),
-        FindExtracts.in(plan));
+        program, plan, genesis, plan.stages().stream().map(EveryShard::derives).toList(), outline);
   }
 
   public long id() {
@@ -85,7 +87,10 @@ public record Planned(
 
   /** Calls back with each shard that the tuple goes to; with none, if it is an answer. */
   public void route(Send send, Tuple tuple, IntConsumer shard) {
-    int shards = genesis.fleet().shards().size();
+    route(send, tuple, genesis.fleet().shards().size(), shard);
+  }
+
+  public static void route(Send send, Tuple tuple, int shards, IntConsumer shard) {
     switch (send) {
       case Send.ByKey byKey -> shard.accept(Values.shardOf(tuple.values(), byKey.key(), shards));
       case Send.Broadcast _ -> IntStream.range(0, shards).forEach(shard);

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,14 +49,19 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (!fleet.retention().hasAllSince(add.since())) {
       return unchanged(fleet, false);
     }
-    long used = fleet.programs().values().stream().mapToLong(p -> p.source().length()).sum();
-    if (used + add.source().length() > MAX_SOURCE_CHARS) {
+    long used =
+        fleet.programs().values().stream().mapToLong(p -> size(p.source(), p.outline())).sum();
+    if (used + size(add.source(), add.outline()) > MAX_SOURCE_CHARS) {
       return unchanged(fleet, false);
     }
     long id = fleet.version() + 1;
     var program =
-        new Deployment(id, add.name(), add.source(), add.since(), id, 1, add.author(), reign);
+        new Deployment(id, add.name(), add.source(), add.since(), id, 1, add.author(), reign, add.outline());
     return withPrograms(fleet, with(fleet.programs(), add.name(), program));
+  }
+
+  private static long size(String source, Optional<Outline> outline) {
+    return source.length() + outline.map(Outline::bytes).orElse(0);
   }
 
   private static Transition removeProgram(Fleet fleet, long id) {
@@ -79,8 +85,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
                 held.since(),
                 held.origin(),
                 resume.quotas(),
-                held.author(),
-                reign);
+                held.author(), reign, held.outline());
         return withPrograms(fleet, with(fleet.programs(), held.name(), program));
       }
     }

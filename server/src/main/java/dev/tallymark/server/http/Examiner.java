@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.core.Source;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -10,7 +11,8 @@ import tools.jackson.databind.node.ObjectNode;
 public interface Examiner {
   sealed interface Verdict {}
 
-  record Accepted(ObjectNode analysis) implements Verdict {}
+  /** {@code outline} goes into the catalog, for the depots. */
+  record Accepted(ObjectNode analysis, Outline outline) implements Verdict {}
 
   /** {@code text} is for people, and {@code diagnostics} the same for programs. */
   record Refused(String text, JsonNode diagnostics) implements Verdict {}

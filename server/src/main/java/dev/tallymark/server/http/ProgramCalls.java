@@ -92,7 +92,11 @@ final class ProgramCalls {
           var change =
               new Change.AddProgram(
                   name, decode(bytes), since, given.isPresent(), exchange.bearer().name());
-          examine(exchange, name, change.source(), analysis -> add(exchange, change, analysis));
+          examine(
+              exchange,
+              name,
+              change.source(),
+              accepted -> add(exchange, change.with(accepted.outline()), accepted.analysis()));
         });
   }
 
@@ -152,7 +156,7 @@ final class ProgramCalls {
               exchange,
               program.name(),
               program.source(),
-              analysis -> exchange.reply(200, body.setAll(analysis)));
+              accepted -> exchange.reply(200, body.setAll(accepted.analysis())));
         });
   }
 
@@ -232,14 +236,15 @@ final class ProgramCalls {
     }
   }
 
-  private void examine(Exchange exchange, String name, String source, Consumer<ObjectNode> then) {
+  private void examine(
+      Exchange exchange, String name, String source, Consumer<Examiner.Accepted> then) {
     examiner.examine(
         new Source(name + ".dl", source),
         verdict ->
             exchange.later(
                 () -> {
                   switch (verdict) {
-                    case Examiner.Accepted(var analysis) -> then.accept(analysis);
+                    case Examiner.Accepted accepted -> then.accept(accepted);
                     case Examiner.Busy _ -> throw Problem.overloaded();
                     case Examiner.Refused(var text, var diagnostics) ->
                         throw new Problem(422, text).with("diagnostics", diagnostics);

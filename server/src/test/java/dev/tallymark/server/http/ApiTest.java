@@ -4,6 +4,7 @@ import static dev.tallymark.server.Waits.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
@@ -197,7 +198,10 @@ class ApiTest {
   }
 
   private void serveTally() throws Exception {
-    Examiner lenient = (_, done) -> done.accept(new Examiner.Accepted(Json.object()));
+    Examiner lenient =
+        (_, done) ->
+            done.accept(
+                new Examiner.Accepted(Json.object(), new Outline(List.of(), Optional.empty())));
     this.<Tally>serve(
         new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }

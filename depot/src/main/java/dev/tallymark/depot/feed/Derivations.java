@@ -1,0 +1,57 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** What one stateful part has derived, on disk by position. Most positions have nothing. */
+final class Derivations {
+  private final Disk disk;
+  private final long program;
+
+  /** Nothing was derived from here on, so the disk need not be asked. */
+  private long quietFrom;
+
+  // Nor between these, which saves a twin that is far behind a read for each part and entry.
+  private long gapFrom;
+  private long gapTo;
+
+  Derivations(Disk disk, long program) {
+    this.disk = disk;
+    this.program = program;
+  }
+
+  /** An earlier life may have left some. */
+  void keptBefore(long position) {
+    quietFrom = position;
+  }
+
+  long quietFrom() {
+    return quietFrom;
+  }
+
+  void put(long position, Derivation derived) {
+    if (!derived.byShard().isEmpty()) {
+      disk.write(new Batch().put(keyAt(position), derived.encode()));
+      quietFrom = position + 1;
+    }
+  }
+
+  /** For a position that the part has passed. */
+  Derivation at(long position, Fuel fuel) {
+    if (position >= quietFrom || (gapFrom <= position && position < gapTo)) {
+      return Derivation.NOTHING;
+    }
+    fuel.spend(Fuel.A_READ);
+    List<Disk.Item> next = disk.scan(keyAt(position), keyAt(quietFrom), 1, 1);
+    byte[] key = next.isEmpty() ? keyAt(quietFrom) : next.getFirst().key();
+    gapFrom = position;
+    gapTo = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    return gapTo == position ? Derivation.decode(next.getFirst().value()) : Derivation.NOTHING;
+  }
+
+  private byte[] keyAt(long position) {
+    return StatefulPart.keyOf(program).octet(1).fixed(position).toBytes();
+  }
+}

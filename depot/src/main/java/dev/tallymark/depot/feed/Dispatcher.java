@@ -1,0 +1,218 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Mark;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the log once for all the stateful parts that are asleep, and wakes those that an entry
+ * concerns. Each gets one slice of time before the entry counts as passed. A part that needs more
+ * is left behind, and reads the log for itself until it has caught up.
+ */
+final class Dispatcher {
+  private static final long WORK_AN_ENTRY = 20;
+
+  private final Works works;
+  private final CommittedLog log;
+  private final GuardIndex<StatefulPart> index;
+  private final Savings savings;
+  private final Set<StatefulPart> all = new LinkedHashSet<>();
+
+  /** Those that have an engine. */
+  private final Set<StatefulPart> begun = new LinkedHashSet<>();
+
+  private final LinkedHashSet<StatefulPart> woken = new LinkedHashSet<>();
+  private final LinkedHashSet<StatefulPart> behind = new LinkedHashSet<>();
+
+  /** By when they last derived something. */
+  private final TreeMap<Long, Set<StatefulPart>> byQuiet = new TreeMap<>();
+
+  private long passed;
+  private boolean withinEntry;
+  private long changes;
+  private @Nullable List<DepotClaim.Holding> holding;
+
+  Dispatcher(Works works, Runnable again) {
+    this.works = works;
+    log = works.log();
+    index = new GuardIndex<>(works.streams());
+    savings = new Savings(works, again);
+    passed = log.length();
+  }
+
+  /** Every part that is not {@link #behind} has evaluated the entries before this one. */
+  long passed() {
+    return passed;
+  }
+
+  Collection<StatefulPart> behind() {
+    return behind;
+  }
+
+  Collection<StatefulPart> begun() {
+    return begun;
+  }
+
+  /** Rises whenever a part has worked. */
+  long changes() {
+    return changes;
+  }
+
+  /** What the candidates that are pending here wait for. */
+  List<DepotClaim.Holding> holding() {
+    if (holding == null) {
+      List<Mark> marks = log.prefix(passed).marks();
+      holding =
+          begun.stream()
+              .flatMap(
+                  part ->
+                      part.holding().stream()
+                          .filter(
+                              one ->
+                                  behind.contains(part)
+                                      || marks.get(one.stream()).through() < one.needed()))
+              .toList();
+    }
+    return holding;
+  }
+
+  boolean hasEvaluated(StatefulPart part, long position) {
+    return position < (behind.contains(part) ? part.position() : passed);
+  }
+
+  /** Those that have derived something at this position or after it. */
+  Collection<Set<StatefulPart>> derivingFrom(long position) {
+    return byQuiet.tailMap(position, false).values();
+  }
+
+  /** Nothing before {@code first} concerns it. */
+  void add(StatefulPart part, LongSupplier first) {
+    part.resume(savings.idleThrough(part).orElseGet(() -> Math.min(first.getAsLong(), passed)));
+    all.add(part);
+    behind.add(part);
+    index.add(part.guard(), part);
+    note(part, 0);
+  }
+
+  void remove(StatefulPart part) {
+    Stream.of(all, begun, woken, behind).forEach(parts -> parts.remove(part));
+    index.remove(part.guard(), part);
+    unfile(part, part.derivations().quietFrom());
+    savings.remove(part);
+    changes++;
+    holding = null;
+  }
+
+  void stop() {
+    savings.stop();
+  }
+
+  /** Says whether there is more to do. {@code complete} if every program's part has been added. */
+  boolean work(Fuel live, Fuel old, boolean complete) {
+    while (live.isLeft() && (withinEntry || passed < log.length())) {
+      if (!withinEntry) {
+        dispatch(live);
+        withinEntry = true;
+      } else if (woken.isEmpty()) {
+        withinEntry = false;
+        passed++;
+      } else {
+        run(woken.removeFirst(), passed + 1, live);
+      }
+    }
+    // In the middle of an entry a part must not fall asleep, for it has not been shown that entry.
+    for (int left = withinEntry ? 0 : behind.size(); left > 0 && old.isLeft(); left--) {
+      run(behind.removeFirst(), passed, old);
+    }
+    return savings.work(old, complete && !withinEntry ? this::savedThrough : null)
+        || withinEntry
+        || passed < log.length()
+        || behind.stream().anyMatch(part -> part.position() < passed);
+  }
+
+  private Savings.Idle savedThrough() {
+    var through = new TreeMap<Long, Long>();
+    for (StatefulPart part : all) {
+      through.put(
+          part.program(), part.savedThrough(behind.contains(part) ? part.position() : passed));
+    }
+    return new Savings.Idle(passed, through);
+  }
+
+  private void dispatch(Fuel fuel) {
+    fuel.spend(WORK_AN_ENTRY);
+    switch (all.isEmpty() ? null : log.read(passed)) {
+      case Entry.Facts(int stream, var facts) -> {
+        fuel.spend(facts.size());
+        for (byte[] fact : facts) {
+          index.find(
+              stream,
+              fact,
+              part -> {
+                if (wake(part)) {
+                  part.offer(fact);
+                }
+              });
+        }
+      }
+      case Entry.Close(var marks) -> {
+        Cut cut = works.cut(marks);
+        for (StatefulPart part : begun) {
+          if (part.awaits(cut)) {
+            wake(part);
+          }
+        }
+        savings.closed();
+        holding = null;
+      }
+      case null, default -> {}
+    }
+  }
+
+  private boolean wake(StatefulPart part) {
+    if (behind.contains(part)) {
+      return false;
+    }
+    part.wakeAt(passed);
+    woken.add(part);
+    return true;
+  }
+
+  private void run(StatefulPart part, long end, Fuel fuel) {
+    long quietFrom = part.derivations().quietFrom();
+    part.work(end, fuel);
+    if (part.position() < end || !part.maySleep()) {
+      behind.add(part);
+    }
+    note(part, quietFrom);
+  }
+
+  private void note(StatefulPart part, long wasQuietFrom) {
+    changes++;
+    holding = null;
+    long quietFrom = part.derivations().quietFrom();
+    if (quietFrom != wasQuietFrom) {
+      unfile(part, wasQuietFrom);
+      byQuiet.computeIfAbsent(quietFrom, _ -> new LinkedHashSet<>()).add(part);
+    }
+    if (part.hasEngine()) {
+      begun.add(part);
+    }
+    savings.note(part);
+  }
+
+  private void unfile(StatefulPart part, long quietFrom) {
+    byQuiet.computeIfPresent(
+        quietFrom, (_, parts) -> parts.remove(part) && parts.isEmpty() ? null : parts);
+  }
+}

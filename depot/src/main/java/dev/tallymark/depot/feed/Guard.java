@@ -1,0 +1,45 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.engine.Values;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A condition that every fact meets which a stage could use at this depot. It compares hashes of
+ * values, so it may let a useless fact pass, and never stops a useful one.
+ */
+record Guard(List<Alternative> alternatives) {
+  /** The column's hash is one of these, which are sorted. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Among(int column, long[] hashes) {
+    boolean holds(byte[] fact) {
+      return Arrays.binarySearch(hashes, Values.hash(fact, column)) >= 0;
+    }
+  }
+
+  /** What one atom of a stream asks of a fact. */
+  record Alternative(int stream, List<Among> conditions) {
+    boolean passes(byte[] fact) {
+      for (int i = 0; i < conditions.size(); i++) {
+        if (!conditions.get(i).holds(fact)) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  /** As for a program about another depot. */
+  boolean passesNothing() {
+    return alternatives.isEmpty();
+  }
+
+  boolean passes(int stream, byte[] fact) {
+    for (int i = 0; i < alternatives.size(); i++) {
+      if (alternatives.get(i).stream == stream && alternatives.get(i).passes(fact)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

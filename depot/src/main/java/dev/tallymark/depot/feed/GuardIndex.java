@@ -1,0 +1,120 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.engine.Values;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Takes a fact to those whose guards it passes. Each alternative is filed under one of its columns,
+ * so a fact costs a look-up for each column in use, and nothing for most of the guards.
+ */
+final class GuardIndex<T> {
+  /** Whoever is behind a guard. It is told of a fact once, however many alternatives pass. */
+  private static final class Guarded<T> {
+    final T value;
+    long lastSearch;
+
+    Guarded(T value) {
+      this.value = value;
+    }
+  }
+
+  private record Filed<T>(Guard.Alternative alternative, Guarded<T> behind) {}
+
+  private record Drawer<T>(int column, Long2ObjectOpenHashMap<List<Filed<T>>> byHash) {}
+
+  private record OfStream<T>(List<Filed<T>> unconditional, List<Drawer<T>> drawers) {}
+
+  private final List<OfStream<T>> streams = new ArrayList<>();
+  private long searches;
+
+  GuardIndex(int streamCount) {
+    for (int stream = 0; stream < streamCount; stream++) {
+      streams.add(new OfStream<>(new ArrayList<>(), new ArrayList<>()));
+    }
+  }
+
+  void add(Guard guard, T value) {
+    var behind = new Guarded<>(value);
+    for (Guard.Alternative alternative : guard.alternatives()) {
+      OfStream<T> stream = streams.get(alternative.stream());
+      var filed = new Filed<>(alternative, behind);
+      if (alternative.conditions().isEmpty()) {
+        stream.unconditional.add(filed);
+        continue;
+      }
+      // A column of few values, such as a status, soon has the fullest lists and is avoided.
+      Guard.Among emptiest =
+          Collections.min(
+              alternative.conditions(), Comparator.comparingLong(among -> load(stream, among)));
+      var byHash = drawer(stream, emptiest.column()).byHash;
+      for (long hash : emptiest.hashes()) {
+        byHash.computeIfAbsent(hash, _ -> new ArrayList<Filed<T>>(1)).add(filed);
+      }
+    }
+  }
+
+  void remove(Guard guard, T value) {
+    Predicate<Filed<T>> its = filed -> filed.behind.value.equals(value);
+    for (Guard.Alternative alternative : guard.alternatives()) {
+      OfStream<T> stream = streams.get(alternative.stream());
+      stream.unconditional.removeIf(its);
+      for (Guard.Among among : alternative.conditions()) {
+        var byHash = drawer(stream, among.column()).byHash;
+        for (long hash : among.hashes()) {
+          List<Filed<T>> list = byHash.get(hash);
+          if (list != null && list.removeIf(its) && list.isEmpty()) {
+            byHash.remove(hash);
+          }
+        }
+      }
+    }
+  }
+
+  /** {@code each} must not change the index. */
+  void find(int streamNumber, byte[] fact, Consumer<T> each) {
+    searches++;
+    OfStream<T> stream = streams.get(streamNumber);
+    visit(stream.unconditional, fact, each);
+    for (int i = 0; i < stream.drawers.size(); i++) {
+      Drawer<T> drawer = stream.drawers.get(i);
+      if (!drawer.byHash.isEmpty()) {
+        visit(drawer.byHash.getOrDefault(Values.hash(fact, drawer.column), List.of()), fact, each);
+      }
+    }
+  }
+
+  private void visit(List<Filed<T>> list, byte[] fact, Consumer<T> each) {
+    for (int i = 0; i < list.size(); i++) {
+      Filed<T> filed = list.get(i);
+      if (filed.behind.lastSearch != searches
+          && (filed.alternative.conditions().size() <= 1 || filed.alternative.passes(fact))) {
+        filed.behind.lastSearch = searches;
+        each.accept(filed.behind.value);
+      }
+    }
+  }
+
+  private long load(OfStream<T> stream, Guard.Among among) {
+    var byHash = drawer(stream, among.column()).byHash;
+    return Arrays.stream(among.hashes())
+        .map(hash -> 1 + byHash.getOrDefault(hash, List.of()).size())
+        .sum();
+  }
+
+  private Drawer<T> drawer(OfStream<T> stream, int column) {
+    for (Drawer<T> drawer : stream.drawers) {
+      if (drawer.column == column) {
+        return drawer;
+      }
+    }
+    stream.drawers.add(new Drawer<>(column, new Long2ObjectOpenHashMap<>()));
+    return stream.drawers.getLast();
+  }
+}

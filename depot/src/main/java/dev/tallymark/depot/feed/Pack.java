@@ -1,0 +1,141 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.node.link.Order;
+import dev.tallymark.seal.Invariant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the programs of one flow are in the log. Most are at one position and move as one, with
+ * nothing kept or done for each. The others are strays, until they reach the pack.
+ */
+final class Pack {
+  /** A program that is elsewhere: new, backfilling, paced, slow, or not running at this depot. */
+  static final class Stray {
+    final long program;
+    long position;
+
+    /** How many of its extracts have been sent for the entry at its position. */
+    int sent;
+
+    @Nullable Harvest begun;
+
+    /** Whether it has been moved past the entries that are before its {@code since}. */
+    boolean placed;
+
+    Stray(long program, long position, boolean placed) {
+      this.program = program;
+      this.position = position;
+      this.placed = placed;
+    }
+  }
+
+  /** In rising order. */
+  private final List<Long> programs;
+
+  private final Map<Long, Stray> strays = new HashMap<>();
+  private final TreeMap<Long, List<Stray>> straysAt = new TreeMap<>();
+  private long position;
+
+  Pack(Order order) {
+    programs = order.programs();
+    position = order.have().usual().position();
+    order
+        .have()
+        .exceptions()
+        .forEach(
+            (program, reach) -> {
+              if (isOrdered(program)) {
+                place(new Stray(program, reach.position(), false));
+              }
+            });
+  }
+
+  long position() {
+    return position;
+  }
+
+  void moveTo(long later) {
+    Invariant.check(later >= position || size() == 0, "a program does not go back");
+    position = later;
+  }
+
+  int size() {
+    return programs.size() - strays.size();
+  }
+
+  int strayCount() {
+    return strays.size();
+  }
+
+  boolean isOrdered(long program) {
+    return programs.contains(program);
+  }
+
+  boolean has(long program) {
+    return (strays.isEmpty() || !strays.containsKey(program)) && isOrdered(program);
+  }
+
+  Stream<Long> members() {
+    return programs.stream().filter(program -> !strays.containsKey(program));
+  }
+
+  /** Not to be changed. */
+  NavigableMap<Long, List<Stray>> strays() {
+    return straysAt;
+  }
+
+  /** Leaves the program where the pack is now, if it is in the pack. */
+  void expel(long program) {
+    if (has(program)) {
+      place(new Stray(program, position, true));
+    }
+  }
+
+  /** Takes in those that have reached it and can go on. */
+  void admit(Predicate<Stray> fit) {
+    visit(
+        position,
+        stray -> {
+          if (fit.test(stray)) {
+            strays.remove(stray.program);
+          }
+        });
+  }
+
+  /** Makes the strays at a position the pack, and its present members strays. */
+  void regroupAt(long elsewhere, Predicate<Stray> fit) {
+    members().toList().forEach(this::expel);
+    moveTo(elsewhere);
+    admit(fit);
+  }
+
+  /** Calls back with each stray at a position, and files it again by where it is afterwards. */
+  void visit(long at, Consumer<Stray> each) {
+    if (straysAt.remove(at) instanceof List<Stray> here) {
+      for (Stray stray : here) {
+        each.accept(stray);
+        if (strays.containsKey(stray.program)) {
+          file(stray);
+        }
+      }
+    }
+  }
+
+  private void place(Stray stray) {
+    strays.put(stray.program, stray);
+    file(stray);
+  }
+
+  private void file(Stray stray) {
+    straysAt.computeIfAbsent(stray.position, _ -> new ArrayList<>()).add(stray);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.node.Leash;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program at this depot. What it derives from a prefix of the log is a set that the prefix alone
+ * decides, so a position in the log means the same at every member, after any restart.
+ *
+ * <p>Most programs can match nothing here, or only read shared extracts, and have no engine.
+ */
+final class Program implements Berth {
+  private static final long UNKNOWN = -1;
+
+  /** One of its sends, and the engine that it needs if the extract is too heavy to share. */
+  static final class Read {
+    final int send;
+    final SharedExtract extract;
+    private @Nullable StatelessPart alone;
+
+    Read(int send, SharedExtract extract) {
+      this.send = send;
+      this.extract = extract;
+    }
+  }
+
+  private final Deployment deployment;
+  private final Works works;
+  private final Parts parts;
+  private final List<Read> reads;
+  private final @Nullable StatefulPart stateful;
+  private @Nullable Leash leash;
+  private long first = UNKNOWN;
+
+  Program(Deployment deployment, Outline outline, Works works, Parts parts) {
+    this.deployment = deployment;
+    this.works = works;
+    this.parts = parts;
+    var possible = new ArrayList<Read>();
+    for (var extract : outline.extracts()) {
+      parts
+          .extracts()
+          .add(extract.form(), this)
+          .ifPresent(shared -> possible.add(new Read(extract.send(), shared)));
+    }
+    reads = List.copyOf(possible);
+    stateful = outline.remainder().flatMap(left -> StatefulPart.of(left, works, this)).orElse(null);
+  }
+
+  @Override
+  public long id() {
+    return deployment.id();
+  }
+
+  @Override
+  public long since() {
+    return deployment.since();
+  }
+
+  List<Read> reads() {
+    return reads;
+  }
+
+  @Nullable StatefulPart stateful() {
+    return stateful;
+  }
+
+  /** Whether it derives nothing from the entries before the first that reaches its since. */
+  boolean startsAtSince() {
+    return stateful == null || stateful.needsAFact();
+  }
+
+  /** It derives nothing from the entries before this one. */
+  long first() {
+    if (reads.isEmpty() && stateful == null) {
+      return works.log().length();
+    }
+    if (first == UNKNOWN) {
+      first = startsAtSince() ? works.log().firstFor(since()) : works.log().start();
+    }
+    return first;
+  }
+
+  StatelessPart alone(Read read) {
+    if (read.alone == null) {
+      read.alone = new StatelessPart(works, read.extract.form(), read.send, this);
+    }
+    return read.alone;
+  }
+
+  /** Gives time to the extracts that it evaluates alone. */
+  void workAlone() {
+    lone().forEach(StatelessPart::work);
+  }
+
+  Optional<String> stopped() {
+    return leash == null ? Optional.empty() : leash.stopped();
+  }
+
+  /** Whether health waits for it to catch up. */
+  boolean isAwaited() {
+    return leash == null || (leash.stopped().isEmpty() && !leash.strains());
+  }
+
+  /** Of its own engines. */
+  long undefinedResults() {
+    return lone().mapToLong(StatelessPart::undefinedResults).sum()
+        + (stateful == null ? 0 : stateful.undefinedResults());
+  }
+
+  /** Gives up its engines, and its part in the extracts. */
+  void release() {
+    lone().forEach(StatelessPart::drop);
+    reads.forEach(read -> parts.extracts().remove(read.extract, this));
+    if (stateful != null) {
+      stateful.drop();
+    }
+    if (leash != null) {
+      leash.release();
+    }
+  }
+
+  @Override
+  public Leash leash() {
+    if (leash == null) {
+      leash = parts.leash(this, deployment);
+    }
+    return leash;
+  }
+
+  @Override
+  public long turn() {
+    return parts.turn();
+  }
+
+  @Override
+  public void wake() {
+    parts.wake(this);
+  }
+
+  @Override
+  public void weigh() {
+    long bytes = stateful == null ? 0 : stateful.bytes();
+    for (Read read : reads) {
+      bytes += read.alone == null ? 0 : read.alone.bytes();
+    }
+    leash().weigh(bytes);
+  }
+
+  private Stream<StatelessPart> lone() {
+    return reads.stream().flatMap(read -> Stream.ofNullable(read.alone));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.flow.Outflow;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when one flow is sealed, and makes the claim: the pack's reach, and the strays'. */
+final class Sealer {
+  /** Without closes, a seal still tells the twin how much it need not ask for again. */
+  private static final long POSITION_SEAL_MILLIS = 2_000;
+
+  /**
+   * A seal costs both ends by the stray, so one that no live answer waits for is spaced by this.
+   */
+  private static final int PROGRAMS_A_MILLI = 8;
+
+  /** What the depot's own candidates wait for mostly rides on the seals of closes. */
+  private static final long HOLDING_MILLIS_A_PART = 100;
+
+  private static final long MAX_HOLDING_MILLIS = 5_000;
+
+  private final CommittedLog log;
+  private final Parts parts;
+  private final Pack pack;
+  private final LongConsumer again;
+  private @Nullable DepotClaim sealed;
+  private long sealedAt;
+  private boolean moved;
+  private boolean passedPromise;
+  private boolean pressing;
+  private long lookDue = Long.MIN_VALUE;
+  private long changesSeen;
+
+  Sealer(CommittedLog log, Parts parts, Pack pack, LongConsumer again) {
+    this.log = log;
+    this.parts = parts;
+    this.pack = pack;
+    this.again = again;
+  }
+
+  void passed(Entry entry, boolean old) {
+    moved = true;
+    if (!(entry instanceof Entry.Facts)) {
+      skipped(old);
+    }
+  }
+
+  /** A program has passed what may be a close. */
+  void skipped(boolean old) {
+    moved = true;
+    passedPromise = true;
+    pressing |= !old;
+  }
+
+  /** Seals if there is news. Programs before {@code recent} are far behind. */
+  void look(Outflow flow, long now, long recent) {
+    if (!pressing && now < lookDue) {
+      again.accept(lookDue - now);
+      return;
+    }
+    pressing = false;
+    List<Long> backfilling = awaitedBefore(recent).sorted().toList();
+    lookDue = now + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI;
+    boolean current = awaitedBefore(log.length()).findAny().isEmpty();
+    List<Suspended> suspended =
+        parts.suspended().stream().filter(one -> pack.isOrdered(one.program())).toList();
+    if (sealed == null
+        || passedPromise
+        || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
+        || (current && !sealed.current())
+        || !backfilling.equals(sealed.backfilling())
+        || !suspended.equals(sealed.suspended())
+        || holdsOtherwise(sealed, now)) {
+      sealed = new DepotClaim(coverage(), current, backfilling, holding(), suspended, undefined());
+      sealedAt = now;
+      moved = false;
+      passedPromise = false;
+      flow.seal(sealed.encode(), now);
+    }
+  }
+
+  private boolean holdsOtherwise(DepotClaim last, long now) {
+    if (changesSeen == parts.dispatcher().changes()) {
+      return false;
+    }
+    long others = Math.max(0, parts.dispatcher().begun().size() - 1);
+    long due = sealedAt + Math.min(others * HOLDING_MILLIS_A_PART, MAX_HOLDING_MILLIS);
+    if (now < due) {
+      again.accept(due - now);
+      return false;
+    }
+    return !holding().equals(last.holding());
+  }
+
+  private List<DepotClaim.Holding> holding() {
+    changesSeen = parts.dispatcher().changes();
+    return parts.dispatcher().holding().stream()
+        .filter(one -> pack.isOrdered(one.program()))
+        .toList();
+  }
+
+  private List<DepotClaim.Undefined> undefined() {
+    return parts.undefinedResults().entrySet().stream()
+        .filter(count -> pack.isOrdered(count.getKey()))
+        .map(count -> new DepotClaim.Undefined(count.getKey(), count.getValue()))
+        .toList();
+  }
+
+  private Stream<Long> awaitedBefore(long position) {
+    Stream<Long> strays =
+        pack.strays().headMap(position).values().stream()
+            .flatMap(List::stream)
+            .map(stray -> stray.program);
+    return (pack.position() < position ? Stream.concat(pack.members(), strays) : strays)
+        .filter(id -> parts.running(id) instanceof Program program && program.isAwaited());
+  }
+
+  private Coverage coverage() {
+    var coverage = new Coverage(reach(pack.position()), new TreeMap<>());
+    pack.strays()
+        .forEach(
+            (position, group) -> {
+              if (position != pack.position()) {
+                Reach reach = reach(position);
+                group.forEach(stray -> coverage.exceptions().put(stray.program, reach));
+              }
+            });
+    return coverage;
+  }
+
+  private Reach reach(long position) {
+    CommittedLog.Prefix prefix = log.prefix(position);
+    List<String> joined = prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
+    return new Reach(position, prefix.digest(), prefix.marks(), prefix.horizon(), joined);
+  }
+}

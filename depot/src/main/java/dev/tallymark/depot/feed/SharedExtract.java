@@ -1,0 +1,148 @@
+package dev.tallymark.depot.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.share.Form;
+import dev.tallymark.engine.Extractor;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One extract at this depot, and the programs that read it. It is evaluated once for them all, for
+ * as long as a fact costs less than the fact earns under the smallest quota. For an entry that
+ * costs more, each reader evaluates it alone, on its own leash.
+ */
+final class SharedExtract {
+  private static final long WORK_A_FACT = 500;
+  private static final long OUTPUT_A_FACT = 1_024;
+  private static final int TUPLE_OVERHEAD_BYTES = 16;
+  private static final int MOST_ENTRIES_UNTRIED = 1_024;
+
+  private final Works works;
+  private final Form form;
+  private final Guard guard;
+  private final List<Program> readers = new ArrayList<>(1);
+  private final Undefined undefined;
+  private long earliestSince = Time.FOR_EVER;
+  private long latestSince = Time.NEVER;
+
+  // These are made when a fact first passes the guard, and for most extracts none does.
+  private Extractor.@Nullable Lens lens;
+  private @Nullable Send send;
+  private @Nullable Repeats repeats;
+
+  private Harvest.@Nullable Sheaf sheaf;
+  private long output;
+  private int failures;
+  private int untried;
+
+  SharedExtract(Works works, Form form, Guard guard) {
+    this.works = works;
+    this.form = form;
+    this.guard = guard;
+    undefined = new Undefined(works.log().length());
+  }
+
+  Form form() {
+    return form;
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  List<Program> readers() {
+    return readers;
+  }
+
+  long undefinedResults() {
+    return undefined.count();
+  }
+
+  void add(Program reader) {
+    readers.add(reader);
+    earliestSince = Math.min(earliestSince, reader.since());
+    latestSince = Math.max(latestSince, reader.since());
+  }
+
+  void remove(Program reader) {
+    readers.remove(reader);
+    earliestSince = readers.stream().mapToLong(Program::since).min().orElse(Time.FOR_EVER);
+    latestSince = readers.stream().mapToLong(Program::since).max().orElse(Time.NEVER);
+  }
+
+  /** Adds what follows from the extractor's current fact to the harvest. */
+  void apply(Extractor extractor, Harvest harvest, byte[] fact, long clock) {
+    if (clock < earliestSince) {
+      return;
+    }
+    if (sheaf == null || !sheaf.isOf(harvest)) {
+      sheaf = harvest.sheafOf(this);
+    }
+    Harvest.Sheaf into = sheaf;
+    if (into.isHeavy()) {
+      return;
+    }
+    long undefinedBefore = extractor.undefinedResults();
+    output = 0;
+    if (!lens(extractor).apply(WORK_A_FACT + fact.length) || output > OUTPUT_A_FACT) {
+      close();
+      into.giveUp();
+      untried = Math.min(MOST_ENTRIES_UNTRIED, (1 << Math.min(failures++, 30)) - 1);
+    }
+    into.countUndefined(extractor.undefinedResults() - undefinedBefore);
+  }
+
+  /** Whether to try it on one more entry. Each failure in a row doubles the number left out. */
+  boolean isWorthTrying() {
+    if (untried == 0) {
+      return true;
+    }
+    untried--;
+    return false;
+  }
+
+  /** It has been evaluated for a whole entry. */
+  void succeeded(long position, long undefinedResults) {
+    failures = 0;
+    undefined.add(position, undefinedResults);
+  }
+
+  /** So that no harvest is kept alive from here. */
+  void putDown() {
+    sheaf = null;
+  }
+
+  void close() {
+    if (lens != null) {
+      lens.close();
+      lens = null;
+    }
+    if (repeats != null) {
+      repeats.forget();
+    }
+  }
+
+  private Extractor.Lens lens(Extractor extractor) {
+    if (lens == null) {
+      Fitting fitting = works.fit(form);
+      send = fitting.stage().sends().getFirst();
+      repeats = repeats == null ? new Repeats(fitting.stage(), works.room()) : repeats;
+      lens = extractor.lens(fitting.stage(), fitting.statics(), this::collect);
+    }
+    return lens;
+  }
+
+  private void collect(Tuple tuple) {
+    Harvest.Sheaf into = requireNonNull(sheaf);
+    output += tuple.values().length + TUPLE_OVERHEAD_BYTES;
+    if (output <= OUTPUT_A_FACT
+        && requireNonNull(repeats).isNews(into.reading(), tuple, latestSince)) {
+      into.add(requireNonNull(send), tuple);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.analyzer.share.Form;
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/** What all the parts at one depot work with. */
+record Works(
+    Host host,
+    Genesis genesis,
+    String depot,
+    CommittedLog log,
+    Statics statics,
+    Unclaimed unclaimed,
+    Repeats.Room room) {
+  static Works of(Host host, Genesis genesis, String depot, CommittedLog log, IntSupplier twins) {
+    return new Works(
+        host,
+        genesis,
+        depot,
+        log,
+        new Statics(genesis.statics()),
+        new Unclaimed(twins),
+        new Repeats.Room());
+  }
+
+  Fitting fit(Form form) {
+    return new Fitting(form.stage(genesis.schema()), genesis.schema(), statics, depot);
+  }
+
+  Engine.Setup setup(Fitting fitting, long since) {
+    return new Engine.Setup(genesis.schema(), fitting.stage(), fitting.statics(), since);
+  }
+
+  Cut cut(List<Mark> marks) {
+    return new Cut(
+        new Roster(List.of(depot)),
+        marks.size(),
+        Time.NEVER,
+        (stream, _) -> marks.get(stream).through());
+  }
+
+  int shards() {
+    return genesis.fleet().shards().size();
+  }
+
+  int streams() {
+    return genesis.schema().streams().size();
+  }
+
+  long now() {
+    return host.clock().steadyMillis();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tallymark.depot.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.engine.Extractor;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ExtractorTest {
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  """
+                  .stream s(a: symbol, b: symbol, depot: symbol owner, at: time clock)
+                  .static known(a: symbol)
+                  """))
+          .orElseThrow();
+  private static final String KNOWN = "a name too long to be its own word";
+
+  private final Extractor extractor = Extractor.create(SCHEMA);
+  private final List<Object> sent = new ArrayList<>();
+
+  @Test
+  void staticSymbolsOutliveThoseOfTheFacts() {
+    Extractor.Lens lens = lens("out(b) :- s(a, b, _, _), known(a).");
+    for (int i = 0; i < 50_000; i++) {
+      show(i % 10_000 == 0 ? KNOWN : "another long name, " + i + ".", "b" + i);
+      assertThat(lens.apply(100)).isTrue();
+    }
+    assertThat(sent).containsExactly("b0", "b10000", "b20000", "b30000", "b40000");
+  }
+
+  @Test
+  void aLensThatIsMadeAfterAFactWasDecodedSeesAllOfIt() {
+    show("a", "b");
+    assertThat(lens("out(a) :- s(a, _, _, _).").apply(100)).isTrue();
+    assertThat(lens("out(b) :- s(_, b, _, _).").apply(100)).isTrue();
+    assertThat(sent).containsExactly("a", "b");
+  }
+
+  @Test
+  void aLensFailsWhenItsFuelRunsOut() {
+    show("a", "b");
+    assertThat(lens("out(a) :- s(a, _, _, t), x = range(0, 1000), x * x = t.").apply(100))
+        .isFalse();
+  }
+
+  private void show(String a, String b) {
+    extractor.show(0, Values.encode(List.of(a, b, "d", 2L)));
+  }
+
+  private Extractor.Lens lens(String rule) {
+    var source = new Source("p", ".decl out(x: symbol) .output out " + rule);
+    Plan plan = Compiler.compile(SCHEMA, source, new Layout.Fleet(1)).orElseThrow();
+    return extractor.lens(
+        FindExtracts.in(plan).extracts().getFirst().form().stage(SCHEMA),
+        Map.of("known", List.of(Values.encode(List.of(KNOWN)))),
+        tuple -> sent.addAll(Values.decode(tuple.values())));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.tallymark.depot.feed;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.share.Extract;
+import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Extractor;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Over random programs: a depot's whole stage, given every fact and static row, sends just what its
+ * extracts and remainder send behind their guards.
+ */
+class FittingTest {
+  private static final Schema SCHEMA =
+      Language.schema(new Source("schema", RandomCases.SCHEMA)).orElseThrow();
+  private static final long PLENTY = 1 << 30;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Row(int stream, byte[] values) {}
+
+  private record Sent(int send, List<Object> values) {}
+
+  private int rejected;
+  private int sentPastAGuard;
+  private int pruned;
+  private int remainders;
+
+  @Test
+  void aGuardNeverRejectsAFactThatItsRulesWouldUse() {
+    for (long seed = 0; seed < 600; seed++) {
+      Case drawn = RandomCases.lengthy(seed);
+      Compiler.compile(SCHEMA, new Source("p", drawn.program()), new Layout.Fleet(2))
+          .value()
+          .ifPresent(plan -> drawn.depots().forEach(depot -> check(drawn, plan, depot)));
+    }
+    assertThat(List.of(rejected, sentPastAGuard, pruned, remainders)).allMatch(count -> count > 20);
+  }
+
+  private void check(Case drawn, Plan plan, String depot) {
+    var statics = new HashMap<String, List<byte[]>>();
+    drawn.statics().forEach((name, rows) -> statics.put(name, encode(rows)));
+    List<Row> facts =
+        drawn.facts().stream()
+            .filter(fact -> fact.depot().equals(depot))
+            .map(fact -> new Row(SCHEMA.streamNumber(fact.stream()), Values.encode(fact.values())))
+            .toList();
+    var expected = new HashSet<Sent>();
+    run(plan.stages().getFirst(), statics, depot, facts, (n, t) -> expected.add(sent(n, t)));
+
+    Outline outline = FindExtracts.in(plan);
+    var actual = new HashSet<Sent>();
+    var extractor = Extractor.create(SCHEMA);
+    for (Extract extract : outline.extracts()) {
+      var fitting = new Fitting(extract.form().stage(SCHEMA), SCHEMA, new Statics(statics), depot);
+      var stamps = new HashSet<Long>();
+      Extractor.Lens lens =
+          extractor.lens(
+              fitting.stage(),
+              fitting.statics(),
+              tuple -> {
+                actual.add(sent(extract.send(), tuple));
+                stamps.add(tuple.stamp());
+              });
+      for (Row fact : passing(fitting, facts, statics)) {
+        extractor.show(fact.stream, fact.values);
+        assertThat(lens.apply(PLENTY)).isTrue();
+        int clock = SCHEMA.streams().get(fact.stream).indexOf(Column.Role.CLOCK);
+        stamps.remove(Values.number(fact.values, clock));
+        assertThat(stamps).as("stamps other than the fact's clock").isEmpty();
+      }
+    }
+    for (Outline.Remainder left : outline.remainder().stream().toList()) {
+      remainders++;
+      var fitting = new Fitting(left.form().stage(SCHEMA), SCHEMA, new Statics(statics), depot);
+      List<Row> passing = passing(fitting, facts, statics);
+      if (!passing.isEmpty() || !fitting.needsAFact()) {
+        run(
+            fitting.stage(),
+            fitting.statics(),
+            depot,
+            passing,
+            (send, tuple) -> actual.add(sent(left.sends().get(send), tuple)));
+      }
+    }
+    assertThat(actual).as(() -> depot + " in " + drawn).isEqualTo(expected);
+  }
+
+  /** By the index, which must agree with the guard itself. */
+  private List<Row> passing(Fitting fitting, List<Row> facts, Map<String, List<byte[]>> statics) {
+    Guard guard = fitting.guard();
+    var index = new GuardIndex<String>(SCHEMA.streams().size());
+    List.of("gone", "first", "second").forEach(name -> index.add(guard, name));
+    index.remove(guard, "gone");
+    var passing = new ArrayList<Row>();
+    for (Row fact : facts) {
+      var found = new ArrayList<String>();
+      index.find(fact.stream, fact.values, found::add);
+      boolean passes = guard.passes(fact.stream, fact.values);
+      assertThat(found.stream().sorted().toList())
+          .isEqualTo(passes ? List.of("first", "second") : List.of());
+      if (passes) {
+        passing.add(fact);
+      }
+      if (guard.alternatives().stream()
+          .anyMatch(one -> one.stream() == fact.stream && !one.conditions().isEmpty())) {
+        rejected += passes ? 0 : 1;
+        sentPastAGuard += passes ? 1 : 0;
+      }
+    }
+    fitting
+        .statics()
+        .forEach(
+            (name, rows) ->
+                pruned += rows.size() < requireNonNull(statics.get(name)).size() ? 1 : 0);
+    return passing;
+  }
+
+  private static void run(
+      Stage stage,
+      Map<String, List<byte[]>> statics,
+      String depot,
+      List<Row> facts,
+      Engine.Sink sink) {
+    Engine engine = Engines.create(new Engine.Setup(SCHEMA, stage, statics, Time.NEVER), sink);
+    facts.forEach(fact -> engine.fact(fact.stream, fact.values));
+    engine.advance(
+        new Cut(
+            new Roster(List.of(depot)),
+            SCHEMA.streams().size(),
+            Time.NEVER,
+            (_, _) -> Time.FOR_EVER));
+    assertThat(engine.run(PLENTY)).isTrue();
+  }
+
+  private static List<byte[]> encode(List<List<Object>> rows) {
+    return rows.stream().map(Values::encode).toList();
+  }
+
+  private static Sent sent(int send, Tuple tuple) {
+    return new Sent(send, Values.decode(tuple.values()));
+  }
+}
