@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.LinkText;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -19,9 +20,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +49,7 @@ public final class Simulation {
   private final Workload workload;
   private final Cluster cluster;
   private final Operator operator;
+  private final Sharing sharing;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -62,6 +66,7 @@ public final class Simulation {
     workload = new Workload(shape, dice.split());
     cluster = new Cluster(world, workload.genesis());
     operator = new Operator(cluster, dice.split());
+    sharing = new Sharing(cluster);
   }
 
   /**
@@ -96,11 +101,12 @@ public final class Simulation {
     cluster.depots().values().forEach(this::open);
 
     IntStream.range(0, shape.programs())
-        .forEach(i -> addProgram("p" + i, i > 0 && dice.percent(40)));
+        .forEach(i -> addProgram("p" + i, workload::program, i > 0 && dice.percent(40)));
     var losses = new Losses(cluster, depot -> requireNonNull(scanners.get(depot.name())));
     var nemesis = new Nemesis(cluster, dice.split(), shape, losses, this::tell);
     IntStream.range(0, shape.newcomers())
         .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i), nemesis));
+    addFamilies();
     world.run(shape.millis());
     seen.put(
         "answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
@@ -111,6 +117,7 @@ public final class Simulation {
     losses.checkNothingElseWasLost();
     closeAndAwaitProgress();
     tell("closing for ever");
+    loseTheLastSeals();
     closeAll(Time.FOR_EVER);
     judge();
   }
@@ -137,10 +144,21 @@ public final class Simulation {
         });
   }
 
-  private void addProgram(String name, boolean toBeRemoved) {
+  /** In addition to the random programs, which seldom share an extract. */
+  private void addFamilies() {
+    var own = new Dice(new SplittableRandom(~seed));
+    if (own.percent(25)) {
+      var families = new Families(own.split(), workload);
+      IntStream.range(0, own.between(3, 6))
+          .forEach(i -> addProgram("f" + i, families::member, own.percent(25)));
+    }
+  }
+
+  private void addProgram(
+      String name, Function<String, Change.AddProgram> draw, boolean toBeRemoved) {
     operator.after(
         dice.upToOneOf(0, shape.millis() / 3, shape.millis()),
-        workload.program(name),
+        workload.outlined(draw.apply(name)),
         fleet -> {
           Deployment program = requireNonNull(fleet.programs().get(name));
           tell("added " + program);
@@ -156,7 +174,7 @@ public final class Simulation {
                 _ -> {
                   tell("removed " + name);
                   if (dice.percent(50)) {
-                    addProgram(name, false);
+                    addProgram(name, draw, false);
                   }
                 });
           } else if (dice.percent(25)) {
@@ -265,6 +283,14 @@ public final class Simulation {
                     one -> one.judge().isRemoved() ? !one.hasEnded() : one.progress() < through));
   }
 
+  /** No later seal can make up for these. */
+  private void loseTheLastSeals() {
+    if (seed % 4 == 3) {
+      world.after(
+          1_000, world.network().lose(message -> LinkText.isSeal(message.topic(), message.body())));
+    }
+  }
+
   private void closeAll(long through) {
     scanners.values().forEach(scanner -> scanner.close(through, Scanner.ALL_STREAMS, () -> {}));
     await("every depot closes", 0, this::busyScanners);
@@ -358,6 +384,7 @@ public final class Simulation {
     seen.put(
         "twins replaced",
         cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
+    sharing.report(seen);
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
@@ -78,6 +79,14 @@ final class Workload {
         return new Change.AddProgram(name, text, eventTime(drawn.since()), true);
       }
     }
+  }
+
+  /** As the node that accepts it would send it on. */
+  Change.AddProgram outlined(Change.AddProgram program) {
+    var source = new Source(program.name(), program.source());
+    return program.with(
+        FindExtracts.in(
+            Compiler.compile(SCHEMA, source, new Layout.Fleet(shape.shards())).orElseThrow()));
   }
 
   Oracle oracle(Deployment program) {
