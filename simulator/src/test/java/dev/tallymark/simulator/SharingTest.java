@@ -48,7 +48,11 @@ class SharingTest {
     fleet.deploy("first", OUT + "out(r) :- scan{route: r}.");
 
     fleet.tally("t1").wipe();
+    fleet.member("d000-a").crash();
+    fleet.member("d000-a").start();
+    fleet.settle();
     fleet.scan("p", "d000", 1, "arrive");
+    fleet.settle();
     fleet.tally("t0").wipe();
     var added = new ArrayList<Deployment>();
     for (int i = 0; i < 40; i++) {
@@ -88,10 +92,11 @@ class SharingTest {
             OUT
                 + """
                 out(p) :- scan{parcel: p, depot: d, at: t}, x = range(0, 500000), x % 500000 = 499999,
-                          !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + x }.
+                          !{ scan{parcel: p, depot: d, at: u}, u < t - x, u >= t - 2 * x }.
                 """);
-    fleet.scan("p", "d000", 4, "arrive");
     fleet.close(HOUR, "d000");
+    fleet.scan("p", "d000", HOUR + 1, "arrive");
+    fleet.close(2 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", slow)).containsExactly(List.of("p"));
   }

@@ -182,7 +182,7 @@ public final class Feed {
         return Optional.empty();
       }
       orders.put(twin, order);
-      
+
       var reader = new LogReader(log, parts(), twin.shard, order, turn::within);
       readers.put(twin, reader);
       return Optional.of(reader);

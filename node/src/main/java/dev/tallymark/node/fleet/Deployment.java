@@ -26,7 +26,8 @@ public record Deployment(
     long origin,
     int quotas,
     String author,
-    long reign, Optional<Outline> outline) {
+    long reign,
+    Optional<Outline> outline) {
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, Optional.empty());
   }
@@ -40,7 +41,7 @@ public record Deployment(
         .natural(quotas)
         .text(author)
         .fixed(reign);
-Outline.write(outline, out);
+    Outline.write(outline, out);
   }
 
   public static Deployment read(In in) {
@@ -52,6 +53,7 @@ Outline.write(outline, out);
         in.natural(),
         in.index(),
         in.text(),
-        in.fixed(), Outline.readOptional(in));
+        in.fixed(),
+        Outline.readOptional(in));
   }
 }

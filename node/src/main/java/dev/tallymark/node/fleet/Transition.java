@@ -56,7 +56,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
     }
     long id = fleet.version() + 1;
     var program =
-        new Deployment(id, add.name(), add.source(), add.since(), id, 1, add.author(), reign, add.outline());
+        new Deployment(
+            id, add.name(), add.source(), add.since(), id, 1, add.author(), reign, add.outline());
     return withPrograms(fleet, with(fleet.programs(), add.name(), program));
   }
 
@@ -85,7 +86,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
                 held.since(),
                 held.origin(),
                 resume.quotas(),
-                held.author(), reign, held.outline());
+                held.author(),
+                reign,
+                held.outline());
         return withPrograms(fleet, with(fleet.programs(), held.name(), program));
       }
     }
