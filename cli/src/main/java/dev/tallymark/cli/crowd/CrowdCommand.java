@@ -130,7 +130,7 @@ public final class CrowdCommand implements Callable<Integer> {
       this.programs = programs;
       client =
           new TallyClient(
-              List.of(URI.create(tallies.first().http().url())),
+              List.of(URI.create(tallies.first().http().url(false))),
               tallies.tokens.analyst(),
               Patience.DEFAULT);
       audience = new Audience(tallies.first(), tallies.tokens.analyst());

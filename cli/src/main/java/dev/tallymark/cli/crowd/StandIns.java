@@ -79,7 +79,7 @@ final class StandIns implements Connection.Listener {
   }
 
   void start(FleetConfig config) throws IOException {
-    var credentials = new Credentials(Transport.PROXY, config.secret());
+    var credentials = new Credentials(Transport.PROXY, config.secret(), Optional.empty());
     var board = new Switchboard(loop, credentials, Budget.ofHeap(0.25), Switchboard.TICK_MILLIS);
     Address address = config.proxy().orElseThrow().peer();
     loop.listen(

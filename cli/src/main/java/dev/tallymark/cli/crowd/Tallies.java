@@ -69,7 +69,7 @@ final class Tallies implements AutoCloseable {
   }
 
   void awaitServing(String name) throws IOException, InterruptedException {
-    while (!Health.serves(URI.create(config.process(name).http().url()), Patience.DEFAULT)) {
+    while (!Health.serves(URI.create(config.process(name).http().url(false)), Patience.DEFAULT)) {
       if (!process(name).isAlive()) {
         throw new IOException(name + " has stopped");
       }
