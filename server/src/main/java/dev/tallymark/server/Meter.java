@@ -3,6 +3,7 @@ package dev.tallymark.server;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.link.LinkText;
+import dev.tallymark.server.host.MappedScratch;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.io.File;
@@ -56,7 +57,8 @@ final class Meter {
                         .totalCpuDuration()
                         .orElse(Duration.ZERO)
                         .toMillis())
-                .put("disk_bytes", bytesUnder(data.toFile()))
+                .put("disk_bytes", bytesUnder(data.toFile()) + MappedScratch.bytesOfProcess())
+                .put("scratch_bytes", MappedScratch.bytesOfProcess())
                 .put("pss_bytes", proportionalBytes())
                 .put(
                     "heap_used_bytes",

@@ -172,8 +172,15 @@ final class ScriptedFleet {
 
   /** A scan on route {@code r} that was due at time 0. */
   void scan(String parcel, String depot, long at, String status) {
-    byte[] row = Values.encode(List.of(parcel, depot, at, "r", status, 0L, "a signer"));
-    call(depot, (node, done) -> node.append(0, List.of(row), false, done), Depot.Acked.class);
+    scans(List.of(parcel), depot, at, status);
+  }
+
+  void scans(List<String> parcels, String depot, long at, String status) {
+    List<byte[]> rows =
+        parcels.stream()
+            .map(parcel -> Values.encode(List.of(parcel, depot, at, "r", status, 0L, "a signer")))
+            .toList();
+    call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);
   }
 
   void close(long through, String... depots) {

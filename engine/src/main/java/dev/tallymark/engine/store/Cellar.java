@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Where the runs of a large store's heaps lie until they are wanted, so that they can go to disk.
  */
 public final class Cellar {
-  private static final int MANY_ROWS = 1 << 16;
+  private static final int MANY_ROWS = 1 << 15;
   private static final int SHORTEST_RUN = 16;
 
   /** What a row takes in a run, and what it takes of the run's object. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * need of one part is a word that can go to disk: a number for its stream and depots, and its time.
  */
 final class Needs {
-  private static final int FIRST_ROWS = 1 << 16;
+  private static final int FIRST_ROWS = 1 << 13;
   private static final int MOST_KINDS = 1 << 14;
   private static final int TIME_BITS = 48;
   private static final int OBJECT_BYTES = 32;

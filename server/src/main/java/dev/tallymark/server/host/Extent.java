@@ -15,10 +15,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One mapped file of pages. It has no name once it is open, so a crash leaves nothing behind. */
 final class Extent {
   private static final int PAGES = 512;
+
+  /** Of all that this process has open. No listing of a directory shows them. */
+  static final AtomicLong ALL_BYTES = new AtomicLong();
 
   private final FileChannel file;
   private final Arena arena = Arena.ofShared();
@@ -66,7 +70,10 @@ final class Extent {
       file.write(zeros, offset + zeros.position());
     }
     taken.set(page);
-    written = Math.max(written, page + 1);
+    if (page == written) {
+      written++;
+      ALL_BYTES.addAndGet(Pages.pageBytes());
+    }
     return mapped.asSlice(offset, Pages.pageBytes());
   }
 
@@ -77,6 +84,7 @@ final class Extent {
   }
 
   void close() throws IOException {
+    ALL_BYTES.addAndGet(-writtenBytes());
     arena.close();
     file.close();
   }

@@ -53,6 +53,11 @@ public final class MappedScratch implements Scratch, AutoCloseable {
     this.freeBytes = freeBytes;
   }
 
+  /** What this process has on its disk in scratch files. */
+  public static long bytesOfProcess() {
+    return Extent.ALL_BYTES.get();
+  }
+
   @Override
   public synchronized Optional<MemorySegment> take() {
     if (roomBytes() < Pages.pageBytes()) {
