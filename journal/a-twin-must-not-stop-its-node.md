@@ -52,6 +52,6 @@ program and not by their sum, which the next thousand programs will need.
 ## What is left
 The worst streamed answer, 540 ms, came in a run whose worst ack was 418 ms. We suspect the hub, which
 evaluates its log again for the returning twin on its only thread, but did not confirm it. One program's
-save is still one pause, and at a full 24-hour window it would take seconds.
+save is still one pause, and at a full 24-hour window it would take seconds. ([Solved later](nothing-takes-as-long-as-the-state.md).)
 
 The losers are `alternatives/one-thread-for-a-tally-node.patch` and `alternatives/save-a-twin-all-at-once.patch`.

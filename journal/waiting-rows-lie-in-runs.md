@@ -38,4 +38,4 @@ did little until the heap and the free list stopped scattering rows. Tenuring fl
 the close releases; and with 600 sparse gates it has a bucket for each row.
 
 **Not solved.** A sweep, the growth of a hash table and a collection of symbols each run to their end, whatever the
-fuel. They are rare, and linear in the state.
+fuel. They are rare, and linear in the state. ([Solved later](nothing-takes-as-long-as-the-state.md).)

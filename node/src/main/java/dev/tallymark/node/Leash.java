@@ -31,6 +31,9 @@ public final class Leash {
   private static final long OUTPUT_PER_MILLI = 64;
   private static final long STATE_PER_INPUT = 512;
 
+  /** A restored program's size is all that is explained, and one close may more than double it. */
+  private static final long SPILL_PER_EXPLAINED = 4;
+
   /** One close may make it work through all that it keeps, and send all that. */
   private static final long WORK_SAVED_PER_BYTE = 16;
 
@@ -68,7 +71,7 @@ public final class Leash {
     this.clock = clock;
     this.wake = wake;
     // A runaway is kept on the heap, where it soon meets its limit.
-    room = kennel.room(() -> stateBytes / multiple <= explainedBytes);
+    room = kennel.room(() -> stateBytes / multiple / SPILL_PER_EXPLAINED <= explainedBytes);
     workDebt = new Debt(WORK_PER_INPUT * multiple, WORK_PER_MILLI * multiple);
     outputDebt = new Debt(OUTPUT_PER_INPUT * multiple, OUTPUT_PER_MILLI * multiple);
     maxWork = quotas.work() * multiple;
@@ -170,10 +173,6 @@ public final class Leash {
   public void share(long onHeap, long onDisk) {
     sharedOnHeap = onHeap;
     sharedOnDisk = onDisk;
-  }
-
-  public long diskBytes() {
-    return room.diskBytes() + sharedOnDisk;
   }
 
   /** The program has nothing left to do. */

@@ -16,18 +16,23 @@ class SpillIT {
   private static final int PARCELS = 700;
   private static final int PIECES = 1_000;
   private static final long HOUR = 3_600_000;
-  private static final String PADDING = "/".repeat(220);
+
+  // Digits that do not compress, or a depot's window of messages alone would fill so small a heap.
+  private static final long A = 7_046_029_254_386_353L;
+  private static final long B = 5_871_781_006_564_003L;
+  private static final String PADDING = "/".repeat(200);
 
   /** Each scan stands for many pieces with long names, so that few facts make a large state. */
   private static final String LOST =
       """
       .decl piece(name: symbol, at: time)
-      piece(cat(p, "%s", to_string(i)), t) :- scan{parcel: p, at: t}, i = range(0, %d).
+      piece(cat(p, "%s", to_string(i * %d), to_string(i * %d)), t) :-
+        scan{parcel: p, at: t}, i = range(0, %d).
       .decl lost(name: symbol)
       .output lost
       lost(n) :- piece(n, t), !{ piece(n, u), t < u, u <= t + 24h }.
       """
-          .formatted(PADDING, PIECES);
+          .formatted(PADDING, A, B, PIECES);
 
   @TempDir Path temp;
 
@@ -76,7 +81,7 @@ class SpillIT {
       cluster.closeAll(25 * HOUR);
       List<String> expected =
           IntStream.range(0, 2 * PIECES)
-              .mapToObj(i -> "p" + i / PIECES + PADDING + i % PIECES)
+              .mapToObj(i -> "p" + i / PIECES + PADDING + i % PIECES * A + i % PIECES * B)
               .toList();
       for (Node twin : twins) {
         awaitSpill(cluster, twin);

@@ -42,6 +42,9 @@ final class Evaluation implements Sharing.Owner {
   /** Without input, so few steps cannot change its size by much. */
   private static final long WORK_A_WEIGHING = 256;
 
+  /** A long tuple counts as several, since a backlog is on the heap. */
+  private static final int BYTES_A_TUPLE = 64;
+
   private final Planned planned;
   private final Gauge gauge;
   private final Leash leash;
@@ -103,6 +106,7 @@ final class Evaluation implements Sharing.Owner {
     requireNonNull(stages.get(TallyStage.targetOf(send)))
         .engine()
         .receive(send.relation(), item.tuple());
+    backlog += item.tuple().values().length / BYTES_A_TUPLE;
     bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
   }
 
