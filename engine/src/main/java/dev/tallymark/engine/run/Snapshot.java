@@ -30,6 +30,9 @@ final class Snapshot implements Engine.Saving {
   private static final int BLOCK = 1 << 16;
   private static final int LARGEST_BLOCK = 1 << 28;
 
+  /** So that a slice of long rows has fewer. */
+  private static final int BYTES_A_ROW = 128;
+
   private final Deque<Still> stills = new ArrayDeque<>();
   private final Deque<byte[]> blocks = new ArrayDeque<>();
   private final Out block = new Out();
@@ -54,13 +57,14 @@ final class Snapshot implements Engine.Saving {
       begun = true;
       out.writeInt(MAGIC);
     }
-    for (int left = rows; left > 0 && !stills.isEmpty(); ) {
+    long left = rows == Integer.MAX_VALUE ? Long.MAX_VALUE : rows;
+    while (left > 0 && !stills.isEmpty()) {
       if (stills.element().next()) {
-        left -= rows == Integer.MAX_VALUE ? 0 : 1;
+        left--;
       } else {
         stills.remove();
       }
-      writeBlocks(out);
+      left -= writeBlocks(out) / BYTES_A_ROW;
     }
     if (stills.isEmpty()) {
       if (block.size() > 0) {
@@ -115,11 +119,15 @@ final class Snapshot implements Engine.Saving {
             holders, (holder, out) -> out.list(holder.store().types(), (t, o) -> o.text(t.name())));
   }
 
-  private void writeBlocks(DataOutputStream out) throws IOException {
+  /** Returns how many bytes they had. */
+  private long writeBlocks(DataOutputStream out) throws IOException {
+    long written = 0;
     for (byte[] bytes; (bytes = blocks.poll()) != null; ) {
       out.writeLong((long) bytes.length << 32 | checksum(bytes));
       out.write(bytes);
+      written += bytes.length;
     }
+    return written;
   }
 
   private static byte[] readBlock(DataInputStream in) throws IOException {
