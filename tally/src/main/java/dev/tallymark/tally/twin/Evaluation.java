@@ -53,6 +53,7 @@ final class Evaluation implements Sharing.Owner {
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
   private Share share = Share.NONE;
   private long backlog;
+  private long ballast;
   private long weighAt;
   private boolean rested;
   private boolean resting;
@@ -106,7 +107,7 @@ final class Evaluation implements Sharing.Owner {
     requireNonNull(stages.get(TallyStage.targetOf(send)))
         .engine()
         .receive(send.relation(), item.tuple());
-    backlog += item.tuple().values().length / BYTES_A_TUPLE;
+    ballast += item.tuple().values().length / BYTES_A_TUPLE;
     bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
   }
 
@@ -180,6 +181,7 @@ final class Evaluation implements Sharing.Owner {
       leash.rest();
       workAtRest = leash.work();
       backlog = 0;
+      ballast = 0;
     }
     rested |= done;
     resting = done;
@@ -204,7 +206,7 @@ final class Evaluation implements Sharing.Owner {
 
   /** The tuples taken since it was last at rest. */
   long backlog() {
-    return backlog;
+    return backlog + ballast;
   }
 
   Leash leash() {
