@@ -2,6 +2,7 @@ package dev.tallymark.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import dev.tallymark.engine.Pages;
 import org.jspecify.annotations.Nullable;
 
@@ -41,18 +42,14 @@ public final class Cellar {
   int put(long[] entries, int from, int to) {
     racks = racks == null ? new Rows(Run.LONGEST, pages) : racks;
     int rack = racks.allocate();
-    for (int place = from; place < to; place++) {
-      racks.set(rack, place - from, entries[place]);
-    }
+    racks.write(rack, from == 0 ? entries : Arrays.copyOfRange(entries, from, to), to - from);
     return rack;
   }
 
   long[] take(int rack, int count) {
     Rows from = requireNonNull(racks);
     long[] entries = new long[count];
-    for (int place = 0; place < count; place++) {
-      entries[place] = from.get(rack, place);
-    }
+    from.read(rack, entries, count);
     from.free(rack);
     return entries;
   }

@@ -138,12 +138,10 @@ public final class Rows {
   public void free(int row) {
     live.clear(row);
     size--;
-    if ((long) end * width > WORTH_RELEASING) {
-      if (size == 0) {
-        clear();
-      } else if (++freedSinceTrim > end / TRIM_SHARE) {
-        trim();
-      }
+    if (size == 0 && end > WORTH_RELEASING) {
+      clear();
+    } else if (words.held() > 2L * size * width + WORTH_RELEASING && ++freedSinceTrim > end / TRIM_SHARE) {
+      trim();
     }
   }
 
@@ -202,11 +200,9 @@ public final class Rows {
   // Only when half is empty, or a steady stream would give up each page just before it needs it.
   private void trim() {
     freedSinceTrim = 0;
-    if (words.held() > 2L * size * width + WORTH_RELEASING) {
-      words.trim((from, to) -> anyLive(from / width, (to - 1) / width + 1));
-      for (Words margin : margins) {
-        margin.trim(this::anyLive);
-      }
+    words.trim((from, to) -> anyLive(from / width, (to - 1) / width + 1));
+    for (Words margin : margins) {
+      margin.trim(this::anyLive);
     }
   }
 

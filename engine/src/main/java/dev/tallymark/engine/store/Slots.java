@@ -144,9 +144,28 @@ final class Slots {
   private void closeGap(int position) {
     Words table = tableOf(position);
     int homes = position < 0 ? oldLength : length;
-    int gap = position & ~OLD;
+    int page = (position & ~OLD) - Words.offset(position);
+    long[] array = table.array(page);
+    int gap = Words.offset(position);
+    int at = gap + 1;
+    for (; at < array.length; at++) {
+      long slot = array[at];
+      if (slot == 0) {
+        array[gap] = 0;
+        return;
+      }
+      if (scale((int) (slot >>> 32), homes) <= page + gap) {
+        array[gap] = slot;
+        gap = at;
+      }
+    }
+    closeGapSlowly(table, homes, page + gap, page + at);
+  }
+
+  private static void closeGapSlowly(Words table, int homes, int first, int from) {
+    int gap = first;
     long slot;
-    for (int at = gap + 1; (slot = table.get(at)) != 0; at++) {
+    for (int at = from; (slot = table.get(at)) != 0; at++) {
       if (scale((int) (slot >>> 32), homes) <= gap) {
         table.set(gap, slot);
         gap = at;
@@ -197,17 +216,28 @@ final class Slots {
     move(old, MOVED_AT_ONCE);
   }
 
+  private void place(long slot) {
+    int position = scale((int) (slot >>> 32), length);
+    long[] array = slots.array(position);
+    for (int offset = Words.offset(position); offset < array.length; offset++) {
+      if (array[offset] == 0) {
+        array[offset] = slot;
+        return;
+      }
+    }
+    while (slots.get(position) != 0) {
+      position++;
+    }
+    slots.set(position, slot);
+  }
+
   private void move(Words from, int count) {
     int start = boundary + 1;
     int stop = Math.min(start + count, oldLength);
     int at = start;
     for (long slot; (slot = from.get(at)) != 0 || at < stop; at++) {
       if (slot != 0) {
-        int position = scale((int) (slot >>> 32), length);
-        while (slots.get(position) != 0) {
-          position++;
-        }
-        slots.set(position, slot);
+        place(slot);
       }
     }
     boundary = at;

@@ -39,6 +39,7 @@ final class Extent {
       close();
       throw e;
     }
+    ReadAhead.turnOff(mapped);
   }
 
   long address() {
