@@ -19,6 +19,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [One index for sets, ranges and hot keys](one-index-for-sets-ranges-and-hot-keys.md): one structure to find repeats and ranges, at any skew.
 - [Waiting rows lie in runs](waiting-rows-lie-in-runs.md): the first engine was slower than Soufflé, from cache misses.
 - [Symbols that need no dictionary](symbols-that-need-no-dictionary.md): barcodes packed into 64 bits.
+- [State that outgrows memory is mapped](state-that-outgrows-memory-is-mapped.md): pages of a scratch file against rows in RocksDB, and what they cost the hot path.
+- [Nothing takes as long as the state](nothing-takes-as-long-as-the-state.md): growing, sweeping, collecting and saving in slices, at 20 million parcels.
 - [A hot parcel made state reads quadratic](a-hot-parcel-made-state-reads-quadratic.md): a fault that counting steps found and the benchmark did not.
 - [`eval` closes its own streams](eval-closes-its-own-streams.md): how a run on files forgets as it goes.
 
