@@ -45,8 +45,9 @@ final class Held implements Iterator<byte[]> {
       row = holders.get(holder).store().rows().after(row);
       if (row == Rows.NONE) {
         holder++;
-      } else if (!(holders.get(holder).waiting() instanceof Waiting rows
-          && rows.cancelled().has(row))) {
+      } else if (!holders.get(holder).store().isGone(row)
+          && !(holders.get(holder).waiting() instanceof Waiting rows
+              && rows.cancelled().has(row))) {
         return;
       }
     }

@@ -2,8 +2,8 @@ package dev.tallymark.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import dev.tallymark.engine.Pages;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

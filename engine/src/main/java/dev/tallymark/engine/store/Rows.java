@@ -140,7 +140,8 @@ public final class Rows {
     size--;
     if (size == 0 && end > WORTH_RELEASING) {
       clear();
-    } else if (words.held() > 2L * size * width + WORTH_RELEASING && ++freedSinceTrim > end / TRIM_SHARE) {
+    } else if (words.held() > 2L * size * width + WORTH_RELEASING
+        && ++freedSinceTrim > end / TRIM_SHARE) {
       trim();
     }
   }

@@ -44,6 +44,10 @@ public final class Still {
     return true;
   }
 
+  boolean aloneKeeps(int row) {
+    return owed.has(row) && released.has(row);
+  }
+
   void handOver(int row) {
     if (owed.has(row)) {
       owed.clear(row);

@@ -229,6 +229,11 @@ public final class Store {
     return still;
   }
 
+  /** Whether the row has been released, and is numbered only for the sake of a {@link Still}. */
+  public boolean isGone(int row) {
+    return still != null && still.aloneKeeps(row);
+  }
+
   void moveOn() {
     still = null;
   }

@@ -1,7 +1,5 @@
 package dev.tallymark.server.host;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -9,6 +7,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The system reads far around each miss in a mapped file, which is waste for a hash table. */
 final class ReadAhead {
