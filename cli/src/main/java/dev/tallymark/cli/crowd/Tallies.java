@@ -7,6 +7,7 @@ import dev.tallymark.bench.traffic.TrafficFiles;
 import dev.tallymark.cli.fleet.Jvm;
 import dev.tallymark.client.Health;
 import dev.tallymark.client.Patience;
+import dev.tallymark.client.Trust;
 import dev.tallymark.server.NodeMain;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
@@ -69,7 +70,8 @@ final class Tallies implements AutoCloseable {
   }
 
   void awaitServing(String name) throws IOException, InterruptedException {
-    while (!Health.serves(URI.create(config.process(name).http().url(false)), Patience.DEFAULT)) {
+    while (!Health.serves(
+        URI.create(config.process(name).http().url(false)), Patience.DEFAULT, Trust.SYSTEM)) {
       if (!process(name).isAlive()) {
         throw new IOException(name + " has stopped");
       }
