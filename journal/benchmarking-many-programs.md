@@ -38,3 +38,7 @@ The 20 shapes that read only scans and need no self-join are written by hand on 
 Flink could express most of the others; they were not written. Analysts would each submit a job, so that is the comparison. But 100
 jobs read Kafka 100 times, so we also run them as one job with one source, which nobody could add to without a restart.
 Flink's fetches wait 100 ms and its buffers 50, to spend our target for the wait on saving CPU.
+
+One small run, to try the harness: `bin/versus-flink analysts --depots 12 --rate 3000 --warmup 25 --seconds 10 --seed 1`, on a machine
+with twice as much work as cores. Evaluating took 0.29 cores here, 1.42 as a job each and 0.50 as one job; ingest took 0.50, 0.51 and 0.25.
+Every answer was right on all three.

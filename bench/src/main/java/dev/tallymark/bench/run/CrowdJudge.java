@@ -140,7 +140,7 @@ final class CrowdJudge {
     OptionalLong end = endOfIntrusion();
     String fate =
         end.isEmpty()
-            ? "was still at work at the end"
+            ? "was neither suspended nor done by the end"
             : intruder
                     .suspension()
                     .map(reason -> "was suspended (" + reason + ")")
