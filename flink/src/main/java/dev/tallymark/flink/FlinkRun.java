@@ -46,7 +46,8 @@ record FlinkRun(
             "",
             Optional.empty(),
             Stream.concat(session.nodes().stream(), depots.stream().map(FlinkRun::site)).toList(),
-            tuning.parallelism(), Optional.empty());
+            tuning.parallelism(),
+            Optional.empty());
     Run run;
     Future<Report.Cost> ingest;
     Future<Report.Cost> evaluation;
