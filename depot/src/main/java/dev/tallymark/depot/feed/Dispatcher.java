@@ -6,11 +6,13 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,7 @@ final class Dispatcher {
                               one ->
                                   behind.contains(part)
                                       || marks.get(one.stream()).through() < one.needed()))
+              .sorted(Comparator.comparingLong(DepotClaim.Holding::needed))
               .toList();
     }
     return holding;
@@ -118,7 +121,7 @@ final class Dispatcher {
   }
 
   /** Says whether there is more to do. {@code complete} if every program's part has been added. */
-  boolean work(Fuel live, Fuel old, boolean complete) {
+  boolean work(Fuel live, Supplier<Fuel> forOld, boolean complete) {
     while (live.isLeft() && (withinEntry || passed < log.length())) {
       if (!withinEntry) {
         dispatch(live);
@@ -130,6 +133,7 @@ final class Dispatcher {
         run(woken.removeFirst(), passed + 1, live);
       }
     }
+    Fuel old = forOld.get();
     // In the middle of an entry a part must not fall asleep, for it has not been shown that entry.
     for (int left = withinEntry ? 0 : behind.size(); left > 0 && old.isLeft(); left--) {
       run(behind.removeFirst(), passed, old);

@@ -20,6 +20,7 @@ import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  private static final long FILL_MILLIS = 3;
 
   private record Twin(int shard, String node) {}
 
@@ -58,6 +61,8 @@ public final class Feed {
 
   /** The fleet that the parts are of, which for a moment is older than the catalog's. */
   private Fleet followed;
+
+  private int nextLink = -1;
 
   public Feed(Host host, Genesis genesis, Catalog catalog, String depot, CommittedLog log) {
     this.host = host;
@@ -119,7 +124,23 @@ public final class Feed {
           });
     }
     parts().work();
-    links.values().forEach(Outlink::fill);
+    fillLinks();
+  }
+
+  /**
+   * In turn, since every twin may be catching up at once and scanners must not wait for them all.
+   */
+  private void fillLinks() {
+    List<Outlink> all = List.copyOf(links.values());
+    long until = host.clock().steadyMillis() + FILL_MILLIS;
+    for (int left = all.size(); left > 0; left--) {
+      nextLink = (nextLink + 1) % all.size();
+      all.get(nextLink).fill();
+      if (left > 1 && host.clock().steadyMillis() > until) {
+        turn.within(0);
+        return;
+      }
+    }
   }
 
   private Parts parts() {

@@ -52,7 +52,7 @@ final class LogReader implements Outlink.Cursor {
   private Pace pace = Pace.FREE;
   private byte[] terms = Pace.FREE.encode();
   private boolean mustered;
-  private Fuel fuel = new Fuel(0);
+  private Fuel fuel;
 
   /** {@code again} asks for another turn within so many milliseconds. */
   LogReader(CommittedLog log, Parts parts, int shard, Order order, LongConsumer again) {
@@ -61,6 +61,7 @@ final class LogReader implements Outlink.Cursor {
     this.shard = shard;
     this.again = again;
     dispatcher = parts.dispatcher();
+    fuel = parts.fuel(0);
     pack = new Pack(order);
     sealer = new Sealer(log, parts, pack, again);
   }
@@ -212,7 +213,7 @@ final class LogReader implements Outlink.Cursor {
   private void moveStrays(Outflow flow, Packer packer) {
     NavigableMap<Long, List<Stray>> strays = pack.strays();
     long end = dispatcher.passed();
-    fuel = new Fuel(LIVE_WORK_A_TURN);
+    fuel = parts.fuel(LIVE_WORK_A_TURN);
     boolean old = false;
     Long position = strays.lowerKey(end);
     while (position != null && fuel.isLeft()) {
@@ -343,7 +344,7 @@ final class LogReader implements Outlink.Cursor {
   }
 
   private void refuel(long position) {
-    fuel = new Fuel(isBackfill(position) ? OLD_WORK_A_TURN : LIVE_WORK_A_TURN);
+    fuel = parts.fuel(isBackfill(position) ? OLD_WORK_A_TURN : LIVE_WORK_A_TURN);
   }
 
   private boolean isBackfill(long position) {

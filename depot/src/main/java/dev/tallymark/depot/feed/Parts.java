@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Parts {
   /** For the newest entries, which answers wait for. */
-  private static final long LIVE_WORK_A_TURN = 64_000;
+  private static final long LIVE_WORK_A_TURN = 30_000;
 
-  private static final long OTHER_WORK_A_TURN = 32_000;
+  private static final long OTHER_WORK_A_TURN = 16_000;
   private static final long WORK_A_VISIT = 100;
   private static final long WORK_A_START = 1_000;
   private static final long WORK_A_COMPILATION = 16_000;
@@ -138,19 +138,23 @@ final class Parts {
 
   void work() {
     turns++;
-    var starting = new Fuel(OTHER_WORK_A_TURN);
+    var starting = fuel(OTHER_WORK_A_TURN);
     while (!unstarted.isEmpty() && starting.isLeft()) {
       start(unstarted.pollFirstEntry().getValue(), starting);
     }
     ready |= unstarted.isEmpty();
-    boolean more = dispatcher.work(new Fuel(LIVE_WORK_A_TURN), new Fuel(OTHER_WORK_A_TURN), ready);
-    var fuel = new Fuel(OTHER_WORK_A_TURN);
+    boolean more = dispatcher.work(fuel(LIVE_WORK_A_TURN), () -> fuel(OTHER_WORK_A_TURN), ready);
+    var fuel = fuel(OTHER_WORK_A_TURN);
     for (int left = awake.size(); left > 0 && fuel.isLeft(); left--) {
       visit(awake.removeFirst(), fuel);
     }
     if (more || !awake.isEmpty() || !unstarted.isEmpty()) {
       again.run();
     }
+  }
+
+  Fuel fuel(long units) {
+    return new Fuel(units, works.host().clock());
   }
 
   long turn() {

@@ -27,12 +27,21 @@ public record DepotClaim(
   public byte[] encode() {
     var out = new Out();
     coverage.write(out);
-    return out.flag(current)
-        .list(backfilling, (program, o) -> o.natural(program))
-        .list(holding, (h, o) -> o.natural(h.program).natural(h.stream).signed(h.needed))
-        .list(suspended, Suspended::write)
+    out.flag(current).list(backfilling, (program, o) -> o.natural(program)).natural(holding.size());
+    // Many programs wait for the end of the same window.
+    long previous = 0;
+    for (Holding one : holding) {
+      out.natural(one.program).natural(one.stream).signed(one.needed - previous);
+      previous = one.needed;
+    }
+    return out.list(suspended, Suspended::write)
         .list(undefined, (u, o) -> o.natural(u.program).natural(u.count))
         .toBytes();
+  }
+
+  private static List<Holding> readHolding(In in) {
+    long[] needed = {0};
+    return in.list(_ -> new Holding(in.natural(), in.index(), needed[0] += in.signed()));
   }
 
   public static DepotClaim decode(byte[] bytes) {
@@ -41,7 +50,7 @@ public record DepotClaim(
         Coverage.read(in),
         in.flag(),
         in.list(In::natural),
-        in.list(_ -> new Holding(in.natural(), in.index(), in.signed())),
+        readHolding(in),
         in.list(Suspended::read),
         in.list(_ -> new Undefined(in.natural(), in.natural())));
   }
