@@ -8,7 +8,9 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Every voter's disk goes back to before a program that only one depot has heard of. */
@@ -67,6 +69,13 @@ class ReusedIdTest {
     fleet.scan("still here", "d001", 1, "arrive");
     fleet.scan("gone", "d001", 2, "depart");
     assertThat(fleet.answers("t0", departed)).doesNotContain(List.of("still here"));
+
+    // A twin ignores the tuples of an extract that it does not know, so a false seal is the danger.
+    fleet.close(5, "d000", "d001");
+    if (!fleet.answers("t0", departed).contains(List.of("gone"))) {
+      assertThat(fleet.events("t0", departed, Optional.empty()))
+          .noneMatch(event -> event instanceof Tally.Progress progress && progress.through() >= 2);
+    }
   }
 
   private Deployment add(String name, String status) {
