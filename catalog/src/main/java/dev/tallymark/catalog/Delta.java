@@ -31,6 +31,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char TOKEN = 't';
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
+  private static final String TALLIES = "l";
 
   static Delta whole(Fleet genesis, Fleet fleet) {
     return new Delta(WHOLE, fleet.version(), differences(genesis, fleet));
@@ -49,10 +50,11 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   Fleet over(Fleet base) {
     byte[] shards = items.get(SHARDS);
     byte[] retention = items.get(RETENTION);
+    byte[] tallies = items.get(TALLIES);
     return new Fleet(
         to,
         patch(base.sites(), SITE, Forms::readSite),
-        base.tallies(),
+        tallies == null ? base.tallies() : Forms.readNames(new In(tallies)),
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
         patch(base.programs(), PROGRAM, Deployment::read),
         patch(base.tokens(), TOKEN, Bearer::read),
@@ -117,6 +119,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     compare(before.tokens(), after.tokens(), TOKEN, Bearer::write, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
+    }
+    if (!before.tallies().equals(after.tallies())) {
+      items.put(TALLIES, Forms.bytes(after.tallies(), Forms::writeNames));
     }
     if (!before.retention().equals(after.retention())) {
       items.put(RETENTION, Forms.bytes(after.retention(), Retention::write));

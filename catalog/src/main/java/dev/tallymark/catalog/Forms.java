@@ -69,6 +69,9 @@ final class Forms {
               .text(c.depot())
               .list(c.nodes(), (node, o) -> o.text(node))
               .text(c.tokenHash());
+      case Change.AddTally c -> out.octet(40).text(c.node());
+      case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
+      case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
       case Change.Retain c ->
           out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
       case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
@@ -92,6 +95,9 @@ final class Forms {
       case 5 -> new Change.Admit(in.text(), in.signed());
       case 6 -> new Change.ReplaceTwin((int) in.signed(), in.text(), in.text());
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
+      case 40 -> new Change.AddTally(in.text());
+      case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
+      case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));
       case 20 -> new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()));
       case 21 -> new Change.Expire(in.signed(), in.natural());
       case 30 -> readIssue(in);
@@ -114,11 +120,11 @@ final class Forms {
     return Catalog.Outcome.values()[ordinal];
   }
 
-  private static void writeNames(List<String> names, Out out) {
+  static void writeNames(List<String> names, Out out) {
     out.list(names, (name, o) -> o.text(name));
   }
 
-  private static List<String> readNames(In in) {
+  static List<String> readNames(In in) {
     return List.copyOf(in.list(In::text));
   }
 

@@ -44,7 +44,7 @@ final class Herald {
   private final Host host;
   private final Copy copy;
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
-  private int sitesKnown = -1;
+  private int membersKnown = -1;
   private long lastRound;
   private long nextRound = NEVER;
 
@@ -80,8 +80,8 @@ final class Herald {
 
   private void changed() {
     Fleet fleet = copy.fleet();
-    if (fleet.sites().size() != sitesKnown) {
-      sitesKnown = fleet.sites().size();
+    if (fleet.sites().size() + fleet.tallies().size() != membersKnown) {
+      membersKnown = fleet.sites().size() + fleet.tallies().size();
       fleet.tallies().forEach(this::include);
       fleet.sites().values().forEach(site -> site.nodes().forEach(this::include));
     }
@@ -92,11 +92,14 @@ final class Herald {
     if (!node.equals(host.name()) && !audience.containsKey(node)) {
       List<String> heralds =
           copy.genesis().tallies().stream().filter(name -> !name.equals(node)).toList();
+      int place = heralds.indexOf(host.name());
+      // A tally node that has joined comes after all the founders.
       audience.put(
           node,
           new Hearer(
-              Math.floorMod(
-                  heralds.indexOf(host.name()) - (long) node.hashCode(), heralds.size())));
+              place < 0
+                  ? heralds.size()
+                  : Math.floorMod(place - (long) node.hashCode(), heralds.size())));
     }
   }
 

@@ -86,7 +86,7 @@ final class Ledger {
             before.programs().values().stream()
                 .filter(program -> program.origin() == id)
                 .forEach(program -> undone(Proposal.programSubject(program.name())));
-        case Change.ReplaceTwin _, Change.Retain _ ->
+        case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
         default -> {}

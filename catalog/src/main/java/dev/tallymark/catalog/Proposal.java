@@ -17,10 +17,13 @@ record Proposal(long id, long basis, Change change) {
       case Change.AddProgram add -> Optional.of(programSubject(add.name()));
       case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
       case Change.IssueToken issue -> Optional.of(tokenSubject(issue.hash()));
+      case Change.PlaceShard place -> Optional.of("shard " + place.shard());
+      case Change.SettleShard settle -> Optional.of("shard " + settle.shard());
       case Change.Retain _ -> Optional.of("retention");
       case Change.RemoveProgram _,
           Change.RevokeToken _,
           Change.Expire _,
+          Change.AddTally _,
           Change.ResumeProgram _,
           Change.CreateLog _,
           Change.ChangePair _,

@@ -6,9 +6,11 @@ import dev.tallymark.cli.bench.ContrastCommand;
 import dev.tallymark.cli.crowd.CrowdCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
+import dev.tallymark.cli.fleet.AddTallyCommand;
 import dev.tallymark.cli.fleet.CertifyCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
+import dev.tallymark.cli.fleet.MoveShardCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
 import dev.tallymark.cli.fleet.ProxyCommand;
 import dev.tallymark.cli.fleet.UpCommand;
@@ -31,6 +33,8 @@ import picocli.CommandLine.Command;
       ConfigureCommand.class,
       CertifyCommand.class,
       AddDepotCommand.class,
+      AddTallyCommand.class,
+      MoveShardCommand.class,
       NodeCommand.class,
       SimulateCommand.class,
       ProxyCommand.class,

@@ -54,6 +54,7 @@ public final class Connection implements AutoCloseable {
     JsonNode data = JsonMapper.shared().readTree(fields.getOrDefault("data", ""));
     return switch (fields.getOrDefault("event", "")) {
       case "progress" -> Optional.of(new Event.Progress(data.required("through").longValue()));
+      case "expired" -> Optional.of(new Event.Expired(data.required("through").longValue()));
       case "answer" ->
           Optional.of(
               new Event.Answer(

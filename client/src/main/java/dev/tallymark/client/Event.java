@@ -27,6 +27,12 @@ public sealed interface Event {
    */
   record Progress(long through) implements Event {}
 
+  /**
+   * Answers that follow from facts up to this time are no longer kept, and the subscriber may have
+   * missed some.
+   */
+  record Expired(long through) implements Event {}
+
   /** A stream had to be closed through a time: at these depots, or at all if there is no list. */
   record Need(String stream, long through, Optional<List<String>> depots) {}
 }

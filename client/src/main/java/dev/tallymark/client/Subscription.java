@@ -115,6 +115,11 @@ public final class Subscription implements AutoCloseable {
           listener.accept(answer);
         }
       }
+      case Event.Expired(long time) -> {
+        if (time > through) {
+          listener.accept(event);
+        }
+      }
       case Event.Progress(long time) -> {
         if (time > through) {
           listener.accept(event);

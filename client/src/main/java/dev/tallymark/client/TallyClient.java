@@ -50,6 +50,29 @@ public final class TallyClient {
     }
   }
 
+  /** Whether the program's answers have stopped until it is resumed. */
+  public boolean isSuspended(String program) throws IOException, InterruptedException {
+    return nodes.call("GET", path(program), "").has("suspended");
+  }
+
+  /** Evaluates a program afresh, with so many times the usual quotas. For the admin. */
+  public void resume(String program, int quotas) throws IOException, InterruptedException {
+    nodes.call("POST", path(program) + "/resume?quotas=" + quotas, "");
+  }
+
+  /** Has two tally nodes run a shard, and returns once the move has begun. For the admin. */
+  public void place(int shard, String twin, String otherTwin)
+      throws IOException, InterruptedException {
+    nodes.call(
+        "PUT", "/v1/shards/" + shard, "{\"twins\": [\"%s\", \"%s\"]}".formatted(twin, otherTwin));
+  }
+
+  /** The nodes that still run a shard only because it is being moved. */
+  public List<String> leaving(int shard) throws IOException, InterruptedException {
+    JsonNode placement = nodes.call("GET", "/v1/tallies", "").required("shards").required(shard);
+    return placement.required("leaving").valueStream().map(JsonNode::stringValue).toList();
+  }
+
   public List<String> programs() throws IOException, InterruptedException {
     return list("/v1/programs", "programs")
         .map(json -> json.required("name").stringValue())

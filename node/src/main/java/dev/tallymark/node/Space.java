@@ -25,7 +25,9 @@ public enum Space {
   /** What a twin has sent. */
   OUTBOX,
   ANSWERS,
-  EVIDENCE;
+  EVIDENCE,
+  /** What a twin's checkpoint holds, and whether a copy of one is under way. */
+  COPY;
 
   /** Starts a key in this space. */
   public Out key() {

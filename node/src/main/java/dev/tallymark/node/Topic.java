@@ -13,5 +13,9 @@ public enum Topic {
   /** Openings and acknowledgements, from a flow's receiver. */
   FLOW_REPLY,
   /** Between tally nodes: who holds a program back, and requests for evidence. */
-  WAITING
+  WAITING,
+  /** Between tally nodes: copies of a twin, and of the answers. */
+  COPY,
+  /** From the receiver of an outbox: what it has on disk. */
+  SAVED
 }

@@ -33,6 +33,7 @@ final class NodeServer {
   private static final double UNSENT_SHARE_OF_HEAP = 0.25;
 
   private final Endpoint self;
+  private final FleetConfig config;
   private final Genesis genesis;
   private final Path data;
   private final Access access;
@@ -42,7 +43,7 @@ final class NodeServer {
   private final Transport transport;
 
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
-    FleetConfig config = dir.config();
+    config = dir.config();
     genesis = Inputs.genesis(dir, config);
     this.data = data;
     self = config.process(name);
@@ -67,12 +68,21 @@ final class NodeServer {
       if (!genesis.fleet().sites().containsKey(depot)) {
         // A depot that has joined talks only with its own site and the tally nodes, so it calls
         // them, and nobody has to learn its address.
-        loop.execute(() -> genesis.fleet().tallies().forEach(transport::stayReachableBy));
+        loop.execute(() -> config.tallies().forEach(transport::stayReachableBy));
       }
     } else {
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());
       listen(supervisor, Api.tally(loop, self.name(), genesis, supervisor, examiner, access));
+      if (!genesis.fleet().tallies().contains(self.name())) {
+        // The same for a tally node that has joined, which talks with everyone.
+        loop.execute(
+            () ->
+                config.nodes().stream()
+                    .map(Endpoint::name)
+                    .filter(name -> !name.equals(self.name()))
+                    .forEach(transport::stayReachableBy));
+      }
     }
   }
 

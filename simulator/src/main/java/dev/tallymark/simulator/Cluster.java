@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The production code on the machines of a world, with the records that it is judged by. */
@@ -29,21 +30,32 @@ final class Cluster {
   private final Map<String, String> depotOfNode = new HashMap<>();
   private final List<Machine<? extends Node>> machines = new ArrayList<>();
   private final NavigableMap<Long, Fleet> fleets = new TreeMap<>();
+  private final List<BiConsumer<Fleet, Fleet>> watchers = new ArrayList<>();
+  private boolean tallyDiskLost;
 
   Cluster(World world, Genesis genesis) {
     this.world = world;
     this.genesis = genesis;
     fleets.put(0L, genesis.fleet());
-    for (String name : genesis.fleet().tallies()) {
-      tallies.add(
-          add(
-              name,
-              host -> {
-                Catalog catalog = recorded(Catalogs.member(host, genesis));
-                return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
-              }));
-    }
+    genesis.fleet().tallies().forEach(this::addTally);
     genesis.fleet().sites().forEach((depot, site) -> addSite(depot, site.nodes()));
+  }
+
+  /** It is not started. */
+  Machine<Node.AtTally> addTally(String name) {
+    tallies.add(
+        add(
+            name,
+            host -> {
+              Catalog catalog = recorded(Catalogs.member(host, genesis));
+              return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
+            }));
+    return tallies.getLast();
+  }
+
+  /** Calls back with each version of the catalog as it first appears, and the one before. */
+  void watch(BiConsumer<Fleet, Fleet> watcher) {
+    watchers.add(watcher);
   }
 
   /** Its machines are not started. */
@@ -97,6 +109,19 @@ final class Cluster {
     return fleets;
   }
 
+  void tallyDiskLost() {
+    tallyDiskLost = true;
+  }
+
+  boolean hasLostTallyDisk() {
+    return tallyDiskLost;
+  }
+
+  /** Whether some twin has had to start without the state that its shard had. */
+  boolean mayHaveLostState() {
+    return tallyDiskLost || fleets.values().stream().map(Fleet::shards).distinct().count() > 1;
+  }
+
   Fleet newestFleet() {
     return fleets.lastEntry().getValue();
   }
@@ -119,6 +144,9 @@ final class Cluster {
 
   private void record(Fleet fleet) {
     Fleet known = fleets.putIfAbsent(fleet.version(), fleet);
+    if (known == null && fleets.get(fleet.version() - 1) instanceof Fleet before) {
+      watchers.forEach(watcher -> watcher.accept(before, fleet));
+    }
     // Comparing a thousand sites at each of two thousand nodes would be most of a run.
     boolean same =
         known == null

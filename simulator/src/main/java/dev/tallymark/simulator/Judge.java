@@ -21,7 +21,9 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.twin.Lacks;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
   record Row(String relation, List<Object> values) {}
 
-  private record Overtaken(Row row, long progress) {}
+  private record Overtaken(Row row, long progress, long expiredThrough) {}
 
   private final Cluster cluster;
 
@@ -61,6 +63,9 @@ final class Judge {
   private long maySuspendFrom = Long.MAX_VALUE;
   private long suspensions;
 
+  private long expiries;
+  private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
+
   Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
 
@@ -79,6 +84,15 @@ final class Judge {
   }
 
   void suspended(String reason) {
+    if (Lacks.isLoss(reason)) {
+      Violation.check(
+          cluster.mayHaveLostState() || reason.contains("too busy"),
+          "no state is lost without a disk",
+          reason,
+          program);
+
+      return;
+    }
     boolean maySuspend = cluster.world().now() >= maySuspendFrom && idleSince.isEmpty();
     Violation.check(maySuspend, "no ordinary program is suspended", reason, program);
     suspensions++;
@@ -86,6 +100,26 @@ final class Judge {
 
   long suspensions() {
     return suspensions;
+  }
+
+  void expired(long through) {
+    Violation.check(
+        seals.mayHaveExpired(through), "no answer expires before its time", through, program);
+    expiries++;
+  }
+
+  long expiries() {
+    return expiries;
+  }
+
+  /**
+   * Whether it follows from the facts up to that time. Only when every depot has closed for ever.
+   */
+  boolean mayHaveExpired(Row row, long through) {
+    return through != Time.NEVER
+        && earlyModels
+            .computeIfAbsent(through, _ -> modelOf(through, Math.min(horizon(), through)))
+            .contains(row);
   }
 
   Seals seals() {
@@ -123,10 +157,10 @@ final class Judge {
   }
 
   /** A subscriber that had been told of this progress got this answer for the first time. */
-  void cameAfter(long progress, Row row) {
+  void cameAfter(long progress, long expiredThrough, Row row) {
     // Whatever need it came with: another derivation of it may have needed less.
     if (progress != Time.NEVER) {
-      overtaken.add(new Overtaken(row, progress));
+      overtaken.add(new Overtaken(row, progress, expiredThrough));
     }
   }
 
@@ -150,7 +184,11 @@ final class Judge {
                 program));
     seals.checkNewcomers();
     for (Overtaken one : overtaken) {
-      Violation.check(!isFinalThrough(one.row, one.progress), "progress is honest", one, program);
+      Violation.check(
+          mayHaveExpired(one.row, one.expiredThrough) || !isFinalThrough(one.row, one.progress),
+          "progress is honest",
+          one,
+          program);
     }
   }
 

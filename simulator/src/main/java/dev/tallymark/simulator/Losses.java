@@ -59,10 +59,12 @@ final class Losses {
         awaitMending(depot.get(), machine);
       }
     } else if (!voters.contains(machine.name())) {
+      cluster.tallyDiskLost();
       harm.run();
     } else if (voters.size() > 1
         && !isSalvaging()
         && behind.stream().allMatch(machine.name()::equals)) {
+      cluster.tallyDiskLost();
       harm.run();
       behind.add(machine.name());
     }
@@ -82,6 +84,7 @@ final class Losses {
     if (copied) {
       salvaging = OptionalLong.of(version);
       totalLosses++;
+      cluster.tallyDiskLost();
       harm.run();
       behind.addAll(voters.size() > 1 ? voters : List.of());
     }

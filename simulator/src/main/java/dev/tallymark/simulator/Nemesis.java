@@ -8,6 +8,7 @@ import dev.tallymark.fakes.Fault;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -42,6 +43,7 @@ final class Nemesis {
   private final Consumer<String> log;
   private final int gapMillis;
   private final Map<String, List<FakeDisk.Copy>> backups = new HashMap<>();
+  private boolean ambushingCopy;
   private boolean healed;
 
   Nemesis(Cluster cluster, Dice dice, Shape shape, Losses losses, Consumer<String> log) {
@@ -59,6 +61,7 @@ final class Nemesis {
     if (!strikes.isEmpty()) {
       strikeLater();
     }
+    network.tap(this::breakCopy);
   }
 
   /** Chance alone too seldom keeps the news of a depot from a twin. */
@@ -118,6 +121,12 @@ final class Nemesis {
         later(
             () -> losses.atOne(machine, () -> outage(machine, () -> machine.restore(old), span())));
       }
+      case EMPTY_SHARD_DISKS -> {
+        List<String> twins = dice.among(cluster.newestFleet().shards());
+        cluster.tallies().stream()
+            .filter(each -> twins.contains(each.name()))
+            .forEach(each -> losses.atOne(each, () -> outage(each, each::wipe, span())));
+      }
       case EMPTY_TALLY_DISKS ->
           losses.atAllTallies(
               () -> {
@@ -160,6 +169,8 @@ final class Nemesis {
                         && (message.topic() == Topic.RAFT || message.topic() == Topic.CATALOG)));
       }
       case MOVE_TWIN -> dice.among(cluster.tallies()).call(node -> moveTwin(node.catalog()));
+      case MOVE_SHARD -> dice.among(cluster.tallies()).call(node -> moveShard(node.catalog()));
+      case BROKEN_COPY -> ambushingCopy = true;
       case CATALOG_DOWN -> {
         boolean newsToo = dice.percent(50);
         later(
@@ -178,6 +189,28 @@ final class Nemesis {
         new Change.ReplaceTwin(
             shard, dice.among(fleet.shards().get(shard)), dice.among(fleet.tallies())),
         _ -> {});
+  }
+
+  private void moveShard(Catalog catalog) {
+    Fleet fleet = catalog.current();
+    List<String> twins = List.of(dice.among(fleet.tallies()), dice.among(fleet.tallies()));
+    catalog.propose(
+        new Change.PlaceShard(dice.between(0, fleet.shards().size() - 1), twins), _ -> {});
+  }
+
+  private void breakCopy(Envelope message) {
+    if (ambushingCopy && Moves.isPiece(message) && dice.percent(60)) {
+      ambushingCopy = false;
+      String end = dice.percent(50) ? message.from() : message.to();
+      Strike strike =
+          dice.among(List.of(Strike.CRASH, Strike.POWER_CUT, Strike.PAUSE, Strike.ISOLATION));
+      world.after(
+          dice.between(0, 4),
+          () ->
+              cluster.tallies().stream()
+                  .filter(machine -> !healed && machine.name().equals(end))
+                  .forEach(machine -> strike(strike, machine)));
+    }
   }
 
   private void outage(Machine<? extends Node> machine, Runnable fault, int millis) {

@@ -64,6 +64,14 @@ final class Seals {
             });
   }
 
+  /** Whether the operator has asked, and some depot has closed so long after that time. */
+  boolean mayHaveExpired(long time) {
+    long horizon =
+        cluster.depots().values().stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
+    return cluster.genesis().fleet().retention().answersMillis().stream()
+        .anyMatch(kept -> horizon != Time.NEVER && time <= horizon - kept);
+  }
+
   /** Whether every close that the need asks for had been committed by a step of the world. */
   boolean wasMet(Need need, long step) {
     return need.parts().stream()
@@ -92,10 +100,14 @@ final class Seals {
   boolean areAllAt(Tally tally) {
     boolean all = true;
     for (var seal : named.entrySet()) {
-      if (tally.evidence(seal.getKey()) instanceof Tally.Marks(var marks)) {
-        check(seal.getValue(), marks);
-      } else {
-        all = false;
+      switch (tally.evidence(seal.getKey())) {
+        case Tally.Marks(var marks) -> check(seal.getValue(), marks);
+        case Tally.Gone _ ->
+            Violation.check(
+                seal.getValue().parts().stream().allMatch(part -> mayHaveExpired(part.through())),
+                "a seal works as long as its answer is kept",
+                seal.getValue());
+        default -> all = false;
       }
     }
     return all;

@@ -50,6 +50,7 @@ public final class Simulation {
   private final Cluster cluster;
   private final Operator operator;
   private final Sharing sharing;
+  private final Moves moves;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -67,6 +68,7 @@ public final class Simulation {
     cluster = new Cluster(world, workload.genesis());
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);
+    moves = new Moves(cluster);
   }
 
   /**
@@ -107,6 +109,7 @@ public final class Simulation {
     IntStream.range(0, shape.newcomers())
         .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i), nemesis));
     addFamilies();
+    IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(
         "answers during faults", subscribers.stream().mapToLong(one -> one.rows().size()).sum());
@@ -120,6 +123,9 @@ public final class Simulation {
     loseTheLastSeals();
     closeAll(Time.FOR_EVER);
     judge();
+    if (dice.percent(30)) {
+      await("moves end, and what all have saved is dropped", 60_000, moves::leftOver);
+    }
   }
 
   private void open(DepotRecord depot) {
@@ -152,6 +158,20 @@ public final class Simulation {
       IntStream.range(0, own.between(3, 6))
           .forEach(i -> addProgram("f" + i, families::member, own.percent(25)));
     }
+  }
+
+  private void addTally(String name) {
+    operator.after(
+        dice.between(0, shape.millis() * 2 / 3),
+        new Change.AddTally(name),
+        fleet -> {
+          tell(name + " is added");
+          world.after(dice.upToOneOf(0, shape.millis() / 3), cluster.addTally(name)::start);
+          int shard = dice.between(0, shape.shards() - 1);
+          var move =
+              new Change.PlaceShard(shard, List.of(fleet.shards().get(shard).getFirst(), name));
+          dice.among(cluster.tallies()).call(node -> node.catalog().propose(move, _ -> {}));
+        });
   }
 
   private void addProgram(
@@ -188,16 +208,29 @@ public final class Simulation {
     String name = judge.program().name();
     long delay = dice.upToOneOf(100, shape.millis() / 2);
     judge.expectSuspensionIn(delay);
-    operator.after(
+    setQuotas(
         delay,
-        new Change.ResumeProgram(judge.program().id(), 0),
+        judge.program(),
+        0,
         starved -> {
           tell("took the quotas of " + name);
-          long id = requireNonNull(starved.programs().get(name)).id();
-          operator.after(
-              dice.upToOneOf(100, shape.millis() / 2),
-              new Change.ResumeProgram(id, 1),
-              _ -> tell("resumed " + name));
+          setQuotas(
+              dice.upToOneOf(100, shape.millis() / 2), starved, 1, _ -> tell("resumed " + name));
+        });
+  }
+
+  /** A tally node may give the program another id meanwhile, and then the call is made again. */
+  private void setQuotas(long delay, Deployment program, int quotas, Consumer<Deployment> then) {
+    operator.after(
+        delay,
+        new Change.ResumeProgram(program.id(), quotas),
+        fleet -> {
+          Deployment now = requireNonNull(fleet.programs().get(program.name()));
+          if (now.quotas() == quotas) {
+            then.accept(now);
+          } else {
+            setQuotas(0, now, quotas, then);
+          }
         });
   }
 
@@ -271,6 +304,7 @@ public final class Simulation {
   private void closeAndAwaitProgress() {
     long through = shape.wallClock() ? world.wallMillis() : Workload.LAST + dice.between(1, 5);
     tell("closing through " + through);
+
     if (!shape.wallClock()) {
       closeAll(through);
     }
@@ -320,7 +354,10 @@ public final class Simulation {
                 .flatMap(
                     one ->
                         one.judge().model().stream()
-                            .filter(row -> !one.rows().contains(row))
+                            .filter(
+                                row ->
+                                    !one.rows().contains(row)
+                                        && !one.judge().mayHaveExpired(row, one.expiredThrough()))
                             .map(row -> row + " is missing for " + one)));
     // Time for an answer too many.
     world.run(2_000);
@@ -379,6 +416,10 @@ public final class Simulation {
     seen.put("programs added", (long) judges.size());
     seen.put("programs removed", judges.stream().filter(Judge::isRemoved).count());
     seen.put("suspensions told", judges.stream().mapToLong(Judge::suspensions).sum());
+
+    seen.put("expiries told", judges.stream().mapToLong(Judge::expiries).sum());
+    seen.put("tally nodes joined", (long) fleet.tallies().size() - shape.tallies());
+    seen.putAll(moves.counts());
     seen.put("depots joined", (long) fleet.sites().size() - shape.depots());
     seen.put("pairs changed", fleet.sites().values().stream().mapToLong(Site::epoch).sum());
     seen.put(

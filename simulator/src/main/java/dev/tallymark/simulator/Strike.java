@@ -13,6 +13,8 @@ public enum Strike {
   PAUSE,
   EMPTY_DISK,
   OLD_DISK,
+  /** Both twins of one shard. */
+  EMPTY_SHARD_DISKS,
   /** Every tally node's at once: both twins of each shard, and the catalog's voters. */
   EMPTY_TALLY_DISKS,
   CORRUPT_BLOCK,
@@ -31,5 +33,9 @@ public enum Strike {
    */
   STALE_CATALOG,
   /** The catalog gives a twin to another node, though nothing may be wrong with it. */
-  MOVE_TWIN
+  MOVE_TWIN,
+  /** The operator has two nodes run a shard, and those that ran it hand it over. */
+  MOVE_SHARD,
+  /** The next time that a twin or the answers are copied, one end fails in the middle. */
+  BROKEN_COPY
 }

@@ -27,6 +27,7 @@ final class Subscriber {
 
   private Optional<String> cursor = Optional.empty();
   private long progress = Time.NEVER;
+  private long expiredThrough = Time.NEVER;
   private @Nullable Connection connection;
   private boolean ended;
 
@@ -49,6 +50,11 @@ final class Subscriber {
 
   long progress() {
     return progress;
+  }
+
+  /** It has been told that answers stamped up to this time are gone. */
+  long expiredThrough() {
+    return expiredThrough;
   }
 
   boolean hasEnded() {
@@ -146,8 +152,12 @@ final class Subscriber {
           Judge.Row row = judge.answered(answer, tally);
           Violation.check(seen.add(row), "no answer comes twice on one connection", row);
           if (rows.add(row)) {
-            judge.cameAfter(progress, row);
+            judge.cameAfter(progress, expiredThrough, row);
           }
+        }
+        case Tally.Expired(long through, _) -> {
+          judge.expired(through);
+          expiredThrough = Math.max(expiredThrough, through);
         }
         case Tally.Status status -> status.suspended().ifPresent(judge::suspended);
         case Tally.Progress(long through, _) -> {

@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
@@ -63,7 +64,8 @@ final class Workload {
         tuples,
         shape.wallClock() ? OptionalLong.of(dice.between(0, 5_000)) : OptionalLong.empty(),
         SmallFleet.genesis(SCHEMA, shape.depots(), shape.spares(), shape.tallies(), shape.shards())
-            .fleet());
+            .fleet()
+            .with(0, Retention.FOR_EVER.keeping(OptionalLong.empty(), shape.answersKept())));
   }
 
   /** One that the compiler accepts. Under a wall clock it has no ticks, which would be too many. */

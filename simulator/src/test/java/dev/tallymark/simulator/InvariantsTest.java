@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
  */
 class InvariantsTest {
   /** Two stages with different keys, so each of two shards feeds the other. */
-  private static final String LOSSES =
+  static final String LOSSES =
       """
       .decl missing(parcel: symbol, depot: symbol, hour: time)
       missing(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 1h),

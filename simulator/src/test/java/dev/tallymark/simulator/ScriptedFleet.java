@@ -144,6 +144,11 @@ final class ScriptedFleet {
     return requireNonNull(tallies.get(name));
   }
 
+  void wipeAndStart(String name) {
+    tally(name).wipe();
+    tally(name).start();
+  }
+
   Machine<DepotNode> member(String name) {
     return requireNonNull(members.get(name));
   }

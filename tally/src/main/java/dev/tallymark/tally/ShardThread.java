@@ -3,6 +3,7 @@ package dev.tallymark.tally;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -17,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The place on this node for one shard's twin, which has a thread to itself. So while it saves or
- * is busy, the node goes on handing its subscribers what the other twin finds.
+ * One shard's berth, which has a thread to itself. So while its twin saves or is busy, the node
+ * goes on handing its subscribers what the other twin finds.
  */
 final class ShardThread {
   private static final Logger LOG = LoggerFactory.getLogger(ShardThread.class);
@@ -30,24 +31,33 @@ final class ShardThread {
 
   private final Host host;
   private final int shard;
-  private final Genesis genesis;
-  private final Function<Deployment, Planned> plans;
-  private final Kennel kennel;
   private final Alarm following;
+  private final Function<Fleet, Berth> build;
 
   // Touched on that thread only.
-  private @Nullable Twin twin;
+  private @Nullable Berth berth;
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
 
+  /** {@code propose} is called on the node's thread. */
   ShardThread(
-      Host node, int shard, Genesis genesis, Function<Deployment, Planned> plans, Kennel kennel) {
+      Host node,
+      int shard,
+      Genesis genesis,
+      Function<Deployment, Planned> plans,
+      Kennel kennel,
+      Consumer<Change> propose) {
     host = node.threads().start("shard-" + shard);
     this.shard = shard;
-    this.genesis = genesis;
-    this.plans = plans;
-    this.kennel = kennel;
     following = new Alarm(host.clock(), this::followNewest);
+    build =
+        first ->
+            new Berth(
+                host,
+                shard,
+                first,
+                (fleet, store) -> new Twin(host, shard, genesis, fleet, plans, kennel, store),
+                change -> node.clock().after(0, () -> propose.accept(change)));
   }
 
   /** Starts the twin, or stops it, as the catalog places the shard. */
@@ -57,7 +67,7 @@ final class ShardThread {
             0,
             () -> {
               newest = fleet;
-              if (twin == null || host.clock().steadyMillis() >= followDue) {
+              if (twin().isEmpty() || host.clock().steadyMillis() >= followDue) {
                 followNewest();
               } else {
                 following.by(followDue);
@@ -65,35 +75,37 @@ final class ShardThread {
             });
   }
 
-  private void followNewest() {
-    if (newest == null) {
-      return;
-    }
-
-    if (!newest.shards().get(shard).contains(host.name())) {
-      Optional.ofNullable(twin).ifPresent(Twin::stop);
-      twin = null;
-      Twin.erase(host.disk(), shard);
-    } else if (twin == null) {
-      twin = new Twin(host, shard, genesis, newest, plans, kennel);
-    } else {
-      twin.follow(newest);
-    }
-    newest = null;
-    followDue = host.clock().steadyMillis() + FOLLOW_MILLIS;
-  }
-
   /** Hands the twin a message, if there is a twin. The flows' windows bound what can queue up. */
   void hand(Consumer<Twin> message) {
+    handBerth(place -> place.twin().ifPresent(message));
+  }
+
+  void handBerth(Consumer<Berth> message) {
     host.clock()
         .after(
             0,
             () -> {
               try {
-                Optional.ofNullable(twin).ifPresent(message);
+                Optional.ofNullable(berth).ifPresent(message);
               } catch (In.Malformed e) {
                 LOG.warn("shard {} dropped a malformed message", shard, e);
               }
             });
+  }
+
+  private Optional<Twin> twin() {
+    return Optional.ofNullable(berth).flatMap(Berth::twin);
+  }
+
+  private void followNewest() {
+    if (newest == null) {
+      return;
+    }
+    if (berth == null) {
+      berth = build.apply(newest);
+    }
+    berth.follow(newest);
+    newest = null;
+    followDue = host.clock().steadyMillis() + FOLLOW_MILLIS;
   }
 }

@@ -26,6 +26,11 @@ public interface Tally {
   /** The program has been suspended for this reason, or, with none, resumed. */
   record Status(Optional<String> suspended, String cursor) implements Event {}
 
+  /**
+   * Answers stamped up to this time are no longer kept, and the subscriber may lack some of them.
+   */
+  record Expired(long through, String cursor) implements Event {}
+
   /** A twin that has stopped evaluating a program. While its twin goes on, so do the answers. */
   record Stop(int shard, String node, String reason) {}
 
@@ -57,7 +62,7 @@ public interface Tally {
   /** No node made this id. */
   record NoSuchSeal() implements Evidence {}
 
-  /** Its program has been removed. */
+  /** Its program has been removed, or its answer has expired. */
   record Gone() implements Evidence {}
 
   /** This node has not received it yet. Ask again. */

@@ -15,6 +15,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.twin.Twin;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +34,7 @@ public final class TallyNode implements Tally {
   private final List<ShardThread> shards;
   private final Answers answers;
   private final Inquiries inquiries;
+  private final AnswerMender mender;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
@@ -48,15 +51,26 @@ public final class TallyNode implements Tally {
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =
         IntStream.range(0, genesis.fleet().shards().size())
-            .mapToObj(shard -> new ShardThread(host, shard, genesis, this::planOf, kennel))
+            .mapToObj(
+                shard ->
+                    new ShardThread(
+                        host,
+                        shard,
+                        genesis,
+                        this::planOf,
+                        kennel,
+                        change -> catalog.propose(change, _ -> {})))
             .toList();
     inquiries = new Inquiries(host, catalog, this::askTwin);
+    mender = new AnswerMender(host, catalog, answers);
     new Understudy(host, catalog, answers);
     shards.forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     catalog.refresh(_ -> versionAtStart = OptionalLong.of(catalog.current().version()));
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);
+    host.network().listen(Topic.SAVED, this::receiveSaved);
+    host.network().listen(Topic.COPY, this::receiveNote);
   }
 
   @Override
@@ -97,7 +111,11 @@ public final class TallyNode implements Tally {
     }
     OptionalInt behind = answers.shardBehind(versionAtStart.getAsLong());
     return behind.isPresent()
-        ? new Health.NotServing("catching up with shard " + behind.getAsInt())
+        ? new Health.NotServing(
+            mender
+                .lender()
+                .map(node -> "copying answers from " + node)
+                .orElse("catching up with shard " + behind.getAsInt()))
         : new Health.Serving();
   }
 
@@ -133,6 +151,22 @@ public final class TallyNode implements Tally {
       answers.receive(route.from(), from, Forward.read(in));
     } else {
       shards.get(route.to()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
+    }
+  }
+
+  private void receiveSaved(String from, byte[] body) {
+    var in = new In(body);
+    Route route = Route.read(in);
+    shards.get(route.from()).hand(twin -> twin.saved(route.to(), from, Trail.read(in)));
+  }
+
+  private void receiveNote(String from, byte[] body) {
+    var in = new In(body);
+    int part = (int) in.signed();
+    if (part == Route.ANSWERS) {
+      mender.receive(from, Note.read(in));
+    } else {
+      shards.get(part).handBerth(berth -> berth.receive(from, Note.read(in)));
     }
   }
 

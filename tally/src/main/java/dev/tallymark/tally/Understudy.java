@@ -47,7 +47,8 @@ final class Understudy {
         LOST_MILLIS
             + BUSY_MILLIS * shards.stream().filter(twins -> twins.contains(host.name())).count();
     for (int shard = 0; shard < shards.size() && now - watchingSince > patience; shard++) {
-      for (String twin : shards.get(shard)) {
+      // A third is on its way out already.
+      for (String twin : shards.get(shard).stream().limit(2).toList()) {
         if (!offered
             && !shards.get(shard).contains(host.name())
             && answers.silentMillis(shard, twin) > patience) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.bench.play.Clients;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.bench.run.Workload;
+import dev.tallymark.client.Refused;
 import dev.tallymark.client.TallyClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,19 +22,23 @@ import java.util.function.LongSupplier;
 final class Analysts implements AutoCloseable {
   private static final long HOUR = Duration.ofHours(1).toMillis();
   private static final int MOST_VISITORS = 3;
+  private static final int LOOKS_FOR_A_SUSPENSION = 12;
   private static final int VISITS_IN_A_LONG_RUN = 60;
 
   private final SortedMap<String, Follower> followers = new ConcurrentSkipListMap<>();
   private final Cluster cluster;
   private final TallyClient client;
+  private final TallyClient admin;
   private final Path home;
   private final Logbook logbook;
   private final SealReader seals;
   private final Random random;
+  private int suspensions;
 
   Analysts(Clients clients, Path home, Logbook logbook, SealReader seals, Random random) {
     cluster = clients.cluster();
     client = clients.analyst();
+    admin = clients.admin();
     this.home = home;
     this.logbook = logbook;
     this.seals = seals;
@@ -66,6 +71,35 @@ final class Analysts implements AutoCloseable {
           (long) ((eventTime.getAsLong() + 3 * HOUR) * (1 - Math.pow(random.nextDouble(), 3)));
       present.add(workload + "-" + visit);
       add(present.getLast(), workload, since);
+      String victim = present.get(random.nextInt(present.size()));
+      if (random.nextInt(3) == 0 && !suspendAndResume(victim)) {
+        present.remove(victim);
+        remove(victim);
+      }
+    }
+    System.out.printf("Programs suspended and resumed: %d%n", suspensions);
+  }
+
+  /**
+   * With no quotas it is suspended at its first work. False if its facts have expired, so that it
+   * cannot go on.
+   */
+  private boolean suspendAndResume(String name) throws IOException, InterruptedException {
+    try {
+      admin.resume(name, 0);
+      boolean suspended = false;
+      for (int look = 0; look < LOOKS_FOR_A_SUSPENSION && !suspended; look++) {
+        Thread.sleep(250);
+        suspended = client.isSuspended(name);
+      }
+      admin.resume(name, 1);
+      suspensions += suspended ? 1 : 0;
+      return true;
+    } catch (Refused e) {
+      if (e.status() != 422) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -83,11 +83,13 @@ public final class Chaos {
   private void endure(Path scratch) throws IOException, InterruptedException {
     Random sampling = fork();
     Random dealing = fork();
+    Random moving = fork();
     try (var player = new Player(traffic, stubborn, logbook);
         var crew = new Crew(logbook);
         var sampler = new Crew(logbook)) {
       sampler.start("sampling seals", () -> seals.readSample(sampling));
       crew.start("a visitor", () -> analysts.visit(scenario.length(), () -> over, () -> eventTime));
+      crew.start("a move", () -> new Mover(stubborn, moving).run(() -> calm));
       if (scenario.faults()) {
         striking = true;
         crew.start(

@@ -93,6 +93,7 @@ final class Follower implements AutoCloseable {
         cursor = connection.cursor();
         switch (event) {
           case Event.Answer answer -> answer.seal().ifPresent(seals);
+          case Event.Expired _ -> {}
           case Event.Progress progress -> {
             through = Math.max(through, progress.through());
             progressed = true;

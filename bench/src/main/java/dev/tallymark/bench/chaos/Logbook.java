@@ -70,6 +70,8 @@ final class Logbook implements Witness, AutoCloseable {
 
   void heard(Line line, Event event) {
     switch (event) {
+      case Event.Expired expired ->
+          complain("answers of " + line.program + " were dropped: " + expired);
       case Event.Progress(long through) ->
           write(
               "progress",

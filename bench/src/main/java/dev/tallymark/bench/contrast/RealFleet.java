@@ -170,7 +170,7 @@ final class RealFleet implements Script.Audience {
     private void note(Tally.Event event) {
       switch (event) {
         case Tally.Answer answer -> arrivals.add(answer.values(), answer.need(), world.now());
-        case Tally.Status _ -> {}
+        case Tally.Status _, Tally.Expired _ -> {}
         case Tally.Progress(long through, _) -> progress.merge(program, through, Math::max);
       }
     }

@@ -31,6 +31,10 @@ public record Clients(Cluster cluster, Patience patience, Trust trust) {
     return new TallyClient(urls(nodes), cluster.analystToken(), patience, trust);
   }
 
+  public TallyClient admin() {
+    return new TallyClient(urls(cluster.tallies()), cluster.token(), patience, trust);
+  }
+
   public FaultProxy proxy() {
     return new FaultProxy(URI.create(cluster.proxy().orElseThrow()));
   }

@@ -161,7 +161,12 @@ final class FleetOptions {
     var sites = config.sites();
     OptionalLong closing = config.closeAllowanceMillis();
     agree(dir, "--depots", depots == null || depots == config.foundingDepots().size());
-    agree(dir, "--tallies", tallies == null || tallies == config.tallies().size());
+    agree(
+        dir,
+        "--tallies",
+        tallies == null
+            || tallies == config.foundingTallies().size()
+            || tallies == config.tallies().size());
     agree(dir, "--shards", shards == null || shards == config.shards().size());
     agree(dir, "--spares", spares == null || spares == sites.firstEntry().getValue().size() - 2);
     agree(dir, "--tls", tls == null || tls == new Keys(dir).useTls());

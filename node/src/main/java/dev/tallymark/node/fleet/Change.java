@@ -65,6 +65,24 @@ public sealed interface Change {
   /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
   record ReplaceTwin(int shard, String lost, String replacement) implements Change {}
 
+  /**
+   * A new tally node, which keeps answers at once and runs the shards that it is given. It does not
+   * vote.
+   */
+  record AddTally(String node) implements Change {}
+
+  /**
+   * Two tally nodes are to run the shard. Others that do go on, listed after them, until it is
+   * settled.
+   */
+  record PlaceShard(int shard, List<String> twins) implements Change {}
+
+  /**
+   * The first two of these have good copies, so the rest may stop. Refused unless the shard is
+   * placed just so.
+   */
+  record SettleShard(int shard, List<String> twins) implements Change {}
+
   /** Empty means for ever. Refused for facts unless every shard has two twins. */
   record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
 

@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
  *
  * @param sites by depot, those that have left too
  * @param tallies the tally nodes' names
- * @param shards for each shard, the tally nodes that run its twins. The number of shards is fixed.
+ * @param shards for each shard, the tally nodes that run its twins. Any after the first two are
+ *     handing it over. The number of shards is fixed.
  * @param programs by name
  * @param tokens by the SHA-256 of the token, in lower-case hexadecimal
  */
@@ -30,6 +31,11 @@ public record Fleet(
 
   public Fleet with(long newVersion, Retention kept) {
     return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept);
+  }
+
+  /** The next version. */
+  Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
+    return new Fleet(version + 1, sites, nodes, twins, programs, tokens, retention);
   }
 
   /** Tests whether the program with an id is gone, rather than running or not yet heard of. */

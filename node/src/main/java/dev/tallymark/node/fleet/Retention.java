@@ -28,6 +28,11 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
     return expiredThrough == Time.NEVER || since > expiredThrough;
   }
 
+  /** Whether the depots have every fact, and are not about to drop any. */
+  public boolean isReplayable() {
+    return factsMillis.isEmpty() && expiredThrough == Time.NEVER;
+  }
+
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
   }

@@ -21,6 +21,10 @@ public record Site(
     OptionalLong log,
     OptionalLong joinedAt) {
 
+  Site with(OptionalLong newLog, OptionalLong newJoinedAt) {
+    return new Site(depot, epoch, owner, replica, spares, newLog, newJoinedAt);
+  }
+
   public List<String> nodes() {
     return Stream.concat(Stream.of(owner, replica), spares.stream()).toList();
   }

@@ -2,7 +2,6 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Catalog.Outcome;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +34,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
       case Change.RevokeToken(String hash) -> withTokens(fleet, TokenChanges.revoke(fleet, hash));
       case Change.Admit admit -> admit(fleet, admit);
-      case Change.ReplaceTwin replace -> replaceTwin(fleet, replace);
+      case Change.ReplaceTwin replace -> Placements.replace(fleet, replace);
+      case Change.AddTally(String node) -> Placements.add(fleet, node);
+      case Change.PlaceShard place -> Placements.place(fleet, place);
+      case Change.SettleShard settle -> Placements.settle(fleet, settle);
     };
   }
 
@@ -101,17 +103,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (site == null || site.log().isPresent()) {
       return unchanged(fleet, site != null && site.log().equals(log));
     }
-    return withSite(
-        fleet,
-        new Site(
-            site.depot(),
-            site.epoch(),
-            site.owner(),
-            site.replica(),
-            site.spares(),
-            log,
-            site.joinedAt()),
-        fleet.tokens());
+    return withSite(fleet, site.with(log, site.joinedAt()), fleet.tokens());
   }
 
   private static Transition changePair(Fleet fleet, Change.ChangePair change) {
@@ -186,41 +178,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (site == null || site.joinedAt().isPresent()) {
       return unchanged(fleet, site != null && site.joinedAt().equals(at));
     }
-    return withSite(
-        fleet,
-        new Site(
-            site.depot(),
-            site.epoch(),
-            site.owner(),
-            site.replica(),
-            site.spares(),
-            site.log(),
-            at),
-        fleet.tokens());
-  }
-
-  private static Transition replaceTwin(Fleet fleet, Change.ReplaceTwin replace) {
-    if (replace.shard() < 0
-        || replace.shard() >= fleet.shards().size()
-        || !fleet.tallies().contains(replace.replacement())) {
-      return unchanged(fleet, false);
-    }
-    var twins = new ArrayList<>(fleet.shards().get(replace.shard()));
-    if (!twins.contains(replace.lost()) || twins.contains(replace.replacement())) {
-      return unchanged(fleet, false);
-    }
-    twins.set(twins.indexOf(replace.lost()), replace.replacement());
-    var shards = new ArrayList<>(fleet.shards());
-    shards.set(replace.shard(), List.copyOf(twins));
-    return changed(
-        new Fleet(
-            fleet.version() + 1,
-            fleet.sites(),
-            fleet.tallies(),
-            List.copyOf(shards),
-            fleet.programs(),
-            fleet.tokens(),
-            fleet.retention()));
+    return withSite(fleet, site.with(site.log(), at), fleet.tokens());
   }
 
   private static Transition retain(Fleet fleet, Change.Retain retain) {
@@ -274,11 +232,11 @@ public record Transition(Fleet fleet, Outcome outcome) {
         : changed(fleet.withTokens(tokens.get()));
   }
 
-  private static Transition changed(Fleet next) {
+  static Transition changed(Fleet next) {
     return new Transition(next, Outcome.CHANGED);
   }
 
-  private static Transition unchanged(Fleet fleet, boolean alreadySo) {
+  static Transition unchanged(Fleet fleet, boolean alreadySo) {
     return new Transition(fleet, alreadySo ? Outcome.ALREADY_SO : Outcome.REFUSED);
   }
 

@@ -80,6 +80,7 @@ public record Blueprint(
         Tokens.fresh(),
         closeAllowanceMillis,
         tokens.hashes(),
+        tallyNodes.stream().map(Endpoint::name).toList(),
         IntStream.range(0, shards).mapToObj(shard -> twins(tallyNodes, 2 * shard)).toList(),
         proxy
             ? Optional.of(

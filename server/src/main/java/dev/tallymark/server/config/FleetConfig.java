@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  * @param secret what a connection between processes must prove that it knows
  * @param closeAllowanceMillis empty with a manual clock
  * @param tokenHashes of the founding tokens
+ * @param foundingTallies the others have joined through the catalog
+ * @param shards as they were at the founding
  * @param nodes a depot's are in the order owner, replica, spares
  * @param retention as it was at the founding; the catalog has what it is now
  */
@@ -28,6 +30,7 @@ public record FleetConfig(
     String secret,
     OptionalLong closeAllowanceMillis,
     Tokens tokenHashes,
+    List<String> foundingTallies,
     List<List<String>> shards,
     Optional<Endpoint> proxy,
     List<Endpoint> nodes,
@@ -60,15 +63,16 @@ public record FleetConfig(
     return sites;
   }
 
-  /** With the nodes of a depot that joins. That leaves {@link #founding} as it was. */
+  /** With nodes that join. That leaves {@link #founding} as it was. */
   public FleetConfig with(List<Endpoint> joining) {
     var all = Stream.concat(nodes.stream(), joining.stream()).toList();
     return new FleetConfig(
-        secret, closeAllowanceMillis, tokenHashes, shards, proxy, all, retention);
+        secret, closeAllowanceMillis, tokenHashes, foundingTallies, shards, proxy, all, retention);
   }
 
   public FleetConfig with(Retention kept) {
-    return new FleetConfig(secret, closeAllowanceMillis, tokenHashes, shards, proxy, nodes, kept);
+    return new FleetConfig(
+        secret, closeAllowanceMillis, tokenHashes, foundingTallies, shards, proxy, nodes, kept);
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */
@@ -87,7 +91,7 @@ public record FleetConfig(
     tokenHashes
         .depots()
         .forEach((depot, hash) -> grants.put(hash, Bearer.forEver(depot, new Grant.Depot(depot))));
-    return new Fleet(0, sites, tallies(), shards, new TreeMap<>(), grants, retention);
+    return new Fleet(0, sites, foundingTallies, shards, new TreeMap<>(), grants, retention);
   }
 
   private static Site foundingSite(String depot, List<String> names) {

@@ -69,7 +69,9 @@ final class AnswerCalls {
           throw new Problem(
               404, "No node made a seal with this id. Take it from an answer's `seal.id`.");
       case Tally.Gone _ ->
-          throw new Problem(410, "This seal's program has been removed, and its evidence with it.");
+          throw new Problem(
+              410,
+              "This seal's answer is no longer kept: it has expired, or its program has been removed.");
       case Tally.NotHereYet _ -> {
         if (tries == 0) {
           throw Problem.unavailable("this seal's evidence has not reached it yet");

@@ -94,6 +94,10 @@ public final class Api {
     routes.add("DELETE", "/v1/tokens/:id", gate.forAdmin(tokens::revoke));
     routes.add("GET", "/v1/depots", gate.forAnalysts(roster::list));
     routes.add("PUT", "/v1/depots/:name", gate.forAdmin(roster::add));
+    var placement = new PlacementCalls(supervisor, bodies);
+    routes.add("GET", "/v1/tallies", gate.forAnalysts(placement::list));
+    routes.add("PUT", "/v1/tallies/:name", gate.forAdmin(placement::addTally));
+    routes.add("PUT", "/v1/shards/:number", gate.forAdmin(placement::place));
 
     Consumer<Exchange> elsewhere = gate.forAnyDepot(misdirected("a tally node", "the depot"));
     routes.add("POST", FACTS, elsewhere);

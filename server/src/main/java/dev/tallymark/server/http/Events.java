@@ -22,6 +22,7 @@ final class Events {
       switch (event) {
         case Tally.Answer answer -> answer(text, schema, answer);
         case Tally.Progress progress -> json.writeNumberProperty("through", progress.through());
+        case Tally.Expired expired -> json.writeNumberProperty("through", expired.through());
         case Tally.Status status ->
             status.suspended().ifPresent(reason -> json.writeStringProperty("reason", reason));
       }
@@ -35,6 +36,7 @@ final class Events {
     return switch (event) {
       case Tally.Answer _ -> "answer";
       case Tally.Progress _ -> "progress";
+      case Tally.Expired _ -> "expired";
       case Tally.Status status -> status.suspended().isPresent() ? "suspended" : "resumed";
     };
   }

@@ -27,7 +27,7 @@ final class ProgramCalls {
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
 
-  private static final Pattern MULTIPLE = Pattern.compile("[1-9]\\d{0,3}");
+  private static final Pattern MULTIPLE = Pattern.compile("0|[1-9]\\d{0,3}");
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
   private final boolean wallClock;
@@ -279,7 +279,7 @@ final class ProgramCalls {
 
   private static int multiple(String text) {
     if (!MULTIPLE.matcher(text).matches()) {
-      throw new Problem(400, "`quotas` is a multiple of the fleet's quotas, from 1 to 9999.");
+      throw new Problem(400, "`quotas` is a multiple of the fleet's quotas, from 0 to 9999.");
     }
     return Integer.parseInt(text);
   }

@@ -13,17 +13,22 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One program's answers at one node: each once, in the order in which they came. */
 final class AnswerLog {
-  record Stored(Relation relation, Tuple tuple) {}
+  record Stored(long position, Relation relation, Tuple tuple) {}
+
+  /** The same, without a need for the plan. */
+  record Entry(long position, int output, Tuple tuple) {}
 
   private static final int BYTES_A_READ = 256 << 10;
   private static final int RECENT = 4096;
@@ -33,6 +38,10 @@ final class AnswerLog {
   private static final int LENGTH = 0;
   private static final int BY_POSITION = 1;
   private static final int BY_IDENTITY = 2;
+  private static final int EXPIRED = 3;
+
+  /** Lists the identities that outlive their answers, because those could be derived again. */
+  private static final int TOMBSTONES = 4;
 
   private final Disk disk;
   private final long origin;
@@ -47,6 +56,7 @@ final class AnswerLog {
   private long length;
   private long coveredSinceProgress;
   private long progress = Time.NEVER;
+  private long expiredThrough;
   private boolean removed;
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
@@ -59,6 +69,10 @@ final class AnswerLog {
     this.name = name;
     length =
         disk.get(keyOf(LENGTH).toBytes()) instanceof byte[] stored ? new In(stored).natural() : 0;
+    expiredThrough =
+        disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
+            ? new In(time).signed()
+            : Time.NEVER;
     progressByShard = new long[shards];
     Arrays.fill(progressByShard, Time.NEVER);
   }
@@ -94,23 +108,102 @@ final class AnswerLog {
     var batch = new Batch();
     long before = length;
     for (Item.Derived answer : answers) {
-      if (isSurelyHeld(answer.tuple())) {
+      if (hasExpired(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
         continue;
       }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
-      byte[] identity = keyOf(BY_IDENTITY).natural(output).raw(answer.tuple().values()).toBytes();
+      byte[] identity = identityOf(output, answer.tuple());
       if (recent.add(ByteBuffer.wrap(identity)) && disk.get(identity) == null) {
         Invariant.check(
             answer.tuple().stamp() > progress() || progress() == Time.NEVER,
             "no answer comes after the progress that covers it");
-        var value = new Out().natural(output);
-        answer.tuple().write(value);
-        batch.put(identity, new byte[0]).put(keyAt(length++), value.toBytes());
+        append(identity, output, answer.tuple(), batch);
       }
     }
     while (recent.size() > RECENT) {
       recent.removeFirst();
     }
+    commit(before, batch);
+  }
+
+  /** From another node's log. One that has expired is taken too, for its identity. */
+  void addCopies(List<Entry> copies) {
+    var batch = new Batch();
+    long before = length;
+    for (Entry copy : copies) {
+      byte[] identity = identityOf(copy.output, copy.tuple);
+      if (disk.get(identity) == null) {
+        append(identity, copy.output, copy.tuple, batch);
+      }
+    }
+    commit(before, batch);
+  }
+
+  void addTombstones(List<byte[]> rows) {
+    var batch = new Batch();
+    for (byte[] row : rows) {
+      batch.put(keyOf(BY_IDENTITY).raw(row).toBytes(), new byte[0]);
+      batch.put(keyOf(TOMBSTONES).raw(row).toBytes(), new byte[0]);
+    }
+    disk.write(batch);
+  }
+
+  long expiredThrough() {
+    return expiredThrough;
+  }
+
+  /** An answer that follows from no fact has no age. */
+  boolean hasExpired(long stamp) {
+    return stamp <= expiredThrough && stamp != Time.NEVER;
+  }
+
+  /**
+   * Only to a time that the program's progress has passed at some node. It takes effect at once.
+   */
+  void expireThrough(long time) {
+    if (time > expiredThrough) {
+      expiredThrough = time;
+      disk.write(new Batch().put(keyOf(EXPIRED).toBytes(), new Out().signed(time).toBytes()));
+      wake();
+    }
+  }
+
+  /** Frees the disk of expired answers, so many at each call. It says whether there are more. */
+  BooleanSupplier sweep(int step) {
+    long end = length;
+    long[] next = {0};
+    return () -> {
+      List<Entry> entries = removed ? List.of() : entries(next[0], end, step);
+      if (!entries.isEmpty()) {
+        next[0] = entries.getLast().position + 1;
+        erase(entries.stream().filter(entry -> hasExpired(entry.tuple.stamp())).toList());
+      }
+      return !entries.isEmpty();
+    };
+  }
+
+  private void erase(List<Entry> expired) {
+    var batch = new Batch();
+    var lastChance = new LastChance(planned().plan());
+    for (Entry entry : expired) {
+      long last = lastChance.of(entry.output, entry.tuple.values());
+      if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
+        Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
+        batch.delete(keyAt(entry.position)).put(tombstone.toBytes(), new byte[0]);
+      } else if (last <= expiredThrough) {
+        batch.delete(keyAt(entry.position)).delete(identityOf(entry.output, entry.tuple));
+      }
+    }
+    disk.write(batch);
+  }
+
+  private void append(byte[] identity, int output, Tuple tuple, Batch batch) {
+    var value = new Out().natural(output);
+    tuple.write(value);
+    batch.put(identity, new byte[0]).put(keyAt(length++), value.toBytes());
+  }
+
+  private void commit(long before, Batch batch) {
     if (length > before) {
       disk.write(batch.put(keyOf(LENGTH).toBytes(), new Out().natural(length).toBytes()));
       wake();
@@ -153,10 +246,32 @@ final class AnswerLog {
     wake();
   }
 
+  /** Expiry leaves holes among the positions. */
   List<Stored> read(long from, long to, int max) {
-    return disk.scan(keyAt(from), keyAt(to), max, BYTES_A_READ).stream()
-        .map(item -> new In(item.value()))
-        .map(in -> new Stored(planned().plan().outputs().get(in.index()), Tuple.read(in)))
+    return entries(from, to, max).stream()
+        .map(
+            entry ->
+                new Stored(
+                    entry.position, planned().plan().outputs().get(entry.output), entry.tuple))
+        .toList();
+  }
+
+  List<Entry> entries(long from, long to, int max) {
+    var entries = new ArrayList<Entry>();
+    for (Disk.Item item : disk.scan(keyAt(from), keyAt(to), max, BYTES_A_READ)) {
+      var in = new In(item.value());
+      long position = ByteBuffer.wrap(item.key()).getLong(item.key().length - Long.BYTES);
+      entries.add(new Entry(position, in.index(), Tuple.read(in)));
+    }
+    return entries;
+  }
+
+  /** The next rows that have tombstones, in the order of their bytes. */
+  List<byte[]> tombstonesAfter(byte[] row, int max) {
+    byte[] prefix = keyOf(TOMBSTONES).toBytes();
+    byte[] from = row.length == 0 ? prefix : keyOf(TOMBSTONES).raw(row).octet(0).toBytes();
+    return disk.scan(from, Space.after(prefix), max, BYTES_A_READ).stream()
+        .map(item -> Arrays.copyOfRange(item.key(), prefix.length, item.key().length))
         .toList();
   }
 
@@ -181,6 +296,10 @@ final class AnswerLog {
     List<Runnable> woken = List.copyOf(sleepers);
     sleepers.clear();
     woken.forEach(Runnable::run);
+  }
+
+  private byte[] identityOf(int output, Tuple tuple) {
+    return keyOf(BY_IDENTITY).natural(output).raw(tuple.values()).toBytes();
   }
 
   private Out keyOf(int kind) {

@@ -20,13 +20,18 @@ import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Report;
+import dev.tallymark.tally.exchange.Trails;
+import dev.tallymark.tally.twin.Lacks;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,13 +44,16 @@ import java.util.stream.IntStream;
 public final class Answers {
   private static final byte[] PLACES = Space.ANSWERS.key().octet(0).toBytes();
 
+  private static final long SAVE_MILLIS = 1_000;
+  private static final String LOST = Lacks.reason("no node has all of its answers");
+
   private final Host host;
   private final Function<Deployment, Planned> plans;
   private final Inbox inbox;
   private final EvidenceStore evidence;
 
   /** By the id that each program has now. */
-  private final Map<Long, AnswerLog> logs = new TreeMap<>();
+  private final TreeMap<Long, AnswerLog> logs = new TreeMap<>();
 
   /** What each twin said last. It is forgotten when there is a new log, which has heard nothing. */
   private final Map<TwinName, Report> reports = new HashMap<>();
@@ -57,7 +65,12 @@ public final class Answers {
   private final long[] currentAt;
 
   private Fleet fleet;
+  private final AnswerLoan loan;
   private boolean placesMoved;
+  private Trails saved = new Trails();
+
+  /** Answers of the programs with ids up to this may be missing here, for good. */
+  private long lostThrough;
 
   public Answers(
       Host host,
@@ -73,7 +86,15 @@ public final class Answers {
     currentAt = new long[fleet.shards().size()];
     Arrays.fill(currentAt, -1);
     inbox = new Inbox(host, Route.ANSWERS, new FromTwins());
-    Optional.ofNullable(host.disk().get(PLACES)).map(In::new).ifPresent(inbox::restore);
+    if (host.disk().get(PLACES) instanceof byte[] places) {
+      var in = new In(places);
+      inbox.restore(in);
+      lostThrough = in.natural();
+      placesMoved = true;
+    }
+    loan = new AnswerLoan(this, evidence, host.random().nextLong());
+    new Reaper(host.clock(), this, evidence);
+    host.clock().after(SAVE_MILLIS, this::savePlaces);
     Space.dropRemoved(host.disk(), AnswerLog.prefix().toBytes(), fleet.removedOrigins());
     follow(fleet);
   }
@@ -101,6 +122,7 @@ public final class Answers {
     }
 
     noteSuspensions();
+    noteLosses();
     inbox.listenTo(fleet.shards());
   }
 
@@ -119,7 +141,9 @@ public final class Answers {
   }
 
   public Tally.Evidence evidence(String seal) {
-    return SealId.parse(seal).map(id -> evidence.of(id, fleet)).orElse(new Tally.NoSuchSeal());
+    return SealId.parse(seal)
+        .map(id -> hasExpired(id) ? new Tally.Gone() : evidence.of(id, fleet))
+        .orElse(new Tally.NoSuchSeal());
   }
 
   public Optional<String> suspended(long program) {
@@ -143,6 +167,67 @@ public final class Answers {
 
   public long silentMillis(int shard, String node) {
     return inbox.silentMillis(shard, node);
+  }
+
+  public Inbox inbox() {
+    return inbox;
+  }
+
+  public AnswerLoan loan() {
+    return loan;
+  }
+
+  /** The programs with ids up to this make no more progress here, and say so. */
+  public void lose(long through) {
+    lostThrough = Math.max(lostThrough, through);
+    noteLosses();
+  }
+
+  public Collection<Long> lost() {
+    return logs.headMap(lostThrough, true).keySet();
+  }
+
+  long lostThrough() {
+    return lostThrough;
+  }
+
+  long version() {
+    return fleet.version();
+  }
+
+  OptionalLong keptMillis() {
+    return fleet.retention().answersMillis();
+  }
+
+  NavigableMap<Long, AnswerLog> byOrigin() {
+    var byOrigin = new TreeMap<Long, AnswerLog>();
+    logs.values().forEach(log -> byOrigin.put(log.program(), log));
+    return byOrigin;
+  }
+
+  private boolean hasExpired(SealId id) {
+    return logs.values().stream()
+        .anyMatch(log -> log.program() == id.program() && log.hasExpired(id.stamp()));
+  }
+
+  private void noteLosses() {
+    logs.headMap(lostThrough, true).values().stream()
+        .filter(log -> log.suspended().isEmpty())
+        .forEach(log -> log.setSuspended(Optional.of(LOST)));
+  }
+
+  /** After the answers that they describe, and confirmed to the twins only once durable (I4). */
+  private void savePlaces() {
+    if (placesMoved) {
+      placesMoved = false;
+      var out = new Out();
+      inbox.write(out);
+      byte[] places = out.natural(lostThrough).toBytes();
+      host.disk().write(new Batch().put(PLACES, places));
+      host.disk().sync(() -> saved = Trails.read(new In(places)));
+    }
+    inbox.confirm(saved);
+    host.clock().after(SAVE_MILLIS, this::savePlaces);
   }
 
   private AnswerLog logOf(Deployment program) {
@@ -207,7 +292,6 @@ public final class Answers {
       answers.forEach(
           (program, ofProgram) ->
               Optional.ofNullable(logs.get(program)).ifPresent(log -> log.add(ofProgram)));
-      placesMoved = true;
       return true;
     }
 
@@ -217,16 +301,11 @@ public final class Answers {
       Report before = reports.getOrDefault(twin, Report.NOTHING);
       Report report = Report.read(statement, before);
       reports.put(twin, report);
-      if (placesMoved) {
-        placesMoved = false;
-        var places = new Out();
-        inbox.write(places);
-        host.disk().write(new Batch().put(PLACES, places.toBytes()));
-      }
+
       report.since(
           before,
           (program, through) -> {
-            if (logs.get(program) instanceof AnswerLog log) {
+            if (program > lostThrough && logs.get(program) instanceof AnswerLog log) {
               log.progressed(shard, through);
             }
           });
@@ -236,6 +315,11 @@ public final class Answers {
       if (report.current()) {
         currentAt[shard] = Math.max(currentAt[shard], report.version());
       }
+    }
+
+    @Override
+    public void moved() {
+      placesMoved = true;
     }
 
     @Override

@@ -16,14 +16,18 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
 final class EvidenceStore {
   private record Close(Mark mark, List<String> joined) {}
+
+  private static final int BYTES_A_READ = 256 << 10;
 
   private final Disk disk;
   private final Schema schema;
@@ -41,6 +45,43 @@ final class EvidenceStore {
             .natural(mark.count())
             .list(evidence.joined(), (name, out) -> out.text(name))
             .toBytes());
+  }
+
+  /** The next closes after a key, or from the start, as they are on disk. */
+  List<Disk.Item> after(byte[] key, int max) {
+    byte[] all = Space.EVIDENCE.key().toBytes();
+    byte[] from = key.length == 0 ? all : new Out().raw(key).octet(0).toBytes();
+    return disk.scan(from, Space.after(all), max, BYTES_A_READ);
+  }
+
+  void addAll(List<Disk.Item> closes) {
+    var batch = new Batch();
+    closes.forEach(close -> batch.put(close.key(), close.value()));
+    disk.write(batch);
+  }
+
+  /**
+   * Drops closes up to a time, so many at each call, and says whether there are more. A depot's
+   * newest stays, and covers whatever the others did, so no seal loses its evidence.
+   */
+  BooleanSupplier thin(long through, int step) {
+    byte[][] last = {new byte[0]};
+    return () -> {
+      List<Disk.Item> closes = after(last[0], step);
+      var batch = new Batch();
+      for (int i = 0; i + 1 < closes.size(); i++) {
+        last[0] = closes.get(i).key();
+        byte[] next = closes.get(i + 1).key();
+        int prefix = last[0].length - Long.BYTES;
+        boolean hasLater =
+            next.length == last[0].length && Arrays.equals(last[0], 0, prefix, next, 0, prefix);
+        if (hasLater && (ByteBuffer.wrap(last[0]).getLong(prefix) ^ Long.MIN_VALUE) <= through) {
+          batch.delete(last[0]);
+        }
+      }
+      disk.write(batch);
+      return closes.size() > 1;
+    };
   }
 
   Tally.Evidence of(SealId seal, Fleet fleet) {

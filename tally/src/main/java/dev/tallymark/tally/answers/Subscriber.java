@@ -40,6 +40,7 @@ final class Subscriber implements Tally.Subscription {
   private long position;
   private long through;
   private long told = Time.NEVER;
+  private long toldExpired = Time.NEVER;
   private @Nullable Goal goal;
   private Optional<String> suspended = Optional.empty();
 
@@ -68,12 +69,20 @@ final class Subscriber implements Tally.Subscription {
       return List.of();
     }
     var events = new ArrayList<Tally.Event>();
+    // It has not had everything up to that time, and now it never will.
+    if (log.expiredThrough() > Math.max(through, toldExpired)) {
+      toldExpired = log.expiredThrough();
+      events.add(new Tally.Expired(toldExpired, cursor()));
+    }
     // The goal is kept until it is reached, so that a slow subscriber hears of progress too.
     Goal next = goal == null ? new Goal(log.length(), log.progress()) : goal;
     if (position < next.length) {
-      for (AnswerLog.Stored stored : log.read(position, next.length, max)) {
-        position++;
+      List<AnswerLog.Stored> read = log.read(position, next.length, max);
+      position = read.isEmpty() ? next.length : position;
+      for (AnswerLog.Stored stored : read) {
+        position = stored.position() + 1;
         if ((had == Time.NEVER || stored.tuple().stamp() > had)
+            && !log.hasExpired(stored.tuple().stamp())
             && ahead.add(stored, next.through)
             && position > sent) {
           events.add(answerOf(stored));
@@ -118,7 +127,7 @@ final class Subscriber implements Tally.Subscription {
     Optional<String> seal =
         need.parts().isEmpty()
             ? Optional.empty()
-            : Optional.of(new SealId(log.program(), need).encode());
+            : Optional.of(new SealId(log.program(), need, stored.tuple().stamp()).encode());
     String cursor = named.isEmpty() || position % ANSWERS_A_LONG_CURSOR == 0 ? cursor() : "";
     return new Tally.Answer(stored.relation(), stored.tuple().values(), need, seal, cursor);
   }

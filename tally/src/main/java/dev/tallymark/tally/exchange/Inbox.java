@@ -1,6 +1,9 @@
 package dev.tallymark.tally.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Link;
@@ -9,11 +12,13 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
-/** The links from every twin of every shard to one receiver, and its place in each one's outbox. */
+/** The links from every twin of every shard to one receiver, and its places in their outboxes. */
 public final class Inbox {
   public interface Receiver {
     /** False if it cannot use the items yet. */
@@ -22,16 +27,27 @@ public final class Inbox {
     /** One twin's statement is now true here. Two twins' statements are never merged (I3). */
     void sealed(int shard, String node, In statement);
 
+    /** Its place in some outbox has changed, which is worth saving. */
+    void moved();
+
     boolean hasRoom();
   }
 
   private record Twin(int shard, String node) {}
 
+  private static final long SILENT_MILLIS = 5_000;
+
   private final Host host;
   private final int target;
   private final Receiver receiver;
-  private final Map<Twin, Place> places = new LinkedHashMap<>();
+  private final Trails trails = new Trails();
   private final Map<Twin, Inlink> links = new LinkedHashMap<>();
+
+  /** The twins whose outboxes start beyond what this receiver has. */
+  private final Map<Twin, Floor> refusals = new LinkedHashMap<>();
+
+  private final BitSet heard = new BitSet();
+  private long refusalsHeard;
 
   /** {@code target} is a shard, or {@code Route.ANSWERS}. */
   public Inbox(Host host, int target, Receiver receiver) {
@@ -48,7 +64,7 @@ public final class Inbox {
         twins.add(new Twin(shard, node));
       }
     }
-    places.keySet().retainAll(twins);
+    refusals.keySet().retainAll(twins);
     Link.keepOnly(
         links, twins, twin -> new Inlink(host, new Route(twin.shard, target), new From(twin)));
   }
@@ -67,24 +83,91 @@ public final class Inbox {
     return links.get(new Twin(shard, node)) instanceof Inlink link ? link.silentMillis() : 0;
   }
 
+  public boolean hasHeardEveryShard() {
+    return links.keySet().stream().allMatch(twin -> heard.get(twin.shard));
+  }
+
   /** The places, to be saved together with the state that they describe, or after it (I4). */
   public void write(Out out) {
-    out.list(
-        places.entrySet(),
-        (place, o) ->
-            place.getValue().write(o.natural(place.getKey().shard).text(place.getKey().node)));
+    trails.write(out);
   }
 
   /** Before it listens. */
   public void restore(In in) {
-    for (int left = in.index(); left > 0; left--) {
-      places.put(new Twin(in.index(), in.text()), Place.read(in));
+    trails.addAll(Trails.read(in));
+  }
+
+  /** Tells the senders what is safe on this node's disk, so that they can trim their outboxes. */
+  public void confirm(Trails saved) {
+    for (Twin twin : links.keySet()) {
+      Out route = new Out().signed(twin.shard).signed(target);
+      host.network().send(twin.node, Topic.SAVED, saved.of(twin.shard).write(route).toBytes());
     }
   }
 
-  /** Before it listens: it will ask for everything again. */
-  public void rewind() {
-    places.clear();
+  public boolean isRefused() {
+    return !refusals.isEmpty();
+  }
+
+  /** Rises with each new refusal. */
+  public long refusalsHeard() {
+    return refusalsHeard;
+  }
+
+  /** Whether a receiver with those places would be served by a twin that refuses this one. */
+  public boolean isHelpedBy(Trails others) {
+    return refusals.entrySet().stream()
+        .anyMatch(refusal -> refusal.getValue().isMetBy(others.of(refusal.getKey().shard)));
+  }
+
+  /** The receiver now has all that another had at those places. */
+  public void adopt(Trails others) {
+    trails.addAll(others);
+    reopen(List.copyOf(refusals.keySet()));
+  }
+
+  /**
+   * Goes on from the floor of the outboxes whose start cannot be had from anywhere.
+   *
+   * @param replayable whether the depots still have every fact, so that giving up costs only time
+   * @param known the version of the catalog that the receiver follows
+   * @param lose is first told the last id of the programs that must never be sealed further here
+   */
+  public void giveUp(Verdict verdict, boolean replayable, long known, LongConsumer lose) {
+    List<Twin> hopeless =
+        refusals.keySet().stream()
+            .filter(twin -> isHopeless(twin.shard, verdict, replayable))
+            .toList();
+    for (Twin twin : hopeless) {
+      Floor floor = requireNonNull(refusals.get(twin));
+      if (floor.version() <= known) {
+        lose.accept(floor.version());
+        trails.of(twin.shard).add(floor.place());
+        reopen(List.of(twin));
+      }
+    }
+  }
+
+  private boolean isHopeless(int shard, Verdict verdict, boolean replayable) {
+    List<Twin> others =
+        links.keySet().stream()
+            .filter(twin -> twin.shard == shard && !refusals.containsKey(twin))
+            .toList();
+    return switch (verdict) {
+      case OPEN -> false;
+      case TIMED_OUT ->
+          replayable
+              && others.stream().allMatch(twin -> silentMillis(shard, twin.node) > SILENT_MILLIS);
+      case NOBODY_HAS_IT -> replayable || others.isEmpty();
+    };
+  }
+
+  private void reopen(List<Twin> twins) {
+    for (Twin twin : twins) {
+      refusals.remove(twin);
+      requireNonNull(links.get(twin)).reopen();
+    }
+    receiver.moved();
   }
 
   private final class From implements Inlink.Receiver {
@@ -96,7 +179,7 @@ public final class Inbox {
 
     @Override
     public byte[] have() {
-      return places.getOrDefault(twin, Place.START).write(new Out()).toBytes();
+      return trails.of(twin.shard).write(new Out()).toBytes();
     }
 
     @Override
@@ -112,13 +195,30 @@ public final class Inbox {
     @Override
     public void sealed(byte[] claim) {
       var in = new In(claim);
-      places.put(twin, Place.read(in));
+      if (!in.flag()) {
+        refused(Floor.read(in));
+        return;
+      }
+      refusals.remove(twin);
+      heard.set(twin.shard);
+      if (trails.of(twin.shard).add(Place.read(in))) {
+        receiver.moved();
+      }
       receiver.sealed(twin.shard, twin.node, in);
     }
 
     @Override
     public boolean hasRoom() {
       return receiver.hasRoom();
+    }
+
+    private void refused(Floor floor) {
+      refusals.put(twin, floor);
+      refusalsHeard++;
+      // It may have got further since it opened the flow, by way of the other twin.
+      if (floor.isMetBy(trails.of(twin.shard))) {
+        host.clock().after(0, () -> reopen(refusals.containsKey(twin) ? List.of(twin) : List.of()));
+      }
     }
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * the point where a later one took over.
  */
 record Lives(List<Place> starts) {
-  private static final int REMEMBERED = 64;
+  static final int REMEMBERED = 256;
 
   Lives then(Place start) {
     return new Lives(
@@ -35,6 +35,10 @@ record Lives(List<Place> starts) {
       position = Math.min(position, start.position());
     }
     return 0;
+  }
+
+  long resume(Trail have) {
+    return have.places().stream().mapToLong(this::resume).max().orElse(0);
   }
 
   byte[] encode() {

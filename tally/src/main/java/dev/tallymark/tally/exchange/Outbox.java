@@ -1,5 +1,7 @@
 package dev.tallymark.tally.exchange;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
@@ -21,16 +23,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a twin has sent to one shard, or to the answers, as a log on disk. Each receiving
- * node reads it at its own pace, so writing never waits and no cycle of shards can deadlock (I3).
+ * What a twin has sent to one shard, or to the answers, as a log on disk. Each receiving node reads
+ * it at its own pace, so writing never waits and no cycle of shards can deadlock (I3). What all
+ * have saved is trimmed, and one that asks for that is refused (I4).
  */
 public final class Outbox {
   private static final int BODIES_A_READ = 16;
   private static final int BYTES_A_READ = 128 << 10;
+
+  /** Several times what a second can add. */
+  private static final int BODIES_A_TRIM = 4_096;
 
   /** A receiver that has read nothing for this long is down, and nobody waits for it. */
   private static final long READING_MILLIS = 1_000;
@@ -45,19 +52,35 @@ public final class Outbox {
   private final Packer packer = new Packer(this::append);
   private final Map<String, Outlink> links = new LinkedHashMap<>();
   private final Map<String, Reader> readers = new HashMap<>();
+  private final Receipts receipts;
+  private Floor floor;
+  private long checkpointed;
   private long length;
 
   private @Nullable Statement statement;
 
-  /** {@code length} is what the twin's checkpoint has; whatever lies beyond is written over. */
+  /** {@code length} is what the twin's checkpoint has; whatever lies beyond is dropped. */
   public Outbox(Host host, Route route, long length) {
     this.host = host;
     this.route = route;
     this.length = length;
-    sweeper = new Sweeper(host, prefix().octet(2).toBytes(), this::keyAt);
+    checkpointed = length;
+    receipts = new Receipts(host, route.to() == Route.ANSWERS);
+    sweeper =
+        new Sweeper(host, prefix().octet(2).toBytes(), prefix().octet(3).toBytes(), this::keyAt);
     byte[] key = prefix().octet(0).toBytes();
     lives = Lives.decode(host.disk().get(key)).then(new Place(host.random().nextLong(), length));
     host.disk().write(new Batch().put(key, lives.encode()));
+    var start = new In(requireNonNullElse(host.disk().get(floorKey()), new byte[2]));
+    floor = new Floor(lives, start.natural(), start.natural());
+    Invariant.check(floor.position() <= length, "an outbox is trimmed only below its checkpoint");
+    if (host.disk().get(keyAt(length)) != null) {
+      host.disk()
+          .write(
+              sweeper
+                  .unlisted(length, Long.MAX_VALUE)
+                  .deleteRange(keyAt(length), keyAt(Long.MAX_VALUE)));
+    }
   }
 
   /** Starts the keys of all of a shard's outboxes. */
@@ -102,6 +125,30 @@ public final class Outbox {
     return length;
   }
 
+  /** The twin's checkpoint has the length as it is now. */
+  public void checkpointed() {
+    checkpointed = length;
+  }
+
+  public boolean hasGrownSinceCheckpoint() {
+    return length > checkpointed;
+  }
+
+  public void saved(String node, Trail trail) {
+    receipts.heard(node, lives.resume(trail));
+  }
+
+  /** Drops what the receivers have saved. No program in it is newer than that version. */
+  public void trim(long version) {
+    long to = Math.min(Math.min(receipts.saved(), checkpointed), floor.position() + BODIES_A_TRIM);
+    if (to > floor.position()) {
+      Batch batch = sweeper.unlisted(floor.position(), to);
+      LongStream.range(floor.position(), to).forEach(position -> batch.delete(keyAt(position)));
+      host.disk().write(batch.put(floorKey(), new Out().natural(to).natural(version).toBytes()));
+      floor = new Floor(lives, to, version);
+    }
+  }
+
   /** Frees, in the background, what the programs that have been removed had sent. */
   public void sweep(Fleet fleet) {
     sweeper.follow(fleet);
@@ -115,6 +162,7 @@ public final class Outbox {
   public void serve(List<String> receivers) {
     Link.keepOnly(links, receivers, node -> new Outlink(host, node, route, new Source(node)));
     readers.keySet().retainAll(receivers);
+    receipts.expect(receivers);
   }
 
   public void receive(String from, Reply reply) {
@@ -135,6 +183,10 @@ public final class Outbox {
     return keyOf(route.from()).signed(route.to());
   }
 
+  private byte[] floorKey() {
+    return prefix().octet(4).toBytes();
+  }
+
   private byte[] keyAt(long position) {
     return prefix().octet(1).fixed(position).toBytes();
   }
@@ -148,7 +200,7 @@ public final class Outbox {
 
     @Override
     public Optional<Outlink.Cursor> open(byte[] have) {
-      long position = lives.resume(Place.read(new In(have)));
+      long position = lives.resume(Trail.read(new In(have)));
       Invariant.check(position <= length, "nobody has more of an outbox than was written");
       var reader = new Reader(position);
       readers.put(node, reader);
@@ -164,6 +216,7 @@ public final class Outbox {
   private final class Reader implements Outlink.Cursor {
     private long position;
     private long sealed;
+    private boolean refused;
     private long busyUntil = Long.MIN_VALUE;
 
     // Kept until it is reached, or a reader that is always a little behind would never seal.
@@ -175,6 +228,13 @@ public final class Outbox {
 
     @Override
     public void fill(Outflow flow, long now) {
+      if (position < floor.position()) {
+        if (!refused) {
+          refused = true;
+          flow.seal(floor.write(new Out().flag(false)).toBytes(), now);
+        }
+        return;
+      }
       sealIfReached(flow, now);
       while (position < length && flow.hasRoom()) {
         for (byte[] body : read()) {
@@ -212,7 +272,11 @@ public final class Outbox {
         if (goal.serial > sealed) {
           sealed = goal.serial;
           flow.seal(
-              new Place(lives.current(), position).write(new Out()).raw(goal.text).toBytes(), now);
+              new Place(lives.current(), position)
+                  .write(new Out().flag(true))
+                  .raw(goal.text)
+                  .toBytes(),
+              now);
         }
         goal = null;
       }

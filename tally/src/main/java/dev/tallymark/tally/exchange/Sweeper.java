@@ -29,6 +29,7 @@ final class Sweeper {
 
   private final Disk disk;
   private final byte[] prefix;
+  private final byte[] byPosition;
   private final LongFunction<byte[]> keyAt;
   private final Alarm turn;
   private final Map<Long, Integer> inBody = new TreeMap<>();
@@ -37,7 +38,9 @@ final class Sweeper {
   private long version;
   private byte[] next;
 
-  Sweeper(Host host, byte[] prefix, LongFunction<byte[]> keyAt) {
+  /** The list is kept twice: by program under {@code prefix}, and by position. */
+  Sweeper(Host host, byte[] prefix, byte[] byPosition, LongFunction<byte[]> keyAt) {
+    this.byPosition = byPosition;
     disk = host.disk();
     this.prefix = prefix;
     this.keyAt = keyAt;
@@ -58,10 +61,19 @@ final class Sweeper {
     inBody.forEach(
         (program, bytes) -> {
           if (bytes >= MANY_BYTES) {
-            batch.put(new Out().raw(prefix).fixed(program).fixed(position).toBytes(), new byte[0]);
+            byte[] key = new Out().raw(prefix).fixed(program).fixed(position).toBytes();
+            batch.put(key, new byte[0]).put(listAt(position).fixed(program).toBytes(), key);
           }
         });
     inBody.clear();
+    return batch;
+  }
+
+  /** What to write together with the trimming of those bodies. */
+  Batch unlisted(long from, long to) {
+    var batch = new Batch();
+    disk.scan(listAt(from).toBytes(), listAt(to).toBytes(), Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .forEach(entry -> batch.delete(entry.key()).delete(entry.value()));
     return batch;
   }
 
@@ -101,6 +113,10 @@ final class Sweeper {
         turn.within(DELAY_MILLIS);
       }
     }
+  }
+
+  private Out listAt(long position) {
+    return new Out().raw(byPosition).fixed(position);
   }
 
   private Batch swept(byte[] key) {

@@ -3,10 +3,10 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,15 @@ final class Checkpoints {
 
     /** The task tells the depots that what has been given by now is saved. */
     Runnable pledge();
+
+    /** The checkpoint is written, without these programs. */
+    void committed(List<Long> leftOut);
+
+    /** Another node is copying the last checkpoint, which must stay as it is. */
+    boolean isLent();
+
+    /** Whether a program that is left out could not be given everything again (I8). */
+    boolean mustSaveAll();
   }
 
   /** {@code leftOut} are the programs that start afresh, and must be given everything again. */
@@ -93,7 +103,7 @@ final class Checkpoints {
   }
 
   static byte[] keyOf(int shard) {
-    return Space.SHARD.key().fixed(shard).toBytes();
+    return TwinStore.checkpointKey(shard);
   }
 
   Optional<Restored> restore() {
@@ -119,7 +129,7 @@ final class Checkpoints {
   }
 
   private void step() {
-    if (now() < putOffUntil) {
+    if (now() < putOffUntil || places.isLent()) {
       step.within(Math.min(1_000, CHECKPOINT_MILLIS));
       return;
     }
@@ -138,7 +148,10 @@ final class Checkpoints {
       saveOne(saving);
     }
     spentMillis += now() - start;
-    boolean impatient = writing == null && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS;
+    boolean impatient =
+        writing == null
+            && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
+            && !places.mustSaveAll();
     if (sharedAreSaved
         && saving.left.stream()
             .allMatch(program -> impatient && evaluations.strains(program.id()))) {
@@ -215,6 +228,8 @@ final class Checkpoints {
     byte[] programs =
         evaluations.describe(saving.version, saving.saved, List.copyOf(saving.left), saving.gone);
     saving.draft.commit(List.of(out -> out.write(all.toBytes()), out -> out.write(programs)));
+    places.committed(
+        Stream.concat(saving.left.stream().map(Deployment::id), saving.gone.stream()).toList());
     // One that is left out will be given everything again, so then no fact may expire (I8).
     host.disk().sync(saving.left.isEmpty() ? saving.pledge : () -> {});
   }

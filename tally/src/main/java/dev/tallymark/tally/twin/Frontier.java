@@ -37,8 +37,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,11 @@ final class Frontier {
   private final Map<Long, Integer> backfilling = new TreeMap<>();
 
   private int suspensions;
+
+  /** By depot, the programs for which it no longer has the part of its log that comes next. */
+  private final SortedMap<String, List<Long>> refusals = new TreeMap<>();
+
+  private long refusalsHeard;
 
   Frontier(Host host, int shard, Genesis genesis, Receiver receiver) {
     this.host = host;
@@ -218,6 +225,23 @@ final class Frontier {
     return new Meters(0, 0, 0, 0, undefined, behind.size(), through);
   }
 
+  SortedMap<String, List<Long>> refusals() {
+    return refusals;
+  }
+
+  long refusalsHeard() {
+    return refusalsHeard;
+  }
+
+  long position(String depot, long program) {
+    return requireNonNull(sources.get(depot)).coverage.of(program).position();
+  }
+
+  /** Whether every depot has sealed since the twin started, but for those that have left. */
+  boolean hasHeardEveryDepot() {
+    return sources.values().stream().allMatch(source -> source.heard || source.hasLeft());
+  }
+
   boolean isPaced() {
     return terms.length > 0;
   }
@@ -308,6 +332,7 @@ final class Frontier {
     Coverage coverage = Coverage.nothing();
     Saved saved = Saved.NOTHING;
     boolean current;
+    boolean heard;
     boolean restrained;
     Set<Long> behind = Set.of();
     List<DepotClaim.Undefined> undefined = List.of();
@@ -326,7 +351,13 @@ final class Frontier {
       return link;
     }
 
+    boolean hasLeft() {
+      return IntStream.range(0, streams)
+          .allMatch(stream -> coverage.usual().mark(stream).through() == Time.FOR_EVER);
+    }
+
     void reorder(List<Long> added) {
+      refusals.remove(depot);
       coverage.exceptions().keySet().retainAll(programs);
       added.forEach(program -> coverage.exceptions().put(program, Reach.START));
       current &= added.isEmpty();
@@ -346,6 +377,13 @@ final class Frontier {
     }
 
     @Override
+    public void expired(List<Long> readers) {
+      if (!readers.equals(refusals.put(depot, readers))) {
+        refusalsHeard++;
+      }
+    }
+
+    @Override
     public List<String> speakers() {
       return fleet.sites().get(depot) instanceof Site site ? site.nodes() : List.of();
     }
@@ -362,6 +400,8 @@ final class Frontier {
       Invariant.check(
           claim.coverage().follows(coverage, programs.size()), "a depot's seals never go back");
       coverage = claim.coverage();
+      heard = true;
+      refusals.remove(depot);
       current |= claim.current();
       behind.forEach(
           program -> backfilling.computeIfPresent(program, (_, n) -> n > 1 ? n - 1 : null));

@@ -71,8 +71,9 @@ final class Notary {
     held.remove(program);
   }
 
-  /** Shows every newest close that it has not shown yet. */
+  /** Shows every newest close. What it has shown before may have been trimmed since. */
   void showAll(int streams) {
+    shown.clear();
     for (String depot : frontier.roster().names()) {
       for (int stream = 0; stream < streams; stream++) {
         show(depot, stream, frontier.markOf(depot, stream).through());

@@ -3,11 +3,8 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Alarm;
-import dev.tallymark.node.Batch;
-import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
-import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -25,8 +22,10 @@ import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
+import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * shards, runs the engines, and sends on what they derive. It never talks to its twin about that:
  * both say only what stays true, so a receiver may listen to either.
  *
- * <p>All its state follows from the depots' logs. The checkpoint only saves time.
+ * <p>All its state follows from the depots' logs. Once those expire, the two twins' checkpoints,
+ * with their outboxes, take their place (I8).
  */
 public final class Twin {
   private static final Logger LOG = LoggerFactory.getLogger(Twin.class);
@@ -79,6 +79,9 @@ public final class Twin {
   private final Outbox toAnswers;
   private final Notary notary;
   private final Checkpoints checkpoints;
+  private final TwinStore store;
+  private final Savings savings;
+  private final Lacks lacks;
   private final Alarm turn;
   private final Alarm heartbeat;
   private final Pacer pacer;
@@ -106,8 +109,10 @@ public final class Twin {
       Genesis genesis,
       Fleet fleet,
       Function<Deployment, Planned> plans,
-      Kennel kennel) {
+      Kennel kennel,
+      TwinStore store) {
     this.host = host;
+    this.store = store;
     this.shard = shard;
     this.genesis = genesis;
     this.fleet = fleet;
@@ -138,19 +143,13 @@ public final class Twin {
     toAnswers =
         new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
     notary = new Notary(frontier, toAnswers, statements::reached);
+    savings = new Savings(host, store, inbox, outboxes().toList());
+    lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
     restored.ifPresent(this::resume);
     programs = evaluations.ids();
 
     follow(fleet);
     heartbeat.within(HEARTBEAT_MILLIS);
-  }
-
-  /** Frees the disk of a shard that has moved elsewhere. */
-  public static void erase(Disk disk, int shard) {
-    byte[] outboxes = Outbox.keyOf(shard).toBytes();
-    if (!disk.scan(outboxes, Space.after(outboxes), 1, 1).isEmpty()) {
-      disk.write(new Batch().deletePrefix(Checkpoints.keyOf(shard)).deletePrefix(outboxes));
-    }
   }
 
   public void follow(Fleet newer) {
@@ -175,7 +174,24 @@ public final class Twin {
   }
 
   public void receive(int receiver, String from, Reply reply) {
-    (receiver == Route.ANSWERS ? toAnswers : toShards.get(receiver)).receive(from, reply);
+    outboxTo(receiver).receive(from, reply);
+  }
+
+  public void saved(int receiver, String from, Trail trail) {
+    outboxTo(receiver).saved(from, trail);
+  }
+
+  public Lacks lacks() {
+    return lacks;
+  }
+
+  public boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  /** Whether it counts as one of its shard's two copies. */
+  public boolean isGood() {
+    return savings.isGood() && !lacks.any();
   }
 
   /**
@@ -237,9 +253,12 @@ public final class Twin {
     if (!restored.leftOut().isEmpty()) {
       // All that they were sent must come again. To the others it is a repeat.
       frontier.rewind(restored.leftOut());
-      inbox.rewind();
+      lacks.loseIfFedByShards(restored.leftOut(), "it was too busy to be saved");
     }
-    frontier.pledge(evaluations.version()).run();
+    // What was read may not be durable yet: it may be a copy, or have outlived only its process.
+    host.disk().sync(frontier.pledge(evaluations.version()));
+    new Places().writeGiven(new Out());
+    savings.committed(restored.leftOut());
   }
 
   private boolean isFirstTwin() {
@@ -308,6 +327,7 @@ public final class Twin {
         !caughtUp
             && !sealsMoved
             && evaluations.areSettled()
+            && !lacks.any()
             && frontier.isCurrent(
                 program -> evaluations.strains(program) || pacer.waitsForMemory(program));
     caughtUp |= catchesUp;
@@ -345,9 +365,21 @@ public final class Twin {
     if (fleet.shards().get(shard).stream().anyMatch(toAnswers::isUnheardBy)) {
       checkpoints.putOff();
     }
+    if ((!savings.isGood() && isWhole()) || outboxes().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
+      checkpoints.touch();
+    }
+    savings.beat(evaluations.version());
     outboxes().forEach(Outbox::repeat);
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
+  }
+
+  private boolean isWhole() {
+    return caughtUp && frontier.hasHeardEveryDepot() && inbox.hasHeardEveryShard() && !lacks.any();
+  }
+
+  private Outbox outboxTo(int receiver) {
+    return receiver == Route.ANSWERS ? toAnswers : toShards.get(receiver);
   }
 
   private Stream<Outbox> outboxes() {
@@ -378,6 +410,7 @@ public final class Twin {
     public void writeGiven(Out out) {
       frontier.write(out);
       inbox.write(out);
+      savings.begin(out.toBytes(), isWhole());
     }
 
     @Override
@@ -389,6 +422,21 @@ public final class Twin {
     @Override
     public Runnable pledge() {
       return frontier.pledge(evaluations.version());
+    }
+
+    @Override
+    public void committed(List<Long> leftOut) {
+      savings.committed(leftOut);
+    }
+
+    @Override
+    public boolean isLent() {
+      return store.isLent();
+    }
+
+    @Override
+    public boolean mustSaveAll() {
+      return !fleet.retention().isReplayable();
     }
   }
 
@@ -414,7 +462,12 @@ public final class Twin {
     @Override
     public void sealed(int sender, String node, In statement) {
       neighbours.sealed(new TwinName(sender, node), statement);
-      moved();
+      Twin.this.moved();
+    }
+
+    @Override
+    public void moved() {
+      checkpoints.touch();
     }
 
     @Override

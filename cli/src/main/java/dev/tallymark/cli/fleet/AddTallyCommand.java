@@ -1,0 +1,75 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallymark add-tally}. It writes the configuration first, so it is safe to run again. */
+@Command(
+    name = "add-tally",
+    description =
+        "Adds a tally node to a running fleet. Then `up` starts it, and `move-shard` gives it work.")
+public final class AddTallyCommand extends FleetCommand {
+  @Parameters(paramLabel = "NAME", description = "Such as t3.")
+  private String node;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "Its machine. Not for a fleet on one machine.")
+  private @Nullable String host;
+
+  @Override
+  void run(FleetDir dir) throws IOException, InterruptedException {
+    var admin = new Admin(dir);
+    try (var _ = Folders.lock(dir.run("commands.lock"))) {
+      if (!dir.config().tallies().contains(node)) {
+        configure(dir, dir.config());
+      }
+      Authority.certifyNew(new Keys(dir), dir.config().processes());
+      admin.call("PUT", "/v1/tallies/" + node, "", node);
+      Newcomers.rewriteClusterFile(dir);
+    }
+    System.out.printf(
+        "%s is in the catalog. Start it now with `tallymark up`%s.%n",
+        node,
+        host == null ? "" : ", after copying " + dir.fleetFile().getParent() + " to its host");
+  }
+
+  private void configure(FleetDir dir, FleetConfig config) throws IOException {
+    if (Newcomers.isOnLoopback(config) != (host == null)) {
+      throw new BadConfig(
+          host == null
+              ? "Name the node's machine with --host."
+              : "This fleet is on loopback, so leave --host out.");
+    }
+    if (host != null) {
+      ConfigureCommand.check("--host", List.of(host), 1, "a tally node");
+    }
+    if (!Endpoint.NAME.matcher(node).matches()
+        || node.equals(Transport.PROXY)
+        || config.sites().containsKey(node)
+        || config.processes().stream().anyMatch(it -> it.name().equals(node))) {
+      throw new BadConfig(
+          "A node's name is up to 62 letters, digits, `_` and `-`, and is no other node's or depot's.");
+    }
+    Endpoint endpoint =
+        Endpoint.on(
+            host == null ? Address.LOOPBACK : host,
+            node,
+            Optional.empty(),
+            Newcomers.ports(dir, config, node, 1));
+    FleetDir.writeJson(dir.fleetFile(), config.with(List.of(endpoint)));
+  }
+}

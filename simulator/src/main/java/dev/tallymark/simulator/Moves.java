@@ -1,0 +1,122 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.TwinStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Watches twins being copied and moved, and what is left on the tally nodes' disks in the end. */
+final class Moves {
+  /** Of the keys of an outbox, only those of its bodies have a position in them. */
+  private static final int BODY_KEY_BYTES = 2 * Long.BYTES + 3;
+
+  private static final String HANDOVERS = "shards handed over";
+  private static final String TWINS = "twins copied";
+  private static final String ANSWERS = "answer stores copied";
+  private static final String REBUILT = "lost programs rebuilt";
+
+  private final Cluster cluster;
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+  private final Set<Long> copies = new HashSet<>();
+
+  Moves(Cluster cluster) {
+    this.cluster = cluster;
+    cluster.watch(this::checkHandover);
+    cluster.watch(this::countRebuilt);
+    Stream.of(HANDOVERS, TWINS, ANSWERS).forEach(what -> counts.put(what, 0L));
+    cluster.world().network().tap(this::countCopy);
+  }
+
+  static boolean isPiece(Envelope message) {
+    if (message.topic() != Topic.COPY) {
+      return false;
+    }
+    var in = new In(message.body());
+    in.signed();
+    return Note.read(in) instanceof Note.Piece;
+  }
+
+  Map<String, Long> counts() {
+    return counts;
+  }
+
+  /** Moves that have not ended, outboxes that are not trimmed, and twins that were left behind. */
+  Stream<String> leftOver() {
+    List<List<String>> shards = cluster.newestFleet().shards();
+    var left = new ArrayList<String>();
+    shards.stream()
+        .filter(twins -> twins.size() > 2)
+        .forEach(twins -> left.add("a move to " + twins));
+    for (Machine<Node.AtTally> machine : cluster.tallies()) {
+      for (int shard = 0; shard < shards.size(); shard++) {
+        boolean placed = shards.get(shard).contains(machine.name());
+        byte[] outboxes = Space.OUTBOX.key().fixed(shard).toBytes();
+        if (machine.disk().items().subMap(outboxes, Space.after(outboxes)).keySet().stream()
+            .anyMatch(key -> !placed || key.length >= BODY_KEY_BYTES)) {
+          left.add(
+              "%s of shard %d at %s"
+                  .formatted(placed ? "an outbox" : "a former twin", shard, machine.name()));
+        }
+      }
+    }
+    return left.stream();
+  }
+
+  private void checkHandover(Fleet before, Fleet after) {
+    for (int shard = 0; shard < after.shards().size(); shard++) {
+      List<String> twins = after.shards().get(shard);
+      if (twins.size() < before.shards().get(shard).size()) {
+        counts.merge(HANDOVERS, 1L, Long::sum);
+        for (String twin : twins) {
+          Disk disk = requireNonNull(cluster.world().machine(twin)).disk().durableView();
+          Violation.check(
+              cluster.hasLostTallyDisk() || TwinStore.hasCheckpoint(disk, shard),
+              "a move leaves two good copies",
+              shard,
+              twin);
+        }
+      }
+    }
+  }
+
+  /** The operator resumes a program only to change its quotas. */
+  private void countRebuilt(Fleet before, Fleet after) {
+    for (Deployment now : after.programs().values()) {
+      if (now.id() == after.version()
+          && before.programs().get(now.name()) instanceof Deployment was
+          && was.quotas() == now.quotas()) {
+
+        counts.merge(REBUILT, 1L, Long::sum);
+      }
+    }
+  }
+
+  private void countCopy(Envelope message) {
+    if (isPiece(message)) {
+      var in = new In(message.body());
+      String what = in.signed() == Route.ANSWERS ? ANSWERS : TWINS;
+      if (Note.read(in) instanceof Note.Piece last
+          && last.next().length == 0
+          && copies.add(last.name())) {
+        counts.merge(what, 1L, Long::sum);
+      }
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.copy.TwinStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Twins and answers that are copied from a peer, and shards that move (I4, I8). */
+class CopyTest {
+  /** Long enough for every twin to save, and for the outboxes to be trimmed. */
+  private static final long SAVED = 25_000;
+
+  private static final List<Object> EARLY = List.of("early", "d000", 1L);
+  private static final List<Object> PENDING = List.of("pending", "d000", 20 * HOUR);
+
+  @Test
+  void anEmptiedNodeCopiesItsTwinAndTheAnswersAndAsksTheDepotsForNothingOld() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment missing = oneAnswerAndOnePending(fleet);
+    String seal =
+        ((Tally.Answer) fleet.events("t0", missing, Optional.empty()).getFirst())
+            .seal()
+            .orElseThrow();
+    Runnable mend = fleet.world.network().lose(CopyTest::isDataFromADepot);
+
+    fleet.wipeAndStart("t1");
+    fleet.settle();
+    fleet.tally("t0").crash();
+    fleet.close(50 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t1", missing)).containsExactly(EARLY, PENDING);
+    assertThat(fleet.tally("t1").node().evidence(seal)).isInstanceOf(Tally.Marks.class);
+    mend.run();
+  }
+
+  @Test
+  void halfACopyIsNotTakenForACheckpoint() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment missing = oneAnswerAndOnePending(fleet);
+    Runnable mend = loseAllButTheFirstPiece(fleet, 0);
+    fleet.wipeAndStart("t1");
+    fleet.world.run(2_000);
+
+    fleet.tally("t0").crash();
+    fleet.tally("t1").crash();
+    mend.run();
+    fleet.tally("t1").start();
+    fleet.close(50 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(fleet.answers("t1", missing)).containsExactlyInAnyOrder(EARLY, PENDING);
+  }
+
+  @Test
+  void aTwinNeitherSavesNorTrimsWhileItIsCopied() {
+    // A checkpoint is due every ten seconds, so some of these copies span one.
+    for (int phase = 0; phase < 10_000; phase += 2_000) {
+      var fleet = new ScriptedFleet(2, 2, 1);
+      Deployment missing = oneAnswerAndOnePending(fleet);
+      fleet.world.run(phase);
+      Runnable mend = loseAllButTheFirstPiece(fleet, 0);
+      fleet.wipeAndStart("t1");
+      fleet.close(50 * HOUR, "d000", "d001");
+      fleet.world.run(5_000);
+      mend.run();
+      fleet.settle();
+      fleet.tally("t0").crash();
+
+      assertThat(fleet.answers("t1", missing)).containsExactlyInAnyOrder(EARLY, PENDING);
+    }
+  }
+
+  @Test
+  void aCopyOfTheAnswersThatBreaksOffClaimsNothing() {
+    var fleet = new ScriptedFleet(1, 3, 1);
+    Deployment missing = fleet.deploy("missing", example("missing"));
+    IntStream.range(0, 12).forEach(i -> fleet.scan(i + "p".repeat(50_000), "d000", 1, "arrive"));
+    fleet.close(30 * HOUR, "d000");
+    fleet.world.run(SAVED);
+    Runnable mend = loseAllButTheFirstPiece(fleet, Route.ANSWERS);
+
+    fleet.wipeAndStart("t2");
+    fleet.world.run(8_000);
+    assertThat(fleet.tally("t2").node().health()).isInstanceOf(Health.NotServing.class);
+    mend.run();
+
+    assertThat(fleet.answers("t2", missing)).hasSize(12);
+  }
+
+  @Test
+  void whenBothTwinsLoseWhatOtherShardsHaveTrimmedTheProgramIsEvaluatedAfresh() {
+    // Which shard counts depends on a hash, so each is lost in turn.
+    assertThat(
+            Stream.of(List.of("t0", "t1"), List.of("t2", "t3"))
+                .map(CopyTest::countsSurviveTheLossOf)
+                .toList())
+        .contains(true);
+  }
+
+  /** Says whether that took a fresh evaluation. */
+  private static boolean countsSurviveTheLossOf(List<String> twins) {
+    var fleet = new ScriptedFleet(2, 4, 2);
+    Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);
+    for (int parcel = 0; parcel < 64; parcel++) {
+      fleet.scan("p" + parcel, "d000", parcel / 8 * HOUR + parcel, "arrive");
+    }
+    // The parcels are found missing and sent on, but the last hours cannot be counted yet.
+    fleet.close(27 * HOUR + 100, "d000", "d001");
+    fleet.world.run(SAVED);
+
+    twins.forEach(fleet::wipeAndStart);
+    fleet.settle();
+    fleet.close(40 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    assertThat(fleet.answers("t0", losses))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, 8)
+                .mapToObj(hour -> List.<Object>of("d000", hour * HOUR, 8L))
+                .toList());
+    return !losses.equals(fleet.catalog.fleet().programs().get("losses"));
+  }
+
+  @Test
+  void theTwinThatLeavesGoesOnUntilTheNewOneHasCaughtUpAndSaved() {
+    var fleet = new ScriptedFleet(2, 3, 1);
+    Deployment missing = oneAnswerAndOnePending(fleet);
+    Runnable mend = fleet.world.network().cut(site("d001"), List.of("t2"));
+
+    fleet.catalog.apply(new Change.PlaceShard(0, List.of("t1", "t2")));
+    fleet.world.run(60_000);
+    assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t1", "t2", "t0"));
+    mend.run();
+    fleet.world.run(SAVED);
+
+    assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t1", "t2"));
+    assertThat(TwinStore.hasCheckpoint(fleet.tally("t0").disk().durableView(), 0)).isFalse();
+    fleet.tally("t1").crash();
+    fleet.close(50 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", missing)).containsExactly(EARLY, PENDING);
+  }
+
+  @Test
+  void twinsThatWereGivenUpTooSoonKeepTheirStateForThoseThatReplaceThem() {
+    var fleet = new ScriptedFleet(2, 4, 1);
+    Deployment missing = oneAnswerAndOnePending(fleet);
+    fleet.world.network().lose(CopyTest::isDataFromADepot);
+    Runnable mend = fleet.world.network().isolate(List.of("t2", "t3"));
+
+    fleet.catalog.setCutOff("t2", true);
+    fleet.catalog.setCutOff("t3", true);
+    fleet.catalog.apply(new Change.ReplaceTwin(0, "t0", "t2"));
+    fleet.catalog.apply(new Change.ReplaceTwin(0, "t1", "t3"));
+    fleet.settle();
+    mend.run();
+    fleet.catalog.setCutOff("t2", false);
+    fleet.catalog.setCutOff("t3", false);
+    fleet.close(50 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t3", missing)).containsExactly(EARLY, PENDING);
+  }
+
+  static Deployment oneAnswerAndOnePending(ScriptedFleet fleet) {
+    Deployment missing = fleet.deploy("missing", example("missing"));
+    fleet.scan("early", "d000", 1, "arrive");
+    fleet.scan("pending", "d000", 20 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.world.run(SAVED);
+    return missing;
+  }
+
+  private static Runnable loseAllButTheFirstPiece(ScriptedFleet fleet, int part) {
+    var first = new ArrayList<byte[]>();
+    return fleet
+        .world
+        .network()
+        .lose(
+            message -> {
+              if (!Moves.isPiece(message) || new In(message.body()).signed() != part) {
+                return false;
+              }
+              first.add(message.body());
+              return !Arrays.equals(first.getFirst(), message.body());
+            });
+  }
+
+  private static boolean isDataFromADepot(Envelope message) {
+    var in = new In(message.body());
+    return message.topic() == Topic.FLOW
+        && Route.read(in).from() == Route.DEPOT
+        && Forward.read(in) instanceof Forward.Data;
+  }
+}

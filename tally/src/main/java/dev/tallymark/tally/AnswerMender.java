@@ -1,0 +1,96 @@
+package dev.tallymark.tally;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.copy.Fetch;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.Search;
+import dev.tallymark.tally.exchange.Inbox;
+import dev.tallymark.tally.exchange.Trails;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies answers and evidence from another node, when the twins have trimmed what this one lacks.
+ * The copy is merged with what is here, so it can break off anywhere, and subscribers can stay.
+ */
+final class AnswerMender {
+  private static final Logger LOG = LoggerFactory.getLogger(AnswerMender.class);
+  private static final long LOOK_MILLIS = 250;
+  private static final int LOOKS_A_CURE = 4;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Answers answers;
+  private final Search search;
+  private @Nullable Fetch fetch;
+  private long looks;
+
+  AnswerMender(Host host, Catalog catalog, Answers answers) {
+    this.host = host;
+    this.catalog = catalog;
+    this.answers = answers;
+    search = new Search(host, Route.ANSWERS);
+    host.clock().after(LOOK_MILLIS, this::look);
+  }
+
+  /** The node whose answers are being copied. */
+  Optional<String> lender() {
+    return Optional.ofNullable(fetch).map(Fetch::lender);
+  }
+
+  void receive(String from, Note note) {
+    switch (note) {
+      case Note.Ask(long name) -> {
+        var places = new Out();
+        answers.inbox().write(places);
+        new Note.Offer(name, catalog.current().version(), false, places.toBytes())
+            .send(host, from, Route.ANSWERS);
+      }
+      case Note.Offer offer -> {
+        if (search.heard(from, offer)
+            && fetch == null
+            && answers.inbox().isHelpedBy(Trails.read(new In(offer.summary())))) {
+          LOG.info("copying answers and evidence from {}", from);
+          fetch = new Fetch(host, Route.ANSWERS, from, answers.loan().borrower(this::ended));
+        }
+      }
+      case Note.Pull pull -> answers.loan().lend(pull).send(host, from, Route.ANSWERS);
+      case Note.Piece piece -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
+      case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
+    }
+  }
+
+  private void ended(boolean whole) {
+    LOG.info(
+        "the copy of answers {} after {} bytes",
+        whole ? "is whole" : "broke off",
+        requireNonNull(fetch).bytes());
+    fetch = null;
+    search.restart();
+  }
+
+  private void look() {
+    Fleet fleet = catalog.current();
+    Inbox inbox = answers.inbox();
+    if (fetch == null && inbox.isRefused()) {
+      search.restartUnlessFor(inbox.refusalsHeard());
+      inbox.giveUp(
+          search.verdict(fleet), fleet.retention().isReplayable(), fleet.version(), answers::lose);
+      search.ask(fleet.tallies());
+    }
+    if (++looks % LOOKS_A_CURE == 0) {
+      Losses.cures(fleet, answers.lost()).forEach(cure -> catalog.propose(cure, _ -> {}));
+    }
+    host.clock().after(LOOK_MILLIS, this::look);
+  }
+}

@@ -1,0 +1,271 @@
+package dev.tallymark.tally;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.Link;
+import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.tally.copy.Fetch;
+import dev.tallymark.tally.copy.Holdings;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.Search;
+import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.twin.Lacks;
+import dev.tallymark.tally.twin.Twin;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The place on this node for one shard's twin. It starts the twin from its own checkpoint, from
+ * another node's, or from nothing; lends what it has; and sees a move of the shard through.
+ */
+final class Berth {
+  private static final Logger LOG = LoggerFactory.getLogger(Berth.class);
+
+  /** How long an empty berth waits for offers, before it has the depots replay their logs. */
+  private static final long PATIENCE_MILLIS = 2_000;
+
+  private static final long EAGER_MILLIS = 200;
+  private static final long LOOK_MILLIS = 1_000;
+
+  private final Host host;
+  private final int shard;
+  private final BiFunction<Fleet, TwinStore, Twin> start;
+  private final Consumer<Change> propose;
+  private final TwinStore store;
+  private final Search search;
+  private final Placement placement;
+  private final Alarm look;
+
+  /** Says that the node is alive while it has no twin, or a long copy would get it replaced. */
+  private final Map<String, Outlink> greetings = new LinkedHashMap<>();
+
+  private Fleet fleet;
+  private boolean placed;
+  private @Nullable Twin twin;
+  private @Nullable Fetch fetch;
+
+  /** It started from nothing, and its twin has not said yet whether that was necessary. */
+  private boolean hasty;
+
+  Berth(
+      Host host,
+      int shard,
+      Fleet fleet,
+      BiFunction<Fleet, TwinStore, Twin> start,
+      Consumer<Change> propose) {
+    this.host = host;
+    this.shard = shard;
+    this.fleet = fleet;
+    this.start = start;
+    this.propose = propose;
+    store = new TwinStore(host, shard);
+    search = new Search(host, shard);
+    placement = new Placement(host, shard);
+    look = new Alarm(host.clock(), this::look);
+    store.dropPartialCopy();
+  }
+
+  Optional<Twin> twin() {
+    return Optional.ofNullable(twin);
+  }
+
+  void follow(Fleet newer) {
+    fleet = newer;
+    boolean before = placed;
+    placed = twins().contains(host.name());
+    if (!placed) {
+      stop();
+    } else if (twin != null) {
+      twin.follow(fleet);
+    } else if (!before && store.holdings().isPresent()) {
+      start();
+    } else if (!before) {
+      search.restart();
+      look.within(0);
+    }
+    look.within(LOOK_MILLIS);
+  }
+
+  void receive(String from, Note note) {
+    switch (note) {
+      case Note.Ask(long name) ->
+          new Note.Offer(name, fleet.version(), isGood(), store.holdings().orElse(new byte[0]))
+              .send(host, from, shard);
+      case Note.Offer offer -> {
+        placement.heard(from, offer);
+        if (search.heard(from, offer) && placed && fetch == null) {
+          consider(from, offer);
+        }
+      }
+      case Note.Pull pull -> store.lend(pull).send(host, from, shard);
+      case Note.Piece piece -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
+      case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
+    }
+  }
+
+  private void look() {
+    if (!placed && !store.isEmpty() && placement.isSound(fleet, false)) {
+      LOG.info("shard {} is safe on {}: erasing what is left of it here", shard, twins());
+      store.erase();
+    }
+    if (placed && twins().size() > 2 && placement.isSound(fleet, isGood())) {
+      propose.accept(new Change.SettleShard(shard, twins()));
+    }
+    if (placed && twin == null && fetch == null) {
+      startIfDue();
+    }
+    if (twin != null) {
+      mend(twin);
+    }
+    greet();
+    if (placed || !store.isEmpty()) {
+      look.within(placed && twin == null ? EAGER_MILLIS : LOOK_MILLIS);
+    }
+  }
+
+  private void startIfDue() {
+    if (!search.hasHeard(fleet.tallies()) && search.millis() < PATIENCE_MILLIS) {
+      search.ask(fleet.tallies());
+      return;
+    }
+    Optional<String> best =
+        search.offers().entrySet().stream()
+            .filter(offer -> offer.getValue().summary().length > 0)
+            .max(Comparator.comparingLong(offer -> holdingsOf(offer.getValue()).weight()))
+            .map(Map.Entry::getKey);
+    if (best.isPresent()) {
+      copyFrom(best.get());
+    } else {
+      start();
+      hasty = true;
+    }
+  }
+
+  private void mend(Twin running) {
+    Lacks lacks = running.lacks();
+    hasty &= !search.hasHeard(twins());
+    if (lacks.any()) {
+      search.restartUnlessFor(lacks.news());
+      lacks.giveUp(search.verdict(fleet), fleet.retention().isReplayable());
+    }
+    if (hasty || lacks.any()) {
+      search.ask(fleet.tallies());
+    }
+    Losses.cures(fleet, lacks.lost()).forEach(propose);
+  }
+
+  private void consider(String from, Note.Offer offer) {
+    if (offer.summary().length > 0 && isWorthCopying(offer)) {
+      copyFrom(from);
+    } else if (twin == null && search.hasHeard(fleet.tallies())) {
+      startIfDue();
+    }
+  }
+
+  private boolean isWorthCopying(Note.Offer offer) {
+    if (twin != null && twin.lacks().any()) {
+      return twin.lacks().areEasedBy(holdingsOf(offer));
+    }
+    return offer.good() && (twin == null || (hasty && !twin.hasCaughtUp()));
+  }
+
+  private void copyFrom(String lender) {
+    LOG.info("copying shard {} from {}", shard, lender);
+    stop();
+    store.beginCopy();
+    fetch = new Fetch(host, shard, lender, new Installer());
+  }
+
+  private void start() {
+    twin = start.apply(fleet, store);
+    greet();
+  }
+
+  private void stop() {
+    if (twin != null) {
+      twin.stop();
+    }
+    if (fetch != null) {
+      fetch.stop();
+      store.erase();
+    }
+    twin = null;
+    fetch = null;
+    hasty = false;
+  }
+
+  private void greet() {
+    Link.keepOnly(
+        greetings,
+        placed && twin == null ? fleet.tallies() : List.of(),
+        node -> new Outlink(host, node, new Route(shard, Route.ANSWERS), new NothingYet()));
+  }
+
+  private boolean isGood() {
+    return twin != null && twin.isGood();
+  }
+
+  private List<String> twins() {
+    return fleet.shards().get(shard);
+  }
+
+  private static Holdings holdingsOf(Note.Offer offer) {
+    return Holdings.decode(offer.summary());
+  }
+
+  private final class Installer implements Fetch.Taker {
+    private final long since = host.clock().steadyMillis();
+
+    @Override
+    public boolean take(byte[] piece) {
+      store.install(piece);
+      return true;
+    }
+
+    @Override
+    public void ended(boolean whole) {
+      Fetch done = requireNonNull(fetch);
+      fetch = null;
+      search.restart();
+      if (whole) {
+        long millis = host.clock().steadyMillis() - since;
+        LOG.info(
+            "copied shard {} from {}: {} bytes in {} ms",
+            shard,
+            done.lender(),
+            done.bytes(),
+            millis);
+        store.finishCopy();
+        start();
+      } else {
+        LOG.warn("the copy of shard {} from {} broke off", shard, done.lender());
+        store.erase();
+      }
+    }
+  }
+
+  private static final class NothingYet implements Outlink.Sender {
+    @Override
+    public Optional<Outlink.Cursor> open(byte[] have) {
+      return Optional.empty();
+    }
+
+    @Override
+    public long rank() {
+      return 0;
+    }
+  }
+}

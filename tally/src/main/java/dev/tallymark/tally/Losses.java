@@ -1,0 +1,28 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+
+/** What can be done for a program whose state or answers no tally node has any more. */
+final class Losses {
+  private static final int CURES_AT_ONCE = 64;
+
+  private Losses() {}
+
+  /** Evaluates them afresh under new ids, where their facts are still there. Answers are kept. */
+  static List<Change> cures(Fleet fleet, Collection<Long> lost) {
+    if (lost.isEmpty()) {
+      return List.of();
+    }
+    var ids = new HashSet<>(lost);
+    return fleet.programs().values().stream()
+        .filter(program -> ids.contains(program.id()))
+        .filter(program -> fleet.retention().hasAllSince(program.since()))
+        .limit(CURES_AT_ONCE)
+        .<Change>map(program -> new Change.ResumeProgram(program.id(), program.quotas()))
+        .toList();
+  }
+}

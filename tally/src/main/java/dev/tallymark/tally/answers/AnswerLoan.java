@@ -1,0 +1,174 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.Disk;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.copy.Fetch;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.exchange.Trails;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One node's answers and evidence, in pieces for another. First come its places in the outboxes,
+ * then its evidence, then each program's answers. Logs only grow, so the whole is at least what
+ * those places say, and nothing need stand still meanwhile.
+ */
+public final class AnswerLoan {
+  private static final int PIECE_BYTES = 64 << 10;
+  private static final int READ_ITEMS = 512;
+
+  private enum Part {
+    PLACES,
+    EVIDENCE,
+    ANSWERS,
+    TOMBSTONES,
+    END
+  }
+
+  /** In a log, from {@code position} up to {@code end}; elsewhere, from {@code key}. */
+  private record Cursor(Part part, long origin, long position, long end, byte[] key) {
+    static Cursor at(Part part, long origin, byte[] key) {
+      return new Cursor(part, origin, 0, 0, key);
+    }
+
+    Out write(Out out) {
+      return out.octet(part.ordinal()).natural(origin).natural(position).natural(end).bytes(key);
+    }
+
+    static Cursor read(In in) {
+      return new Cursor(
+          Part.values()[in.octet()], in.natural(), in.natural(), in.natural(), in.bytes());
+    }
+  }
+
+  private static final byte[] START = new byte[0];
+
+  private final Answers answers;
+  private final EvidenceStore evidence;
+
+  /** A power cut may shorten the logs, so a cursor holds for one run of the node. */
+  private final long run;
+
+  AnswerLoan(Answers answers, EvidenceStore evidence, long run) {
+    this.answers = answers;
+    this.evidence = evidence;
+    this.run = run;
+  }
+
+  public Note lend(Note.Pull pull) {
+    var in = new In(pull.cursor());
+    if (in.hasMore() && in.fixed() != run) {
+      return new Note.Withdrawn(pull.name());
+    }
+    Cursor cursor = in.hasMore() ? Cursor.read(in) : Cursor.at(Part.PLACES, 0, START);
+    NavigableMap<Long, AnswerLog> logs = answers.byOrigin();
+    Out piece = new Out().natural(answers.version());
+    do {
+      cursor = write(cursor, logs, piece);
+    } while (cursor.part != Part.END && piece.size() < PIECE_BYTES);
+    byte[] next = cursor.part == Part.END ? START : cursor.write(new Out().fixed(run)).toBytes();
+    return new Note.Piece(pull.name(), piece.toBytes(), next);
+  }
+
+  /** Merges the pieces into this node's answers. */
+  public Fetch.Taker borrower(Consumer<Boolean> ended) {
+    return new Borrower(ended);
+  }
+
+  private Cursor write(Cursor at, NavigableMap<Long, AnswerLog> logs, Out out) {
+    if (at.part == Part.PLACES) {
+      answers.inbox().write(out.octet(at.part.ordinal()).natural(answers.lostThrough()));
+      return Cursor.at(Part.EVIDENCE, 0, START);
+    }
+    if (at.part == Part.EVIDENCE) {
+      List<Disk.Item> closes = evidence.after(at.key, READ_ITEMS);
+      out.octet(at.part.ordinal()).list(closes, (one, o) -> o.bytes(one.key()).bytes(one.value()));
+      return closes.isEmpty() ? after(0, logs) : Cursor.at(at.part, 0, closes.getLast().key());
+    }
+    if (!(logs.get(at.origin) instanceof AnswerLog log)) {
+      return after(at.origin, logs);
+    }
+    // An answer that expires before its turn is among the tombstones, or below this time.
+    out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
+    if (at.part == Part.ANSWERS) {
+      List<AnswerLog.Entry> entries = log.entries(at.position, at.end, READ_ITEMS);
+      out.list(entries, (entry, o) -> entry.tuple().write(o.natural(entry.output())));
+      return entries.isEmpty()
+          ? Cursor.at(Part.TOMBSTONES, at.origin, START)
+          : new Cursor(at.part, at.origin, entries.getLast().position() + 1, at.end, START);
+    }
+    List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
+    out.list(rows, (row, o) -> o.bytes(row));
+    return rows.isEmpty() ? after(at.origin, logs) : Cursor.at(at.part, at.origin, rows.getLast());
+  }
+
+  private static Cursor after(long origin, NavigableMap<Long, AnswerLog> logs) {
+    Map.Entry<Long, AnswerLog> next = logs.higherEntry(origin);
+    return next == null
+        ? Cursor.at(Part.END, 0, START)
+        : new Cursor(Part.ANSWERS, next.getKey(), 0, next.getValue().length(), START);
+  }
+
+  private final class Borrower implements Fetch.Taker {
+    private final Consumer<Boolean> ended;
+    private Trails places = new Trails();
+    private long lostThrough;
+
+    Borrower(Consumer<Boolean> ended) {
+      this.ended = ended;
+    }
+
+    @Override
+    public boolean take(byte[] piece) {
+      var in = new In(piece);
+      // The lender has nothing of programs that it knows to be removed, and this node must know
+      // too.
+      if (in.natural() > answers.version()) {
+        return false;
+      }
+      Map<Long, AnswerLog> logs = answers.byOrigin();
+      while (in.hasMore()) {
+        switch (Part.values()[in.octet()]) {
+          case PLACES -> {
+            lostThrough = in.natural();
+            places = Trails.read(in);
+          }
+          case EVIDENCE -> evidence.addAll(in.list(_ -> new Disk.Item(in.bytes(), in.bytes())));
+          case ANSWERS -> {
+            Optional<AnswerLog> log = logAt(in, logs);
+            var entries = in.list(_ -> new AnswerLog.Entry(0, in.index(), Tuple.read(in)));
+            log.ifPresent(it -> it.addCopies(entries));
+          }
+          case TOMBSTONES -> {
+            Optional<AnswerLog> log = logAt(in, logs);
+            List<byte[]> rows = in.list(In::bytes);
+            log.ifPresent(it -> it.addTombstones(rows));
+          }
+          case END -> throw new In.Malformed("not a part of the answers");
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void ended(boolean whole) {
+      if (whole) {
+        answers.lose(lostThrough);
+        answers.inbox().adopt(places);
+      }
+      ended.accept(whole);
+    }
+
+    private static Optional<AnswerLog> logAt(In in, Map<Long, AnswerLog> logs) {
+      Optional<AnswerLog> log = Optional.ofNullable(logs.get(in.natural()));
+      long expiredThrough = in.signed();
+      log.ifPresent(it -> it.expireThrough(expiredThrough));
+      return log;
+    }
+  }
+}

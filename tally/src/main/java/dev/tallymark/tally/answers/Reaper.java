@@ -1,0 +1,87 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
+import dev.tallymark.seal.Time;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Expires answers and thins out evidence, if the operator has asked for that. An answer expires
+ * when its program's progress has passed its stamp by the time asked for.
+ */
+final class Reaper {
+  /** It goes by the progress of its previous look, so a subscriber has this long after any leap. */
+  private static final long LOOK_MILLIS = 10_000;
+
+  /** A log is read through this often in the time for which its answers are kept. */
+  private static final int SWEEPS = 8;
+
+  private static final int ITEMS_A_TURN = 512;
+
+  private final Answers answers;
+  private final EvidenceStore evidence;
+  private final Alarm look;
+  private final Alarm turn;
+
+  /** Each does a little, and says whether there is more. */
+  private final Deque<BooleanSupplier> sweeps = new ArrayDeque<>();
+
+  private Map<Long, Long> progressSeen = new HashMap<>();
+  private long thinnedThrough = Time.NEVER;
+
+  Reaper(Clock clock, Answers answers, EvidenceStore evidence) {
+    this.answers = answers;
+    this.evidence = evidence;
+    look = new Alarm(clock, this::look);
+    turn = new Alarm(clock, this::turn);
+    look.within(LOOK_MILLIS);
+  }
+
+  private void look() {
+    OptionalLong keep = answers.keptMillis();
+    if (keep.isPresent() && sweeps.isEmpty()) {
+      expire(keep.getAsLong());
+      turn.within(0);
+    }
+    look.within(LOOK_MILLIS);
+  }
+
+  private void expire(long keep) {
+    var seen = new HashMap<Long, Long>();
+    long latest = Time.NEVER;
+    for (AnswerLog log : answers.byOrigin().values()) {
+      long progress = progressSeen.getOrDefault(log.program(), Time.NEVER);
+      // When every depot has left, time stands still.
+      seen.put(log.program(), log.progress() == Time.FOR_EVER ? progress : log.progress());
+      long through = progress < Time.NEVER + keep ? Time.NEVER : progress - keep;
+      latest = Math.max(latest, through);
+      if (isDue(through, log.expiredThrough(), keep)) {
+        log.expireThrough(through);
+        sweeps.add(log.sweep(ITEMS_A_TURN));
+      }
+    }
+    progressSeen = seen;
+    if (isDue(latest, thinnedThrough, keep)) {
+      thinnedThrough = latest;
+      sweeps.add(evidence.thin(latest, ITEMS_A_TURN));
+    }
+  }
+
+  private static boolean isDue(long through, long done, long keep) {
+    return through > done + keep / SWEEPS;
+  }
+
+  private void turn() {
+    if (!sweeps.isEmpty()) {
+      if (!sweeps.getFirst().getAsBoolean()) {
+        sweeps.removeFirst();
+      }
+      turn.within(1);
+    }
+  }
+}

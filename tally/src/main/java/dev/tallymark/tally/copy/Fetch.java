@@ -1,0 +1,92 @@
+package dev.tallymark.tally.copy;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+
+/**
+ * Pulls a copy from one node, a piece at a time. So the lender holds nothing for it, and never has
+ * more than one piece in the way of its seals.
+ */
+public final class Fetch {
+  public interface Taker {
+    /** False if it cannot use the piece yet, which is then asked for again. */
+    boolean take(byte[] piece);
+
+    /** Called once. If the copy is not whole, the lender has changed or gone silent. */
+    void ended(boolean whole);
+  }
+
+  private static final long BREATH_MILLIS = 1;
+  private static final long RETRY_MILLIS = 500;
+  private static final int TRIES = 12;
+
+  private final Host host;
+  private final int part;
+  private final String lender;
+  private final Taker taker;
+  private final Alarm pull;
+  private byte[] cursor = new byte[0];
+  private long name;
+  private int tries;
+  private long bytes;
+  private boolean over;
+
+  public Fetch(Host host, int part, String lender, Taker taker) {
+    this.host = host;
+    this.part = part;
+    this.lender = lender;
+    this.taker = taker;
+    name = host.random().nextLong();
+    pull = new Alarm(host.clock(), this::pull);
+    pull.within(0);
+  }
+
+  public String lender() {
+    return lender;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public void receive(Note.Piece piece) {
+    if (over || piece.name() != name || !taker.take(piece.body())) {
+      return;
+    }
+    bytes += piece.body().length;
+    cursor = piece.next();
+    name++;
+    tries = 0;
+    if (cursor.length == 0) {
+      end(true);
+    } else {
+      pull.within(BREATH_MILLIS);
+    }
+  }
+
+  public void receive(Note.Withdrawn withdrawn) {
+    if (!over && withdrawn.name() == name) {
+      end(false);
+    }
+  }
+
+  /** The taker hears no more. */
+  public void stop() {
+    over = true;
+    pull.stop();
+  }
+
+  private void pull() {
+    if (tries++ == TRIES) {
+      end(false);
+    } else {
+      new Note.Pull(name, cursor).send(host, lender, part);
+      pull.within(RETRY_MILLIS);
+    }
+  }
+
+  private void end(boolean whole) {
+    stop();
+    taker.ended(whole);
+  }
+}

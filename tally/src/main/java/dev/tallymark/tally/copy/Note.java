@@ -1,0 +1,55 @@
+package dev.tallymark.tally.copy;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
+/** What tally nodes say to each other about copies. Any of it may be lost or repeated. */
+public sealed interface Note {
+  /** "What do you have?" */
+  record Ask(long name) implements Note {}
+
+  /**
+   * @param version of the catalog at the node that offers
+   * @param good whether it runs a twin that has caught up and saved, and lacks nothing
+   * @param summary of what a copy would give, or no bytes if it has nothing
+   */
+  record Offer(long name, long version, boolean good, byte[] summary) implements Note {}
+
+  /** Asks for the piece at a cursor. The first is at the cursor of no bytes. */
+  record Pull(long name, byte[] cursor) implements Note {}
+
+  /** {@code next} has no bytes after the last piece. */
+  record Piece(long name, byte[] body, byte[] next) implements Note {}
+
+  /** What was being copied has changed, so the pieces would not fit together. */
+  record Withdrawn(long name) implements Note {}
+
+  /** {@code part} is a shard, or {@code Route.ANSWERS}. */
+  default void send(Host host, String to, int part) {
+    Out out = new Out().signed(part);
+    switch (this) {
+      case Ask(long name) -> out.octet(0).fixed(name);
+      case Offer(long name, long version, boolean good, byte[] summary) ->
+          out.octet(1).fixed(name).natural(version).flag(good).bytes(summary);
+      case Pull(long name, byte[] cursor) -> out.octet(2).fixed(name).bytes(cursor);
+      case Piece(long name, byte[] body, byte[] next) ->
+          out.octet(3).fixed(name).bytes(body).bytes(next);
+      case Withdrawn(long name) -> out.octet(4).fixed(name);
+    }
+    host.network().send(to, Topic.COPY, out.toBytes());
+  }
+
+  /** After the part. */
+  static Note read(In in) {
+    return switch (in.octet()) {
+      case 0 -> new Ask(in.fixed());
+      case 1 -> new Offer(in.fixed(), in.natural(), in.flag(), in.bytes());
+      case 2 -> new Pull(in.fixed(), in.bytes());
+      case 3 -> new Piece(in.fixed(), in.bytes(), in.bytes());
+      case 4 -> new Withdrawn(in.fixed());
+      default -> throw new In.Malformed("not about a copy");
+    };
+  }
+}

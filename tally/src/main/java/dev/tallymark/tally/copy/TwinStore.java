@@ -1,0 +1,130 @@
+package dev.tallymark.tally.copy;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.exchange.Outbox;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that one shard's twin has on a node's disk: its checkpoint and its outboxes. It is lent and
+ * installed as plain keys. While it is lent the twin neither saves nor trims, so the copy is what a
+ * restart here would have found.
+ */
+public final class TwinStore {
+  private static final int PIECE_BYTES = 256 << 10;
+  private static final int PIECE_KEYS = 4_096;
+
+  /** Longer than a borrower waits for a piece. */
+  private static final long LOAN_MILLIS = 8_000;
+
+  private final Host host;
+  private final Disk disk;
+  private final List<byte[]> prefixes;
+  private final byte[] holdingsKey;
+  private final byte[] partialKey;
+  private long loan;
+  private long lentUntil = Long.MIN_VALUE;
+
+  public TwinStore(Host host, int shard) {
+    this.host = host;
+    disk = host.disk();
+    prefixes = List.of(checkpointKey(shard), Outbox.keyOf(shard).toBytes());
+    holdingsKey = holdingsKey(shard);
+    partialKey = Space.COPY.key().fixed(shard).octet(1).toBytes();
+  }
+
+  /** Starts every key of a checkpoint. */
+  public static byte[] checkpointKey(int shard) {
+    return Space.SHARD.key().fixed(shard).toBytes();
+  }
+
+  public static boolean hasCheckpoint(Disk disk, int shard) {
+    return disk.get(holdingsKey(shard)) != null;
+  }
+
+  /** Empty without a checkpoint. */
+  public Optional<byte[]> holdings() {
+    return Optional.ofNullable(disk.get(holdingsKey));
+  }
+
+  /** After the checkpoint that they describe. */
+  public void setHoldings(byte[] holdings) {
+    disk.write(new Batch().put(holdingsKey, holdings));
+  }
+
+  public boolean isEmpty() {
+    return prefixes.stream().allMatch(key -> disk.scan(key, Space.after(key), 1, 1).isEmpty());
+  }
+
+  public boolean isLent() {
+    return host.clock().steadyMillis() < lentUntil;
+  }
+
+  public Note lend(Note.Pull pull) {
+    boolean first = pull.cursor().length == 0;
+    if (first && !isLent()) {
+      loan = host.random().nextLong();
+    }
+    var cursor = new In(pull.cursor());
+    if (first ? holdings().isEmpty() : !isLent() || cursor.fixed() != loan) {
+      return new Note.Withdrawn(pull.name());
+    }
+    lentUntil = host.clock().steadyMillis() + LOAN_MILLIS;
+    int range = first ? 0 : cursor.index();
+    byte[] from = first ? prefixes.getFirst() : cursor.rest();
+    List<Disk.Item> items =
+        disk.scan(from, Space.after(prefixes.get(range)), PIECE_KEYS, PIECE_BYTES);
+    Out piece = new Out().list(items, (item, out) -> out.bytes(item.key()).bytes(item.value()));
+    // An outbox grows all the time, so the copy ends with the first piece that is not full.
+    long bytes = items.stream().mapToLong(item -> item.key().length + item.value().length).sum();
+    var next = new Out();
+    if (items.size() == PIECE_KEYS || bytes >= PIECE_BYTES) {
+      next.fixed(loan).natural(range).raw(items.getLast().key()).octet(0);
+    } else if (range + 1 < prefixes.size()) {
+      next.fixed(loan).natural(range + 1).raw(prefixes.get(range + 1));
+    }
+    return new Note.Piece(pull.name(), piece.toBytes(), next.toBytes());
+  }
+
+  /** Erases what is here. Until {@link #finishCopy}, a restart erases what has come since. */
+  public void beginCopy() {
+    disk.write(erasure().put(partialKey, new byte[0]));
+  }
+
+  public void install(byte[] piece) {
+    var batch = new Batch();
+    new In(piece).list(in -> batch.put(in.bytes(), in.bytes()));
+    disk.write(batch);
+  }
+
+  public void finishCopy() {
+    disk.write(new Batch().delete(partialKey));
+  }
+
+  public void dropPartialCopy() {
+    if (disk.get(partialKey) != null) {
+      erase();
+    }
+  }
+
+  public void erase() {
+    disk.write(erasure().delete(partialKey));
+    disk.sync(() -> {});
+  }
+
+  private static byte[] holdingsKey(int shard) {
+    return Space.COPY.key().fixed(shard).octet(0).toBytes();
+  }
+
+  private Batch erasure() {
+    lentUntil = Long.MIN_VALUE;
+    var batch = new Batch().delete(holdingsKey);
+    prefixes.forEach(batch::deletePrefix);
+    return batch;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.tally.copy.Holdings;
+import dev.tallymark.tally.exchange.Inbox;
+import dev.tallymark.tally.exchange.Verdict;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * What a twin needs and its senders no longer have: a part of a depot's log, or of another shard's
+ * outbox. The programs concerned are not sealed past it, so they wait and are never wrong (I4).
+ */
+public final class Lacks {
+  /** Starts the reason of each suspension that a fresh evaluation would cure. */
+  private static final String LOST = "its state is lost: ";
+
+  private final Frontier frontier;
+  private final Inbox inbox;
+  private final Evaluations evaluations;
+  private final Function<Deployment, Planned> plans;
+  private final Runnable changed;
+
+  Lacks(
+      Frontier frontier,
+      Inbox inbox,
+      Evaluations evaluations,
+      Function<Deployment, Planned> plans,
+      Runnable changed) {
+    this.frontier = frontier;
+    this.inbox = inbox;
+    this.evaluations = evaluations;
+    this.plans = plans;
+    this.changed = changed;
+  }
+
+  public static String reason(String why) {
+    return LOST + why;
+  }
+
+  public static boolean isLoss(String reason) {
+    return reason.startsWith(LOST);
+  }
+
+  public boolean any() {
+    return inbox.isRefused() || !frontier.refusals().isEmpty();
+  }
+
+  /** Rises with each new refusal. */
+  public long news() {
+    return inbox.refusalsHeard() + frontier.refusalsHeard();
+  }
+
+  public boolean areEasedBy(Holdings others) {
+    return inbox.isHelpedBy(others.trails())
+        || frontier.refusals().entrySet().stream()
+            .anyMatch(refusal -> isAhead(others, refusal.getKey(), refusal.getValue()));
+  }
+
+  /** No node has offered a copy that would help. */
+  public void giveUp(Verdict verdict, boolean replayable) {
+    inbox.giveUp(
+        verdict,
+        replayable,
+        evaluations.version(),
+        last ->
+            loseIfFedByShards(
+                evaluations.ids().stream().filter(program -> program <= last).toList(),
+                "no node has what other shards sent to one of its shards"));
+    if (verdict == Verdict.NOBODY_HAS_IT) {
+      new TreeMap<>(frontier.refusals())
+          .forEach(
+              (depot, programs) ->
+                  lose(
+                      programs,
+                      "no node has a copy, and %s has expired facts that it was built from. Add the program again, with a later `since`"
+                          .formatted(depot)));
+    }
+  }
+
+  /** The programs that are suspended here because their state is lost. */
+  public List<Long> lost() {
+    return evaluations.suspended().stream()
+        .filter(one -> isLoss(one.reason()))
+        .map(Suspended::program)
+        .toList();
+  }
+
+  /** Depots can send everything again, but other shards have trimmed their outboxes. */
+  void loseIfFedByShards(List<Long> programs, String why) {
+    lose(programs.stream().filter(this::isFedByShards).toList(), why);
+  }
+
+  private boolean isFedByShards(long program) {
+    return evaluations
+        .get(program)
+        .filter(one -> plans.apply(one.program()).plan().stages().size() > 2)
+        .isPresent();
+  }
+
+  private void lose(List<Long> programs, String why) {
+    programs.forEach(program -> evaluations.suspend(program, reason(why)));
+    changed.run();
+  }
+
+  private boolean isAhead(Holdings others, String depot, List<Long> programs) {
+    return programs.stream()
+        .anyMatch(program -> others.position(depot, program) > frontier.position(depot, program));
+  }
+}

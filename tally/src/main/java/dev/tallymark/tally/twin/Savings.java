@@ -1,0 +1,63 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.tally.copy.Holdings;
+import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.exchange.Inbox;
+import dev.tallymark.tally.exchange.Outbox;
+import dev.tallymark.tally.exchange.Trails;
+import java.util.List;
+
+/**
+ * What follows from a checkpoint: a summary for nodes that might copy it, receipts for the shards
+ * that fed it, and shorter outboxes.
+ */
+final class Savings {
+  private final Host host;
+  private final TwinStore store;
+  private final Inbox inbox;
+  private final List<Outbox> outboxes;
+  private byte[] given = new byte[0];
+  private boolean wasWhole;
+  private Trails saved = new Trails();
+  private boolean good;
+
+  Savings(Host host, TwinStore store, Inbox inbox, List<Outbox> outboxes) {
+    this.host = host;
+    this.store = store;
+    this.inbox = inbox;
+    this.outboxes = outboxes;
+  }
+
+  /** A checkpoint begins. {@code whole}: the twin has caught up with every sender. */
+  void begin(byte[] given, boolean whole) {
+    this.given = given;
+    wasWhole = whole;
+  }
+
+  /** The checkpoint is written, though not yet durable. */
+  void committed(List<Long> leftOut) {
+    byte[] holdings = Holdings.encode(given, leftOut);
+    store.setHoldings(holdings);
+    outboxes.forEach(Outbox::checkpointed);
+    boolean whole = wasWhole;
+    host.disk()
+        .sync(
+            () -> {
+              saved = Holdings.decode(holdings).trails();
+              good |= whole;
+            });
+  }
+
+  /** Whether a checkpoint of this run is durable that was made after catching up. */
+  boolean isGood() {
+    return good;
+  }
+
+  void beat(long version) {
+    inbox.confirm(saved);
+    if (!store.isLent()) {
+      outboxes.forEach(outbox -> outbox.trim(version));
+    }
+  }
+}
