@@ -36,6 +36,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
 
 ## The depot
+- [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
 - [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
 - [Three witnesses to the time of day](three-witnesses-to-the-time-of-day.md): closing by a clock that may jump.
