@@ -111,9 +111,13 @@ public final class Outbox {
     }
   }
 
-  /** Whether a receiver is reading, and has yet to reach the end. */
+  /**
+   * Whether receivers are reading, and none has reached the end. One that was paused or down must
+   * not hold back the answers of those that were not.
+   */
   public boolean isCrowded() {
-    return readers.values().stream().anyMatch(Reader::isBusy);
+    return readers.values().stream().anyMatch(Reader::isBusy)
+        && readers.values().stream().noneMatch(reader -> reader.position == length);
   }
 
   public boolean isUnheardBy(String node) {
