@@ -39,6 +39,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
 - [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
+- [Closed facts need a smaller index](closed-facts-need-a-smaller-index.md): from 48 bytes a fact to under 30, and a start that does not read everything.
+- [Expiry is an entry in the log](expiry-is-an-entry-in-the-log.md): dropping old facts without a race, or a state that is held once.
 - [Three witnesses to the time of day](three-witnesses-to-the-time-of-day.md): closing by a clock that may jump.
 - [Where a close spends its time](where-a-close-spends-its-time.md): no step was slow, and our guesses were wrong.
 - [A hub without a flag](a-hub-without-a-flag.md): a busy depot without the optimizing compiler.

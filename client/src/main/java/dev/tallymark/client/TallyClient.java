@@ -2,6 +2,7 @@ package dev.tallymark.client;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -71,6 +72,18 @@ public final class TallyClient {
   public List<String> leaving(int shard) throws IOException, InterruptedException {
     JsonNode placement = nodes.call("GET", "/v1/tallies", "").required("shards").required(shard);
     return placement.required("leaving").valueStream().map(JsonNode::stringValue).toList();
+  }
+
+  /** How long facts and answers are kept, in event time. Empty is for ever. For the admin. */
+  public void retain(Optional<Duration> facts, Optional<Duration> answers)
+      throws IOException, InterruptedException {
+    nodes.call(
+        "PUT",
+        "/v1/retention",
+        "{\"facts_ms\": %s, \"answers_ms\": %s}"
+            .formatted(
+                facts.map(Duration::toMillis).orElse(null),
+                answers.map(Duration::toMillis).orElse(null)));
   }
 
   public List<String> programs() throws IOException, InterruptedException {

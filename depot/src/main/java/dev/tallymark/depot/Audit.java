@@ -24,6 +24,11 @@ final class Audit {
         from = -1;
       }
     }
+    // What has expired since the last page is passed over, unless some of it was carried on.
+    if (log.base().carriedAt() <= from && from < log.start()) {
+      from = log.start();
+      end = Math.max(from, end);
+    }
     if (from < log.start() || from > end || end > log.committed()) {
       return new Response.Replied(new Depot.Refused("that is no place in this depot's log"));
     }

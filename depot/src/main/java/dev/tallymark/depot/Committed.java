@@ -75,7 +75,8 @@ final class Committed implements CommittedLog {
   @Override
   public Prefix prefix(long position) {
     Invariant.check(position <= length(), "only committed entries are summed up");
-    return log.prefix(position);
+    // A program that cannot run here is sealed where it began, even if that has expired.
+    return position == 0 ? log.origin() : log.prefix(position);
   }
 
   @Override

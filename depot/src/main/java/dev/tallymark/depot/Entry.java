@@ -21,6 +21,7 @@ public sealed interface Entry {
    * A piece of a program's state after the entries before a position. It is in the log so that it
    * is on both members, and on whichever node takes the place of one (I8).
    *
+   * @param program its {@code Deployment.mark}
    * @param earlier in the last piece, where the others are
    */
   record State(long program, long position, boolean last, List<Long> earlier, byte[] piece)

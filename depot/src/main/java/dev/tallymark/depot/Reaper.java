@@ -33,6 +33,7 @@ final class Reaper {
   private static final int PROPOSERS = 8;
 
   private static final int PIECE_BYTES = 256 << 10;
+  private static final int EMPTY_STATES_AT_ONCE = 256;
 
   private final Host host;
   private final Catalog catalog;
@@ -40,7 +41,7 @@ final class Reaper {
   private final Streams streams;
   private final Lead lead;
   private final Readers readers;
-  private @Nullable Harvest harvest;
+  private @Nullable AgedPrefix aged;
   private long lookedAtLength = -1;
   private long lookedThrough = Time.NEVER;
   private boolean ticking;
@@ -78,10 +79,10 @@ final class Reaper {
       propose(new Change.Expire(due, millis), fleet.sites().size());
     }
     long through = Math.min(due, fleet.retention().expiredThrough());
-    if (harvest == null || harvest.through() > through) {
+    if (aged == null || aged.through() > through) {
       look(through);
-    } else if (harvest.isDone()) {
-      reap(harvest, fleet);
+    } else if (aged.isDone()) {
+      reap(aged, fleet);
     }
   }
 
@@ -109,13 +110,13 @@ final class Reaper {
   }
 
   private void look(long through) {
-    harvest = null;
+    aged = null;
     boolean news = through != lookedThrough || (log.committed() != lookedAtLength && isQuiet());
     if (news && through != Time.NEVER && through >= log.base().through()) {
       lookedThrough = through;
       lookedAtLength = log.committed();
-      harvest = new Harvest(log, streams, through);
-      proceed(harvest);
+      aged = new AgedPrefix(log, streams, through);
+      proceed(aged);
     }
   }
 
@@ -124,22 +125,22 @@ final class Reaper {
     return log.prefix(log.start()).horizon() == log.prefix(log.committed()).horizon();
   }
 
-  private void proceed(Harvest mine) {
-    if (mine.equals(harvest)) {
+  private void proceed(AgedPrefix mine) {
+    if (mine.equals(aged)) {
       mine.proceed();
       if (!mine.isDone()) {
         lead.later(1, () -> proceed(mine));
       } else if (mine.isWorthwhile()) {
         readers.inquire();
       } else {
-        harvest = null;
+        aged = null;
       }
     }
   }
 
-  private void reap(Harvest ripe, Fleet fleet) {
+  private void reap(AgedPrefix ripe, Fleet fleet) {
     if (ripe.isOvertaken()) {
-      harvest = null;
+      aged = null;
       lookedThrough = Time.NEVER;
       return;
     }
@@ -152,19 +153,19 @@ final class Reaper {
             && touched.stream().allMatch(program -> program.id() <= saved.version())
             && readers.position() >= ripe.end()
             && host.disk().isChecked();
-    var unsaved = new ArrayDeque<Long>();
+    var unsaved = new ArrayDeque<Deployment>();
     for (Deployment program : touched) {
       if (readers.keepsState(program.id())) {
-        Optional<Entry.State> state = log.state(program.id(), ripe.end());
+        Optional<Entry.State> state = log.state(program.mark(), ripe.end());
         // A member that starts from this state can serve only the twins that are past it.
         safe &= state.isPresent() && state.get().position() <= saved.position();
         if (state.isEmpty()) {
-          unsaved.add(program.id());
+          unsaved.add(program);
         }
       }
     }
     if (safe) {
-      harvest = null;
+      aged = null;
       writing = true;
       lead.append(ripe.entries());
       lead.whenCommitted(() -> writing = false);
@@ -174,15 +175,23 @@ final class Reaper {
     }
   }
 
-  private void saveNext(Deque<Long> programs, long atLeast) {
+  private void saveNext(Deque<Deployment> programs, long atLeast) {
     writing = !programs.isEmpty();
+    Runnable next = () -> lead.later(1, () -> saveNext(programs, atLeast));
+    // Most have no state at all, and those share a commit.
+    for (int left = EMPTY_STATES_AT_ONCE; left > 0 && !programs.isEmpty(); left--) {
+      Deployment program = programs.remove();
+      Readers.Snapshot snapshot = readers.snapshot(program.id()).orElse(null);
+      if (snapshot != null && snapshot.position() >= atLeast) {
+        boolean empty = snapshot.state().length == 0;
+        save(program.mark(), snapshot, new ArrayList<>(), empty ? () -> {} : next);
+        if (!empty) {
+          return;
+        }
+      }
+    }
     if (writing) {
-      long program = programs.remove();
-      Runnable next = () -> lead.later(1, () -> saveNext(programs, atLeast));
-      readers
-          .snapshot(program)
-          .filter(snapshot -> snapshot.position() >= atLeast)
-          .ifPresentOrElse(snapshot -> save(program, snapshot, new ArrayList<>(), next), next);
+      lead.whenCommitted(next);
     }
   }
 

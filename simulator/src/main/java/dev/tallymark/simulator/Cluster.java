@@ -31,6 +31,7 @@ final class Cluster {
   private final List<Machine<? extends Node>> machines = new ArrayList<>();
   private final NavigableMap<Long, Fleet> fleets = new TreeMap<>();
   private final List<BiConsumer<Fleet, Fleet>> watchers = new ArrayList<>();
+  private final Expiries expiries = new Expiries(this);
   private boolean tallyDiskLost;
 
   Cluster(World world, Genesis genesis) {
@@ -60,7 +61,7 @@ final class Cluster {
 
   /** Its machines are not started. */
   DepotRecord addSite(String depot, List<String> nodes) {
-    var record = new DepotRecord(depot, world, genesis.schema());
+    var record = new DepotRecord(depot, world, genesis.schema(), expiries);
     depots.put(depot, record);
     for (String name : nodes) {
       depotOfNode.put(name, depot);
@@ -107,6 +108,15 @@ final class Cluster {
   /** Every version of the catalog that some node has had. */
   NavigableMap<Long, Fleet> fleets() {
     return fleets;
+  }
+
+  Expiries expiries() {
+    return expiries;
+  }
+
+  /** Then the twins have state that the logs can no longer give. */
+  boolean expiresFacts() {
+    return genesis.fleet().retention().factsMillis().isPresent();
   }
 
   void tallyDiskLost() {

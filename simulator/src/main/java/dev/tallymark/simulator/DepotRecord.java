@@ -36,9 +36,14 @@ final class DepotRecord {
   /** For each stream, its closes and the step of the world at which each was committed. */
   private final List<NavigableMap<Long, Long>> closes = new ArrayList<>();
 
+  /** The facts that are in the log, by where each last was. */
+  private final TreeMap<Long, List<Fact>> kept = new TreeMap<>();
+
+  private final Expiries expiries;
   private boolean mending;
 
-  DepotRecord(String name, World world, Schema schema) {
+  DepotRecord(String name, World world, Schema schema, Expiries expiries) {
+    this.expiries = expiries;
     this.name = name;
     this.world = world;
     this.schema = schema;
@@ -93,14 +98,17 @@ final class DepotRecord {
     }
     int common = (int) Math.min(log.length(), digests.size());
     Violation.check(
-        common == 0 || log.prefix(common).digest() == digests.get(common - 1),
+        common == 0
+            || common < log.start()
+            || log.prefix(common).digest() == digests.get(common - 1),
         "a depot's log has one history",
         name);
     if (log.length() > digests.size()) {
       while (digests.size() < log.length()) {
         Entry entry = log.read(digests.size());
+        boolean repeats = log.repeats(digests.size());
         digests.add(log.prefix(digests.size() + 1L).digest());
-        add(entry);
+        add(entry, repeats);
       }
       checkDurable();
     }
@@ -118,7 +126,7 @@ final class DepotRecord {
     }
   }
 
-  private void add(Entry entry) {
+  private void add(Entry entry, boolean repeats) {
     switch (entry) {
       case Entry.Facts(int stream, List<byte[]> rows) -> {
         for (byte[] row : rows) {
@@ -129,7 +137,11 @@ final class DepotRecord {
                   streams.clock(stream, row),
                   Values.decode(row));
           Violation.check(fact.clock() > closed(stream), "no fact is taken below a close", fact);
-          Violation.check(facts.add(fact), "a fact is held once", fact);
+          Violation.check(facts.add(fact) != repeats, "a fact is held once", fact);
+          if (repeats) {
+            kept.values().forEach(earlier -> earlier.remove(fact));
+          }
+          kept.computeIfAbsent(digests.size() - 1L, _ -> new ArrayList<>()).add(fact);
         }
       }
       case Entry.Close(List<Mark> marks) -> {
@@ -144,6 +156,12 @@ final class DepotRecord {
           closes.get(stream).putIfAbsent(mark.through(), world.steps());
         }
       }
+      case Entry.Expire expiry -> {
+        Map<Long, List<Fact>> gone = kept.headMap(expiry.start());
+        expiries.check(this, expiry, gone.values().stream().flatMap(List::stream).toList());
+        gone.clear();
+      }
+      case Entry.State _ -> expiries.logged();
       default -> {}
     }
   }

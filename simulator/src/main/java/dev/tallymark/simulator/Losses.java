@@ -58,6 +58,8 @@ final class Losses {
         harm.run();
         awaitMending(depot.get(), machine);
       }
+    } else if (cluster.expiresFacts() && cluster.hasLostTallyDisk()) {
+      return; // the other twin may have the only copy
     } else if (!voters.contains(machine.name())) {
       cluster.tallyDiskLost();
       harm.run();
@@ -81,7 +83,7 @@ final class Losses {
                     machine ->
                         Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version()
                             == version);
-    if (copied) {
+    if (copied && !cluster.expiresFacts()) {
       salvaging = OptionalLong.of(version);
       totalLosses++;
       cluster.tallyDiskLost();

@@ -1,10 +1,13 @@
 package dev.tallymark.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the catalog as a client would: at any tally node, again and again until it is sure. */
 final class Operator {
@@ -25,17 +28,33 @@ final class Operator {
 
   /** Calls back with the fleet as the node that answered had it. */
   void after(long millis, Change change, Consumer<Fleet> then) {
-    underWay++;
-    cluster.world().after(millis, () -> attempt(change, then));
+    after(millis, change, then, null);
   }
 
-  private void attempt(Change change, Consumer<Fleet> then) {
+  /** The same, but it may be refused once facts since the program's {@code since} have expired. */
+  void after(long millis, Change change, Consumer<Fleet> then, @Nullable Consumer<Fleet> tooLate) {
+    underWay++;
+    cluster.world().after(millis, () -> attempt(change, then, tooLate));
+  }
+
+  private static boolean needsExpiredFacts(Change change, Fleet fleet) {
+    return switch (change) {
+      case Change.AddProgram add -> !fleet.retention().hasAllSince(add.since());
+      case Change.ResumeProgram resume ->
+          fleet.programs().values().stream()
+              .noneMatch(
+                  one -> one.id() == resume.id() && fleet.retention().hasAllSince(one.since()));
+      default -> false;
+    };
+  }
+
+  private void attempt(Change change, Consumer<Fleet> then, @Nullable Consumer<Fleet> tooLate) {
     boolean[] over = {false};
     Runnable again =
         () -> {
           if (!over[0]) {
             over[0] = true;
-            cluster.world().after(100, () -> attempt(change, then));
+            cluster.world().after(100, () -> attempt(change, then, tooLate));
           }
         };
     Machine<Node.AtTally> machine = dice.among(cluster.tallies());
@@ -50,15 +69,19 @@ final class Operator {
                         again.run();
                       } else if (!over[0]) {
                         over[0] = true;
-                        Violation.check(
-                            outcome != Outcome.REFUSED, "a good change is not refused", change);
                         Fleet fleet = node.catalog().current();
+                        Violation.check(
+                            outcome != Outcome.REFUSED
+                                || (tooLate != null && needsExpiredFacts(change, fleet)),
+                            "a good change is not refused",
+                            change);
                         cluster
                             .world()
                             .after(
                                 0,
                                 () -> {
-                                  then.accept(fleet);
+                                  requireNonNull(outcome == Outcome.REFUSED ? tooLate : then)
+                                      .accept(fleet);
                                   underWay--;
                                 });
                       }

@@ -135,6 +135,13 @@ final class Scanner {
 
   private void check(List<Fact> facts, int stream, Depot.Reply reply) {
     Violation.check(!(reply instanceof Depot.Refused), "good facts are not refused", reply);
+    if (reply instanceof Depot.Expired(List<Integer> lines, long through)) {
+      Violation.check(
+          through <= depot.closed(stream)
+              && lines.stream().allMatch(line -> facts.get(line).clock() <= through),
+          "only a closed fact is too old to be known",
+          reply);
+    }
     List<Integer> late =
         switch (reply) {
           case Depot.Acked acked -> acked.late();

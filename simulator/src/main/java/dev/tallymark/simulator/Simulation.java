@@ -65,7 +65,7 @@ public final class Simulation {
     shape = Shape.draw(dice.split(), depots);
     world.limitSteps(MAX_OTHER_STEPS + MAX_STEPS_A_DEPOT * shape.depots());
     workload = new Workload(shape, dice.split());
-    cluster = new Cluster(world, workload.genesis());
+    cluster = new Cluster(world, workload.genesis(Expiries.draw(seed, shape)));
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);
     moves = new Moves(cluster);
@@ -97,7 +97,7 @@ public final class Simulation {
   }
 
   private void play() {
-    tell(shape.toString());
+    tell(shape + ", " + cluster.genesis().fleet().retention());
     Residency.watch(cluster);
     cluster.machines().forEach(machine -> world.after(dice.upToOneOf(0, 300), machine::start));
     cluster.depots().values().forEach(this::open);
@@ -176,9 +176,19 @@ public final class Simulation {
 
   private void addProgram(
       String name, Function<String, Change.AddProgram> draw, boolean toBeRemoved) {
+    addProgram(
+        dice.upToOneOf(0, shape.millis() / 3, shape.millis()), draw.apply(name), draw, toBeRemoved);
+  }
+
+  private void addProgram(
+      long delay,
+      Change.AddProgram add,
+      Function<String, Change.AddProgram> draw,
+      boolean toBeRemoved) {
+    String name = add.name();
     operator.after(
-        dice.upToOneOf(0, shape.millis() / 3, shape.millis()),
-        workload.outlined(draw.apply(name)),
+        delay,
+        workload.outlined(add),
         fleet -> {
           Deployment program = requireNonNull(fleet.programs().get(name));
           tell("added " + program);
@@ -200,6 +210,11 @@ public final class Simulation {
           } else if (dice.percent(25)) {
             suspendAndResume(judge);
           }
+        },
+        fleet -> {
+          tell(name + " comes too late for its facts");
+          long since = fleet.retention().expiredThrough() + 1;
+          addProgram(0, new Change.AddProgram(name, add.source(), since, true), draw, toBeRemoved);
         });
   }
 
@@ -230,6 +245,12 @@ public final class Simulation {
             then.accept(now);
           } else {
             setQuotas(0, now, quotas, then);
+          }
+        },
+        _ -> {
+          tell(program.name() + " cannot be resumed, for its facts have expired");
+          if (quotas > 0) {
+            operator.after(0, new Change.RemoveProgram(program.origin()), _ -> {});
           }
         });
   }
@@ -420,6 +441,7 @@ public final class Simulation {
     seen.put("expiries told", judges.stream().mapToLong(Judge::expiries).sum());
     seen.put("tally nodes joined", (long) fleet.tallies().size() - shape.tallies());
     seen.putAll(moves.counts());
+    seen.putAll(cluster.expiries().counts());
     seen.put("depots joined", (long) fleet.sites().size() - shape.depots());
     seen.put("pairs changed", fleet.sites().values().stream().mapToLong(Site::epoch).sum());
     seen.put(

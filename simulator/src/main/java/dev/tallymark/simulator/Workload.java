@@ -56,7 +56,7 @@ final class Workload {
     statics = RandomCases.of(dice.random().nextLong()).statics();
   }
 
-  Genesis genesis() {
+  Genesis genesis(OptionalLong factsKept) {
     var tuples = new TreeMap<String, List<byte[]>>();
     statics.forEach((name, rows) -> tuples.put(name, rows.stream().map(Values::encode).toList()));
     return new Genesis(
@@ -65,7 +65,7 @@ final class Workload {
         shape.wallClock() ? OptionalLong.of(dice.between(0, 5_000)) : OptionalLong.empty(),
         SmallFleet.genesis(SCHEMA, shape.depots(), shape.spares(), shape.tallies(), shape.shards())
             .fleet()
-            .with(0, Retention.FOR_EVER.keeping(OptionalLong.empty(), shape.answersKept())));
+            .with(0, Retention.FOR_EVER.keeping(factsKept, shape.answersKept())));
   }
 
   /** One that the compiler accepts. Under a wall clock it has no ticks, which would be too many. */

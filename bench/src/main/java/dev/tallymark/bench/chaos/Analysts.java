@@ -69,8 +69,10 @@ final class Analysts implements AutoCloseable {
       // Mostly recent, but anything from the very start to a few hours ahead.
       long since =
           (long) ((eventTime.getAsLong() + 3 * HOUR) * (1 - Math.pow(random.nextDouble(), 3)));
+      if (!addIfRetained(workload + "-" + visit, workload, since)) {
+        continue;
+      }
       present.add(workload + "-" + visit);
-      add(present.getLast(), workload, since);
       String victim = present.get(random.nextInt(present.size()));
       if (random.nextInt(3) == 0 && !suspendAndResume(victim)) {
         present.remove(victim);
@@ -134,6 +136,20 @@ final class Analysts implements AutoCloseable {
             logbook,
             id -> seals.offer(new SealReader.Seal(name, id)),
             random.nextLong()));
+  }
+
+  private boolean addIfRetained(String name, String workload, long since)
+      throws IOException, InterruptedException {
+    try {
+      add(name, workload, since);
+      return true;
+    } catch (Refused e) {
+      if (e.status() != 422) {
+        throw e;
+      }
+      logbook.tooOld(name, since);
+      return false;
+    }
   }
 
   private void remove(String name) throws IOException, InterruptedException {

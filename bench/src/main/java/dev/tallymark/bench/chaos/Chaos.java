@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 
 /**
@@ -61,6 +62,10 @@ public final class Chaos {
           traffic.geography(), cluster.tallies().stream().map(Cluster.Node::name).toList());
       try (analysts) {
         analysts.addNorthgate();
+        if (scenario.retention().isPresent()) {
+          logbook.retention(scenario.retention().get());
+          stubborn.admin().retain(scenario.retention(), Optional.empty());
+        }
         endure(scratch);
         logbook.deadline(eventTime, scenario.patience());
         var _ =

@@ -4,7 +4,12 @@ import java.util.Locale;
 
 /** One way to break a promise. The view of the same name, in lower case, lists the cases of it. */
 public enum Check {
-  LOST_FACT(1, Scope.RUN, "every acknowledged fact is in the audit, at each member"),
+  LOST_FACT(
+      1,
+      Scope.RUN,
+      "every acknowledged fact is in the audit, at each member, for as long as the retention"),
+  REFUSED_PROGRAM(
+      1, Scope.RUN, "a program is refused only if its facts are older than the retention"),
   STRAY_FACT(1, Scope.RUN, "no other fact is, not even a refused one"),
   UNAUDITED_DEPOT(1, Scope.RUN, "two nodes of each depot gave their audit"),
   WRONG_ANSWER(2, Scope.PROGRAM, "every answer is one that a single machine gives"),

@@ -104,6 +104,15 @@ final class Logbook implements Witness, AutoCloseable {
         mark -> write("mark", time, mark.depot(), mark.stream(), mark.through(), mark.count()));
   }
 
+  void retention(Duration facts) {
+    write("retention", facts.toMillis());
+  }
+
+  /** A program was refused because facts since then had expired. */
+  void tooOld(String program, long since) {
+    write("too_old", now(), program, since);
+  }
+
   void audited(String node, String stream, List<String> values) {
     write("audited", node, stream, String.join(" ", values));
   }

@@ -2,6 +2,7 @@ package dev.tallymark.bench.chaos;
 
 import dev.tallymark.bench.traffic.Profile;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * What a chaos run does.
@@ -12,6 +13,7 @@ import java.time.Duration;
  * @param calm the last part of that, in which there are no faults
  * @param patience how long anything may take, once the faults are over, before it counts as stuck
  * @param faults whether the run causes them itself
+ * @param retention how long facts are kept, in event time, if not for ever
  */
 public record Scenario(
     long seed,
@@ -21,7 +23,8 @@ public record Scenario(
     Duration length,
     Duration calm,
     Duration patience,
-    boolean faults) {
+    boolean faults,
+    Optional<Duration> retention) {
   private static final long SECONDS_IN_AN_HOUR = 3_600;
 
   public Profile profile() {

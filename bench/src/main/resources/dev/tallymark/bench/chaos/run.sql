@@ -18,7 +18,11 @@ CREATE VIEW customs AS SELECT t AS sent, v[1] AS parcel, depot, t, v[4] AS actio
 
 CREATE VIEW lost_fact AS
 SELECT a.node, f.stream, f.tuple FROM acked f JOIN audit a USING (depot)
+WHERE NOT EXISTS (FROM retention WHERE f.t <= getvariable('through') - millis)
 EXCEPT FROM audited;
+
+CREATE VIEW refused_program AS
+FROM too_old o WHERE NOT EXISTS (FROM retention, closing c WHERE c.time < o.time AND o.since <= c.through - millis);
 
 CREATE VIEW stray_fact AS FROM audited ANTI JOIN acked USING (stream, tuple);
 
@@ -66,7 +70,8 @@ CREATE VIEW sizes(position, what, size) AS VALUES
   (5, 'removals', (SELECT count(*) FROM removal)),
   (6, 'answers', (SELECT count(DISTINCT (program, tuple)) FROM answer)),
   (7, 'resumed connections', (SELECT count(DISTINCT (program, subscriber, connection)) - count(DISTINCT (program, subscriber)) FROM progress)),
-  (8, 'seal lookups', (SELECT count(*) FROM lookup));
+  (8, 'seal lookups', (SELECT count(*) FROM lookup)),
+  (9, 'facts expired', (SELECT count(*) FROM acked ANTI JOIN audited USING (stream, tuple)));
 
 CREATE VIEW stalls AS
 SELECT printf('%.1f s from %.0f s', (time - before) / 1e6, before / 1e6)

@@ -27,6 +27,10 @@ CREATE TABLE mark(time BIGINT, depot TEXT, stream TEXT, through BIGINT, facts BI
 CREATE TABLE audited(node TEXT, stream TEXT, tuple TEXT);
 CREATE TABLE audit(time BIGINT, node TEXT, depot TEXT);
 
+-- Empty if facts are kept for ever.
+CREATE TABLE retention(millis BIGINT);
+CREATE TABLE too_old(time BIGINT, program TEXT, since BIGINT);
+
 CREATE TABLE fault(time BIGINT, what TEXT);
 CREATE TABLE deadline(time BIGINT, through BIGINT);
 CREATE TABLE complaint(time BIGINT, what TEXT);

@@ -85,6 +85,14 @@ class CheckerTest {
             "a refused fact is held",
             with("audited|d1-a|scan|P3 d1 5 r arrive 0 s"),
             Check.STRAY_FACT),
+        new Lie(
+            "a fact expired too soon",
+            record -> without("audited|d0-b|dispatch").apply(record + "retention|89999971\n"),
+            Check.LOST_FACT),
+        new Lie(
+            "a program was refused though nothing expires",
+            with("too_old|39|x|0"),
+            Check.REFUSED_PROGRAM),
         new Lie("a member gave no audit", without("audit|45"), Check.UNAUDITED_DEPOT),
         new Lie(
             "an answer from a refused fact",

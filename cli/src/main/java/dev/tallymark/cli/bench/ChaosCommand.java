@@ -64,6 +64,12 @@ public final class ChaosCommand implements Callable<Integer> {
   private long rate = 1_000;
 
   @Option(
+      names = "--retain",
+      paramLabel = "HOURS",
+      description = "Facts expire after so many hours of event time (default: never).")
+  private @Nullable Integer retainHours;
+
+  @Option(
       names = "--no-faults",
       description = "Only acts as a client: faults, if any, are caused from outside.")
   private boolean noFaults;
@@ -157,7 +163,8 @@ public final class ChaosCommand implements Callable<Integer> {
         Duration.ofSeconds(seconds),
         Duration.ofSeconds(calm),
         Duration.ofSeconds(patience),
-        !noFaults);
+        !noFaults,
+        Optional.ofNullable(retainHours).map(Duration::ofHours));
   }
 
   private static boolean isWithinReach(Cluster cluster) {

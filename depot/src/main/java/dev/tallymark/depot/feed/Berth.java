@@ -6,6 +6,9 @@ import dev.tallymark.node.Leash;
 interface Berth {
   long id();
 
+  /** Names its states in the log. */
+  long mark();
+
   long since();
 
   Leash leash();

@@ -2,6 +2,8 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -17,9 +19,38 @@ final class Derivations {
   private long gapFrom;
   private long gapTo;
 
+  private long keptFrom = -1;
+
   Derivations(Disk disk, long program) {
     this.disk = disk;
     this.program = program;
+  }
+
+  /** Where the part began, if that was from a state in the log. Nothing before it is known. */
+  long keptFrom() {
+    if (keptFrom < 0) {
+      keptFrom = disk.get(originKey()) instanceof byte[] kept ? new In(kept).natural() : 0;
+    }
+    return keptFrom;
+  }
+
+  /** Erases all that the part has on disk, its checkpoint too. */
+  void beginAt(long position) {
+    keptFrom = position;
+    disk.write(
+        new Batch()
+            .deletePrefix(StatefulPart.keyOf(program).toBytes())
+            .put(originKey(), new Out().natural(position).toBytes()));
+  }
+
+  boolean hasAnyBefore(long position) {
+    return !disk.scan(keyAt(0), keyAt(position), 1, 1).isEmpty();
+  }
+
+  void dropBefore(long position) {
+    if (hasAnyBefore(position)) {
+      disk.write(new Batch().deleteRange(keyAt(0), keyAt(position)));
+    }
   }
 
   /** An earlier life may have left some. */
@@ -49,6 +80,10 @@ final class Derivations {
     gapFrom = position;
     gapTo = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
     return gapTo == position ? Derivation.decode(next.getFirst().value()) : Derivation.NOTHING;
+  }
+
+  private byte[] originKey() {
+    return StatefulPart.keyOf(program).octet(2).toBytes();
   }
 
   private byte[] keyAt(long position) {

@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.Readers;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
@@ -9,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -98,13 +100,41 @@ final class Dispatcher {
     return byQuiet.tailMap(position, false).values();
   }
 
-  /** Nothing before {@code first} concerns it. */
-  void add(StatefulPart part, LongSupplier first) {
-    part.resume(savings.idleThrough(part).orElseGet(() -> Math.min(first.getAsLong(), passed)));
+  /** Every part has evaluated the entries before this one. */
+  long slowest() {
+    return behind.stream().mapToLong(StatefulPart::position).reduce(passed, Math::min);
+  }
+
+  Optional<Readers.Snapshot> snapshot(StatefulPart part) {
+    return withinEntry
+        ? Optional.empty()
+        : part.snapshot(behind.contains(part) ? part.position() : passed);
+  }
+
+  /** The log's start has moved. False if some part cannot go on as it is. */
+  boolean outlastExpiry() {
+    return slowest() >= log.start() && all.stream().allMatch(StatefulPart::outlastExpiry);
+  }
+
+  /**
+   * Nothing in the log before {@code first} concerns it. False if what has expired does, and no
+   * state makes up for that.
+   */
+  boolean add(StatefulPart part, LongSupplier first) {
+    LongSupplier from = () -> Math.min(first.getAsLong(), passed);
+    if (!part.resume(savings.idleThrough(part), from)) {
+      if (part.hasCheckpoint()) {
+        savings.forget(part);
+      }
+      if (!part.beginAgain(from)) {
+        return false;
+      }
+    }
     all.add(part);
     behind.add(part);
     index.add(part.guard(), part);
     note(part, 0);
+    return true;
   }
 
   void remove(StatefulPart part) {

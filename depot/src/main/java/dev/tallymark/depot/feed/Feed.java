@@ -50,6 +50,12 @@ public final class Feed {
 
   private final Map<Twin, LogReader> readers = new LinkedHashMap<>();
 
+  /** For each flow, the programs that did not run here when it was opened on an expired log. */
+  private final Map<Twin, List<Long>> unjudged = new LinkedHashMap<>();
+
+  /** Where the log started when the parts last looked. */
+  private long start;
+
   /** Null while it does not lead. */
   private @Nullable Parts parts;
 
@@ -81,7 +87,7 @@ public final class Feed {
 
   /** For expiry. */
   public Readers readers() {
-    return new Tenants(links.values());
+    return new Tenants(links.values(), () -> Optional.ofNullable(parts).filter(Parts::isReady));
   }
 
   private void logChanged() {
@@ -89,13 +95,32 @@ public final class Feed {
       links.values().forEach(Outlink::stop);
       links.clear();
       readers.clear();
-      if (parts != null) {
-        parts.stop();
-        parts = null;
+      dropParts();
+    } else if (parts != null && log.start() != start) {
+      start = log.start();
+      List.copyOf(links.keySet()).forEach(this::restart);
+      if (!parts.outlastExpiry()) {
+        dropParts();
       }
-      following = OptionalLong.empty();
     }
     turn.within(0);
+  }
+
+  private void dropParts() {
+    if (parts != null) {
+      parts.stop();
+      parts = null;
+    }
+    following = OptionalLong.empty();
+  }
+
+  /** The twin will open another flow, and its order will be judged anew. */
+  private void restart(Twin twin) {
+    readers.remove(twin);
+    unjudged.remove(twin);
+    if (links.get(twin) instanceof Outlink link) {
+      link.restart();
+    }
   }
 
   private void receive(String from, byte[] body) {
@@ -124,6 +149,11 @@ public final class Feed {
           });
     }
     parts().work();
+    unjudged.entrySet().stream()
+        .filter(flow -> flow.getValue().stream().anyMatch(id -> parts().running(id) != null))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::restart);
     fillLinks();
   }
 
@@ -145,6 +175,7 @@ public final class Feed {
 
   private Parts parts() {
     if (parts == null) {
+      start = log.start();
       parts =
           new Parts(
               Works.of(host, genesis, depot, log, links::size),
@@ -204,9 +235,22 @@ public final class Feed {
       }
       orders.put(twin, order);
 
-      var reader = new LogReader(log, parts(), twin.shard, order, turn::within);
+      Admission admission = Admission.of(order, log, parts());
+      if (!admission.servable()) {
+        return Optional.empty();
+      }
+      unjudged.put(twin, admission.unknown());
+      var reader =
+          new LogReader(log, parts(), twin.shard, order.having(admission.have()), turn::within);
       readers.put(twin, reader);
       return Optional.of(reader);
+    }
+
+    @Override
+    public List<Long> expired(byte[] have) {
+      return log.start() == 0 || !parts().isReady()
+          ? List.of()
+          : Admission.of(Order.decode(have), log, parts()).expired();
     }
 
     @Override
@@ -216,6 +260,7 @@ public final class Feed {
 
     private boolean isOfThisLog(Reach reach) {
       return reach.position() == 0
+          || reach.position() < log.start()
           || (reach.position() <= log.length()
               && log.prefix(reach.position()).digest() == reach.digest());
     }

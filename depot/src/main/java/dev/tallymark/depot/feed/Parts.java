@@ -33,11 +33,15 @@ final class Parts {
   private static final long WORK_A_START = 1_000;
   private static final long WORK_A_COMPILATION = 16_000;
 
+  private static final String HOLE =
+      "facts that it reads have expired, and this depot has no state of it from after them. Add it again, with a later `since`";
+
   private final Works works;
   private final Runnable again;
   private final LongConsumer lost;
   private final Kennel kennel;
   private final Extracts extracts;
+  private final Carries carries;
   private final Dispatcher dispatcher;
   private final Long2ObjectLinkedOpenHashMap<Program> running =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -59,6 +63,7 @@ final class Parts {
     this.lost = lost;
     kennel = new Kennel(works.genesis().quotas().atDepot());
     extracts = new Extracts(works);
+    carries = new Carries(works);
     dispatcher = new Dispatcher(works, again);
   }
 
@@ -70,6 +75,15 @@ final class Parts {
   /** Whether the programs that it found on taking the lead have all been started. */
   boolean isReady() {
     return ready;
+  }
+
+  boolean isSuspended(long program) {
+    return suspended.containsKey(program);
+  }
+
+  /** The log's start has moved. False if they must all be made anew, from what is on disk. */
+  boolean outlastExpiry() {
+    return !carries.acknowledge() && dispatcher.outlastExpiry();
   }
 
   Extracts extracts() {
@@ -191,7 +205,10 @@ final class Parts {
     var program = new Program(deployment, outline, works, this);
     running.put(program.id(), program);
     if (program.stateful() instanceof StatefulPart part) {
-      dispatcher.add(part, program::first);
+      if (!dispatcher.add(part, program::first)) {
+        suspended.put(program.id(), new Suspended(program.id(), HOLE));
+        drop(program);
+      }
       fuel.spendOnBytes(part.bytes());
     }
   }

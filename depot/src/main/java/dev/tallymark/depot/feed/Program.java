@@ -59,6 +59,11 @@ final class Program implements Berth {
   }
 
   @Override
+  public long mark() {
+    return deployment.mark();
+  }
+
+  @Override
   public long since() {
     return deployment.since();
   }
@@ -81,10 +86,18 @@ final class Program implements Berth {
     if (reads.isEmpty() && stateful == null) {
       return works.log().length();
     }
-    if (first == UNKNOWN) {
+    if (first < works.log().start()) {
       first = startsAtSince() ? works.log().firstFor(since()) : works.log().start();
     }
     return first;
+  }
+
+  /** A twin that is before this position lacks something that can no longer be derived. */
+  long servedFrom() {
+    if (works.log().hasAllSince(since()) || (reads.isEmpty() && stateful == null)) {
+      return 0;
+    }
+    return Math.max(works.log().start(), stateful == null ? 0 : stateful.derivations().keptFrom());
   }
 
   StatelessPart alone(Read read) {

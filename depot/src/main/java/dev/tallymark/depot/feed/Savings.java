@@ -8,6 +8,7 @@ import dev.tallymark.seal.Out;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -71,6 +72,20 @@ final class Savings {
       due.add(part);
     } else if (part.isUnsaved()) {
       unsaved.putIfAbsent(part, now + 2 * CHECKPOINT_MILLIS);
+    }
+  }
+
+  /** The part's checkpoint is about to be erased, so nothing may be said to follow from it. */
+  void forget(StatefulPart part) {
+    if (works.host().disk().get(IDLE) instanceof byte[] bytes) {
+      var in = new In(bytes);
+      var out = new Out().natural(in.natural());
+      List<long[]> others =
+          in.list(_ -> new long[] {in.natural(), in.natural()}).stream()
+              .filter(one -> one[0] != part.program())
+              .toList();
+      out.list(others, (one, o) -> o.natural(one[0]).natural(one[1]));
+      works.host().disk().write(new Batch().put(IDLE, out.toBytes()));
     }
   }
 

@@ -138,6 +138,10 @@ final class Sealer {
   }
 
   private Reach reach(long position) {
+    return reach(log, position);
+  }
+
+  static Reach reach(CommittedLog log, long position) {
     CommittedLog.Prefix prefix = log.prefix(position);
     List<String> joined = prefix.joins().stream().map(Entry.Join::depot).distinct().toList();
     return new Reach(position, prefix.digest(), prefix.marks(), prefix.horizon(), joined);

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.Readers;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.node.Blob;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.link.DepotClaim;
@@ -17,17 +19,22 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins, negation and counts within the depot. It reads the log once and keeps what it derives on
- * disk, by position. Neither that nor its checkpoint is replicated: the log gives both again.
+ * disk, by position. Neither that nor its checkpoint is replicated: the log gives both again, and
+ * before facts that it has read expire, its state is written into the log.
  *
  * <p>It has no engine until a fact passes its guard, and it sees only the closes that its engine
  * waits for. Between such entries it sleeps, and the {@link Dispatcher} reads the log for it.
@@ -101,20 +108,69 @@ final class StatefulPart {
     return Space.FEED.key().fixed(program);
   }
 
-  /** Takes up its checkpoint, if it has one. Nothing between that and {@code from} concerns it. */
-  void resume(long from) {
-    checkpoint()
-        .read(this::restore)
-        .ifPresent(
-            saved -> {
-              engine = saved.engine;
-              position = saved.position;
-              started = true;
-              due = engine.due();
-              berth.leash().restored(engine.stateBytes());
-              derivations.keptBefore(position);
-            });
-    position = Math.max(position, from);
+  /**
+   * Takes up its checkpoint, if it has one. Nothing between that and {@code idle} concerns it.
+   * False if the log no longer goes on from there.
+   */
+  boolean resume(Optional<Long> idle, LongSupplier first) {
+    Optional<Saved> saved = checkpoint().read(this::restore);
+    long reached = Math.max(saved.map(Saved::position).orElse(0L), idle.orElse(0L));
+    if (reached < log.start() || !dropExpired()) {
+      return false;
+    }
+    saved.ifPresent(this::take);
+    position = idle.isPresent() ? reached : Math.max(reached, first.getAsLong());
+    return true;
+  }
+
+  /** Starts from the log alone, and the state in it if facts that it reads have expired. */
+  boolean beginAgain(LongSupplier first) {
+    if (log.hasAllSince(berth.since())) {
+      if (hasCheckpoint() || derivations.hasAnyBefore(Long.MAX_VALUE)) {
+        derivations.beginAt(0);
+      }
+      position = first.getAsLong();
+      return true;
+    }
+    Optional<Readers.Snapshot> state = log.state(berth.mark());
+    state.ifPresent(
+        found -> {
+          position = found.position();
+          derivations.beginAt(position);
+          if (found.state().length > 0) {
+            take(new Saved(position, restore(found.state())));
+            unsavedFrom = 0;
+          }
+        });
+    return state.isPresent();
+  }
+
+  boolean hasCheckpoint() {
+    return checkpoint().read(_ -> true).isPresent();
+  }
+
+  /** It has evaluated all that has just expired. False if it must begin again all the same. */
+  boolean outlastExpiry() {
+    position = Math.max(position, log.start());
+    return dropExpired();
+  }
+
+  /**
+   * For the log, as of a position that it has reached or slept until. It has none without facts.
+   */
+  Optional<Readers.Snapshot> snapshot(long reached) {
+    if (withinEntry) {
+      return Optional.empty();
+    }
+    var bytes = new ByteArrayOutputStream();
+    try {
+      if (engine != null) {
+        engine.save(bytes);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Optional.of(new Readers.Snapshot(reached, bytes.toByteArray()));
   }
 
   long program() {
@@ -296,11 +352,45 @@ final class StatefulPart {
     }
   }
 
+  /**
+   * False if a twin may yet ask for it all from the log's start, and something is filed before
+   * that: what follows from static relations, or from a fact that was carried on.
+   */
+  private boolean dropExpired() {
+    if (log.start() == 0) {
+      return true;
+    }
+    if (log.hasAllSince(berth.since())) {
+      return !derivations.hasAnyBefore(log.start());
+    }
+    derivations.dropBefore(log.start());
+    return true;
+  }
+
+  private void take(Saved saved) {
+    engine = saved.engine;
+    started = true;
+    due = saved.engine.due();
+    berth.leash().restored(saved.engine.stateBytes());
+    derivations.keptBefore(saved.position);
+  }
+
+  private Engine restore(byte[] state) {
+    Fitting fitting = works.fit(remainder.form());
+    try {
+      return Engines.restore(
+          works.setup(fitting, berth.since()), sink(fitting), new ByteArrayInputStream(state));
+    } catch (IOException e) {
+      throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "a state in the log cannot be read: " + e);
+    }
+  }
+
   private Saved restore(Iterator<InputStream> sections) throws IOException {
     var place = new In(sections.next().readAllBytes());
     long saved = place.natural();
     Invariant.check(
-        saved <= log.length() && log.prefix(saved).digest() == place.fixed(),
+        saved < log.start()
+            || (saved <= log.length() && log.prefix(saved).digest() == place.fixed()),
         "what was committed stays in the log");
     Fitting fitting = works.fit(remainder.form());
     return new Saved(

@@ -47,7 +47,7 @@ public record Base(
 
   /** Whether the log still has every fact that a program with this {@code since} reads. */
   public boolean hasAllSince(long since) {
-    return prefix.position() == 0 || since > through;
+    return prefix.position() == 0 || since > Math.min(through, newest);
   }
 
   Base after(Entry.Expire expiry, CommittedLog.Prefix gone, long newestGone) {

@@ -6,7 +6,13 @@ package dev.tallymark.depot.log;
  */
 final class LatestFacts {
   private static final int FIRST_WORDS = 16;
-  private static final int MAX_WORDS = 1 << 16;
+  private static final int USUAL_WORDS = 1 << 16;
+
+  /** Where facts come further out of order than that covers: up to 8 MiB, or 1/64 of the heap. */
+  private static final int MAX_WORDS =
+      Integer.highestOneBit(
+          Math.clamp(Runtime.getRuntime().maxMemory() / 512, USUAL_WORDS, 1 << 20));
+
   private static final int FACTS_A_WORD = 4;
 
   /** The index's own: for each stream, no fact has a later clock. */
@@ -15,6 +21,7 @@ final class LatestFacts {
   private long[] filling = new long[FIRST_WORDS];
   private long[] full = new long[FIRST_WORDS];
   private int added;
+  private long tooOld;
 
   /** For each stream, every fact with a later clock is in one of the two filters. */
   private long[] floor;
@@ -32,13 +39,16 @@ final class LatestFacts {
     if (++added == FACTS_A_WORD * filling.length) {
       full = filling;
       floor = floorOfFilling;
-      filling = new long[Math.min(2 * full.length, MAX_WORDS)];
+      int most = tooOld > added / 8 ? MAX_WORDS : Math.max(USUAL_WORDS, full.length);
+      filling = new long[Math.min(2 * full.length, most)];
+      tooOld = 0;
       floorOfFilling = newest.clone();
       added = 0;
     }
   }
 
   boolean mayHold(int stream, long clock, long hash) {
+    tooOld += clock <= floor[stream] ? 1 : 0;
     return clock <= floor[stream] || has(filling, hash) || has(full, hash);
   }
 

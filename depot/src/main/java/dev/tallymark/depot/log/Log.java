@@ -84,6 +84,11 @@ public final class Log {
     return base.prefix().position();
   }
 
+  /** The empty prefix, whether or not it has expired. */
+  public CommittedLog.Prefix origin() {
+    return Base.none(name, streams.count()).prefix();
+  }
+
   public Base base() {
     return base;
   }

@@ -32,6 +32,11 @@ public record Deployment(
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, Optional.empty());
   }
 
+  /** Like its id, but not the same for two programs even if the catalog uses an id again. */
+  public long mark() {
+    return id ^ reign;
+  }
+
   public void write(Out out) {
     out.natural(id)
         .text(name)

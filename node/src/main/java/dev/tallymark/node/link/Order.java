@@ -19,6 +19,10 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
         .findFirst();
   }
 
+  public Order having(Coverage other) {
+    return new Order(programs, reigns, other);
+  }
+
   public byte[] encode() {
     var out = ProgramSet.of(programs).write(new Out());
     reigns.write(out);

@@ -44,8 +44,11 @@ final class Litter {
     }
   }
 
-  /** May run beside the writes. */
-  void clear(RocksDB db, LongSupplier storeBytes) throws RocksDBException {
+  /**
+   * May run beside the writes. While there are many of those the index is left to RocksDB, since it
+   * is packed all the time.
+   */
+  void clear(RocksDB db, LongSupplier storeBytes, boolean busy) throws RocksDBException {
     if (!grown) {
       return;
     }
@@ -53,7 +56,9 @@ final class Litter {
     long worthwhile = Math.max(MIN_BYTES, storeBytes.getAsLong() / LEAST_PART);
     for (var kind : ranges.entrySet()) {
       Deleted range = kind.getValue();
-      if (bytesIn(db, range.from, range.to) >= worthwhile) {
+      if (busy && range.from[0] != Space.LOG.ordinal()) {
+        grown = true;
+      } else if (bytesIn(db, range.from, range.to) >= worthwhile) {
         ranges.remove(kind.getKey(), range);
         try (var options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
           db.compactRange(db.getDefaultColumnFamily(), range.from, range.to, options);

@@ -177,14 +177,12 @@ final class RocksStore implements Store {
 
   @Override
   public void tidy() {
-    // Under many writes RocksDB compacts by itself, and would only be made to do it twice.
+
     long before = writtenWhenTidied;
     writtenWhenTidied = written.get();
-    if (writtenWhenTidied - before > BUSY_BYTES) {
-      return;
-    }
+
     try {
-      litter.clear(db, this::bytes);
+      litter.clear(db, this::bytes, writtenWhenTidied - before > BUSY_BYTES);
     } catch (RocksDBException e) {
       throw failure(e);
     }

@@ -47,6 +47,10 @@ public final class TwinStore {
     return disk.get(holdingsKey(shard)) != null;
   }
 
+  public static Optional<byte[]> holdingsOn(Disk disk, int shard) {
+    return Optional.ofNullable(disk.get(holdingsKey(shard)));
+  }
+
   /** Empty without a checkpoint. */
   public Optional<byte[]> holdings() {
     return Optional.ofNullable(disk.get(holdingsKey));

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * after it. So a few facts that are not closed yet are carried on to the log's end. That is safe
  * because no close before their new place covers them.
  */
-final class Harvest {
+final class AgedPrefix {
   private static final long WEIGHT_A_SLICE = 256 << 10;
   private static final long MAX_CARRIED_WEIGHT = 256 << 10;
 
@@ -30,7 +30,7 @@ final class Harvest {
   private boolean worthwhile;
   private boolean done;
 
-  Harvest(Log log, Streams streams, long through) {
+  AgedPrefix(Log log, Streams streams, long through) {
     this.log = log;
     this.streams = streams;
     this.through = through;

@@ -1,0 +1,54 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Reach;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * What becomes of a twin's order at a log that no longer starts at 0. No program is ever taken past
+ * a hole in what it reads: it is refused, and its twin looks for a copy of its state.
+ *
+ * @param have what the twin has, with programs that need nothing before the log's start put there
+ * @param expired the programs that cannot go on from where they are
+ * @param unknown those that do not run here, so that nobody can tell. They stay where they are, and
+ *     if one starts to run the order must be judged again.
+ * @param servable whether every program has a place that a seal can name
+ */
+record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean servable) {
+  static Admission of(Order order, CommittedLog log, Parts parts) {
+    long start = log.start();
+    if (start == 0) {
+      return new Admission(order.have(), List.of(), List.of(), true);
+    }
+    Reach usual = order.have().usual();
+    Reach first = Sealer.reach(log, start);
+    var have = new Coverage(usual.position() < start ? first : usual, new TreeMap<>());
+    var expired = new ArrayList<Long>();
+    var unknown = new ArrayList<Long>();
+    boolean servable = parts.isReady();
+    for (long id : order.programs()) {
+      Reach reach = order.have().of(id);
+      if (parts.running(id) instanceof Program program) {
+        if (reach.position() < program.servedFrom()) {
+          expired.add(id);
+        }
+        reach = reach.position() < start ? first : reach;
+      } else {
+        unknown.add(id);
+        boolean nowhere = reach.position() > 0 && reach.position() < start;
+        servable &= !nowhere;
+        if (nowhere && parts.isSuspended(id)) {
+          expired.add(id);
+        }
+      }
+      if (!reach.equals(have.usual())) {
+        have.exceptions().put(id, reach);
+      }
+    }
+    return new Admission(have, expired, unknown, servable && expired.isEmpty());
+  }
+}

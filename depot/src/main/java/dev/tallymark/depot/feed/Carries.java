@@ -1,0 +1,42 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+
+/**
+ * When facts are carried on, what follows from them moves to a later position. Parts that were not
+ * running then may have filed it at the old one, so nothing that they left on disk is used.
+ */
+final class Carries {
+  /** Beside the record of {@link Savings}. */
+  private static final byte[] KNOWN = StatefulPart.keyOf(Long.MAX_VALUE).octet(0).toBytes();
+
+  private final Disk disk;
+  private final CommittedLog log;
+  private long known;
+
+  /** Before any part reads the disk. */
+  Carries(Works works) {
+    disk = works.host().disk();
+    log = works.log();
+    known = disk.get(KNOWN) instanceof byte[] bytes ? new In(bytes).natural() : 0;
+    if (known != log.carriedAt()) {
+      disk.write(new Batch().deletePrefix(Space.FEED.key().toBytes()));
+      acknowledge();
+    }
+  }
+
+  /** Says whether facts have been carried on since it was last asked. */
+  boolean acknowledge() {
+    if (known == log.carriedAt()) {
+      return false;
+    }
+    known = log.carriedAt();
+    disk.write(new Batch().put(KNOWN, new Out().natural(known).toBytes()));
+    return true;
+  }
+}
