@@ -45,6 +45,11 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Where a close spends its time](where-a-close-spends-its-time.md): no step was slow, and our guesses were wrong.
 - [A hub without a flag](a-hub-without-a-flag.md): a busy depot without the optimizing compiler.
 
+## Long life on the tally nodes
+- [A twin is copied with its outboxes](a-twin-is-copied-with-its-outboxes.md): trimming, floors, and what to do when nobody has a copy.
+- [A move is a third twin](a-move-is-a-third-twin.md): taking over a shard with never fewer than two copies.
+- [An expired answer may leave its name](an-expired-answer-may-leave-its-name.md): forgetting answers without sending them again.
+
 ## The catalog and the server
 - [A voter rejoins at every start](a-voter-rejoins-at-every-start.md): Raft on disks that may forget.
 - [A program's id can be used twice](an-id-can-be-used-twice.md): when the catalog loses a change, check what an id means.

@@ -45,5 +45,5 @@ waited for to be durable.
 - Keeping only the newest waiting seal starves a receiver whose sender is always a little ahead.
 
 ## What it costs
-Outboxes are never trimmed, and a twin with an empty disk is rebuilt from the depots rather than
-copied from its twin: time in proportion to the history, while the other twin serves.
+At first outboxes were never trimmed, and a twin with an empty disk was rebuilt from the depots: time in proportion to
+the history. [A twin is copied with its outboxes](a-twin-is-copied-with-its-outboxes.md) has what came of that.
