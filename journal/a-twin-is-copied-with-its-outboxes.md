@@ -47,6 +47,10 @@ others kept at a load of 70. One run each.
 
 The node serves before its own twin is back, because the other twin feeds it. The copy ran at 29 MB/s, one piece in flight.
 
+## What the simulator found
+A copied checkpoint can be newer than the node's own catalog. Its twin then ordered programs whose [reigns](an-id-can-be-used-twice.md) it did not know, depots refused that, and
+it never asked again, since its programs had not changed. The other twin hid this; it showed as a move that did not end (seed 1355).
+
 ## What is left
 - A copy that breaks off starts again from nothing, and a window of pieces would be faster over a long link.
 - A node that was given up reads all of a peer's answers, though it lacks only the last.

@@ -53,6 +53,22 @@ class CopyTest {
   }
 
   @Test
+  void aCopyThatIsNewerThanItsNodesCatalogIsFedOnceThatHasCaughtUp() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment missing = oneAnswerAndOnePending(fleet);
+    fleet.catalog.setCutOff("t1", true);
+    fleet.wipeAndStart("t1");
+    fleet.settle();
+    fleet.catalog.setCutOff("t1", false);
+    fleet.settle();
+
+    fleet.tally("t0").crash();
+    fleet.close(50 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t1", missing)).containsExactly(EARLY, PENDING);
+  }
+
+  @Test
   void halfACopyIsNotTakenForACheckpoint() {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment missing = oneAnswerAndOnePending(fleet);

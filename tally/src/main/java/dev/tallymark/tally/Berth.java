@@ -14,6 +14,7 @@ import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.exchange.Verdict;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ final class Berth {
 
   private static final long EAGER_MILLIS = 200;
   private static final long LOOK_MILLIS = 1_000;
+  private static final int LOOKS_A_WARNING = 30;
 
   private final Host host;
   private final int shard;
@@ -59,6 +61,8 @@ final class Berth {
 
   /** It started from nothing, and its twin has not said yet whether that was necessary. */
   private boolean hasty;
+
+  private long warnings;
 
   Berth(
       Host host,
@@ -159,7 +163,15 @@ final class Berth {
     hasty &= !search.hasHeard(twins());
     if (lacks.any()) {
       search.restartUnlessFor(lacks.news());
-      lacks.giveUp(search.verdict(fleet), fleet.retention().isReplayable());
+      Verdict verdict = search.verdict(fleet);
+      lacks.giveUp(verdict, fleet.retention().isReplayable());
+      if (verdict != Verdict.OPEN && lacks.any() && warnings++ % LOOKS_A_WARNING == 0) {
+        LOG.warn(
+            "shard {} needs a copy, and of {} only {} have said that they have none",
+            shard,
+            fleet.tallies(),
+            search.offers().keySet());
+      }
     }
     if (hasty || lacks.any()) {
       search.ask(fleet.tallies());

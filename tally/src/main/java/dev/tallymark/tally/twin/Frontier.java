@@ -94,8 +94,10 @@ final class Frontier {
   /** New programs start at the start of every log. */
   void follow(Fleet newer, ProgramSet running) {
     fleet = newer;
+    Reigns before = reigns;
     reigns = Reigns.of(fleet);
-    if (!running.equals(programs)) {
+    // A checkpoint that was copied may have programs of which the catalog here knew nothing yet.
+    if (!running.equals(programs) || !reigns.equals(before)) {
       List<Long> added = running.without(programs);
       programs = running;
       sources.values().forEach(source -> source.reorder(added));

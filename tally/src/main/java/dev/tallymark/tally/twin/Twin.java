@@ -327,7 +327,7 @@ public final class Twin {
         !caughtUp
             && !sealsMoved
             && evaluations.areSettled()
-            && !lacks.any()
+            && frontier.refusals().isEmpty()
             && frontier.isCurrent(
                 program -> evaluations.strains(program) || pacer.waitsForMemory(program));
     caughtUp |= catchesUp;
