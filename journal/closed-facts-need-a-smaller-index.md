@@ -40,8 +40,15 @@ traffic to a real store, with an upload of each stream and a close in each secon
 These are all tables after a restart. While it ran, the small store went from 22.5 to 29.3 between compactions.
 The write-ahead log is not counted. It holds up to a memtable: 1 MiB at a quiet depot, and 32 MiB at a busy one.
 
+**One depot as it fills** (`d000 1 11112 6 12`, stopped at 210 million facts, 23.3 bytes each). The rate was 183,000 facts/s for the first
+19 million and 210,000 for the last 21 million, and between 128,000 and 187,000 in the reports up to 168 million, with the machine's load.
+The first try gave only 89,000: five minutes of disorder at this rate is 3 million facts, and the filters of new facts held half a million.
+They now grow where that happens.
+
 ## Starting without reading everything
 A node checked every block before it started, because [damage that nothing read](../docs/independent-check.md) once cost acknowledged facts.
 Now it does so only up to 128 MiB. A larger store serves at once and is checked meanwhile. Every read checks its own block, so damage
 cannot be served or copied. What an unchecked store must not do is count as the good copy: until the check ends its node replaces no
 partner and expires nothing, and its health says `"checked": false`.
+
+After a `kill -9`, that store of 4.96 GB opened in 480 ms. Checking it took 1.7 s more, probably from the page cache.
