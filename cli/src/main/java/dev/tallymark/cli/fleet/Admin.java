@@ -9,6 +9,7 @@ import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -39,26 +40,26 @@ record Admin(FleetDir dir) {
     String token = tokens().admin();
     var keys = new Keys(dir);
     var troubles = new StringBuilder();
-    try (var http = Trust.of(keys.authority()).http()) {
-      for (String tally : config.tallies()) {
-        var request =
-            HttpRequest.newBuilder(URI.create(keys.url(config.process(tally)) + path))
-                .header("Authorization", "Bearer " + token)
-                .timeout(PATIENCE)
-                .method(method, BodyPublishers.ofString(body));
-        try {
-          HttpResponse<String> reply = http.send(request.build(), BodyHandlers.ofString());
-          if (reply.statusCode() / 100 == 2) {
-            return Json.MAPPER.readTree(reply.body());
-          }
-          if (reply.statusCode() == 400 || reply.statusCode() == 409) {
-            throw new BadConfig(
-                Json.MAPPER.readTree(reply.body()).path("detail").asString(reply.body()));
-          }
-          troubles.append("\n  " + tally + ": " + reply.body().strip());
-        } catch (IOException e) {
-          troubles.append("\n  " + tally + ": " + e);
+    // The client may be shared, so it is not closed.
+    HttpClient http = Trust.of(keys.authority()).http();
+    for (String tally : config.tallies()) {
+      var request =
+          HttpRequest.newBuilder(URI.create(keys.url(config.process(tally)) + path))
+              .header("Authorization", "Bearer " + token)
+              .timeout(PATIENCE)
+              .method(method, BodyPublishers.ofString(body));
+      try {
+        HttpResponse<String> reply = http.send(request.build(), BodyHandlers.ofString());
+        if (reply.statusCode() / 100 == 2) {
+          return Json.MAPPER.readTree(reply.body());
         }
+        if (reply.statusCode() == 400 || reply.statusCode() == 409) {
+          throw new BadConfig(
+              Json.MAPPER.readTree(reply.body()).path("detail").asString(reply.body()));
+        }
+        troubles.append("\n  " + tally + ": " + reply.body().strip());
+      } catch (IOException e) {
+        troubles.append("\n  " + tally + ": " + e);
       }
     }
     throw new BadConfig(
