@@ -3,6 +3,7 @@ package dev.tallymark.tally;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.OptionalLong;
 
 /**
  * What a program has cost its twins since they last started it.
@@ -10,8 +11,6 @@ import dev.tallymark.seal.Time;
  * @param work steps of the engine
  * @param bytesFromDepots of the values that one twin of each shard has taken, uncompressed
  * @param undefinedResults how often a functor had no value, at the depots too
- * @param depotsBehind how many depots are still far from the end of their logs
- * @param backfilledThrough the close that the slowest of those has reached
  */
 public record Meters(
     long work,
@@ -19,9 +18,29 @@ public record Meters(
     long tuples,
     long bytesFromDepots,
     long undefinedResults,
-    long depotsBehind,
-    long backfilledThrough) {
-  public static final Meters NONE = new Meters(0, 0, 0, 0, 0, 0, Time.FOR_EVER);
+    Backfill backfill) {
+  /**
+   * @param depots how many are still far from the end of their logs
+   * @param through the close that the slowest of those has reached
+   * @param done entries of the depots' logs, in so many {@code millis}
+   */
+  public record Backfill(long depots, long through, long done, long left, long millis) {
+    public static final Backfill NONE = new Backfill(0, Time.FOR_EVER, 0, 0, 0);
+
+    /** At the mean speed so far. */
+    public OptionalLong millisLeft() {
+      return done == 0
+          ? OptionalLong.empty()
+          : OptionalLong.of((long) ((double) left / done * millis));
+    }
+
+    /** Every shard reads the same logs, and the one with the most left sets the time. */
+    Backfill slower(Backfill other) {
+      return other.left > left ? other : this;
+    }
+  }
+
+  public static final Meters NONE = new Meters(0, 0, 0, 0, 0, Backfill.NONE);
 
   /** With those of another shard. */
   public Meters plus(Meters other) {
@@ -31,13 +50,11 @@ public record Meters(
         tuples + other.tuples,
         bytesFromDepots + other.bytesFromDepots,
         undefinedResults + other.undefinedResults,
-        Math.max(depotsBehind, other.depotsBehind),
-        Math.min(backfilledThrough, other.backfilledThrough));
+        backfill.slower(other.backfill));
   }
 
   public Meters withoutState() {
-    return new Meters(
-        work, 0, tuples, bytesFromDepots, undefinedResults, depotsBehind, backfilledThrough);
+    return new Meters(work, 0, tuples, bytesFromDepots, undefinedResults, backfill);
   }
 
   byte[] encode() {
@@ -47,8 +64,11 @@ public record Meters(
         .natural(tuples)
         .natural(bytesFromDepots)
         .natural(undefinedResults)
-        .natural(depotsBehind)
-        .signed(backfilledThrough)
+        .natural(backfill.depots)
+        .signed(backfill.through)
+        .natural(backfill.done)
+        .natural(backfill.left)
+        .natural(backfill.millis)
         .toBytes();
   }
 
@@ -59,7 +79,6 @@ public record Meters(
         in.natural(),
         in.natural(),
         in.natural(),
-        in.natural(),
-        in.signed());
+        new Backfill(in.natural(), in.signed(), in.natural(), in.natural(), in.natural()));
   }
 }

@@ -70,6 +70,7 @@ final class StandIns implements Connection.Listener {
   private final Map<String, Depot> byOwner = new HashMap<>();
   private Network.Listener catalog = (_, _) -> {};
   private String addressed;
+  private ProgramSet lastOrdered = ProgramSet.NONE;
   private volatile Fleet fleet;
 
   StandIns(Genesis genesis) {
@@ -201,7 +202,7 @@ final class StandIns implements Connection.Listener {
     }
   }
 
-  private static final class Feed implements Outlink.Sender {
+  private final class Feed implements Outlink.Sender {
     final Depot depot;
     final int shard;
     final Outlink link;
@@ -218,8 +219,9 @@ final class StandIns implements Connection.Listener {
 
     @Override
     public Optional<Outlink.Cursor> open(byte[] have) {
-      Order order = Order.decode(have);
+      Order order = Order.decode(have, lastOrdered);
       ordered = ProgramSet.of(order.programs());
+      lastOrdered = ordered;
       position = Math.max(order.have().usual().position(), depot.log.firstKey());
       part = 0;
       unsealed = order.have().usual();
@@ -246,7 +248,8 @@ final class StandIns implements Connection.Listener {
         var coverage = new Coverage(unsealed, new TreeMap<>());
         boolean current = position == depot.log.lastKey();
         flow.seal(
-            new DepotClaim(coverage, current, List.of(), List.of(), List.of(), List.of()).encode(),
+            new DepotClaim(coverage, 0, current, List.of(), List.of(), List.of(), List.of())
+                .encode(),
             now);
         unsealed = null;
       }

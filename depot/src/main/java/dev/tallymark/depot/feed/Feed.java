@@ -15,6 +15,7 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
@@ -37,8 +38,6 @@ public final class Feed {
 
   private static final long FILL_MILLIS = 3;
 
-  private record Twin(int shard, String node) {}
-
   private final Host host;
 
   private final Catalog catalog;
@@ -46,12 +45,12 @@ public final class Feed {
   private final CommittedLog log;
   private final Alarm turn;
   private final Genesis genesis;
-  private final Map<Twin, Outlink> links = new LinkedHashMap<>();
+  private final Map<TwinName, Outlink> links = new LinkedHashMap<>();
 
-  private final Map<Twin, LogReader> readers = new LinkedHashMap<>();
+  private final Map<TwinName, LogReader> readers = new LinkedHashMap<>();
 
   /** For each flow, the programs that did not run here when it was opened on an expired log. */
-  private final Map<Twin, List<Long>> unjudged = new LinkedHashMap<>();
+  private final Map<TwinName, List<Long>> unjudged = new LinkedHashMap<>();
 
   /** Where the log started when the parts last looked. */
   private long start;
@@ -63,7 +62,7 @@ public final class Feed {
   private OptionalLong following = OptionalLong.empty();
 
   /** What each twin last ordered. */
-  private final Map<Twin, Order> orders = new HashMap<>();
+  private final Map<TwinName, Order> orders = new HashMap<>();
 
   /** The fleet that the parts are of, which for a moment is older than the catalog's. */
   private Fleet followed;
@@ -115,7 +114,7 @@ public final class Feed {
   }
 
   /** The twin will open another flow, and its order will be judged anew. */
-  private void restart(Twin twin) {
+  private void restart(TwinName twin) {
     readers.remove(twin);
     unjudged.remove(twin);
     if (links.get(twin) instanceof Outlink link) {
@@ -125,7 +124,7 @@ public final class Feed {
 
   private void receive(String from, byte[] body) {
     var in = new In(body);
-    if (log.leads() && links.get(new Twin(Route.read(in).to(), from)) instanceof Outlink link) {
+    if (log.leads() && links.get(new TwinName(Route.read(in).to(), from)) instanceof Outlink link) {
       link.receive(Reply.read(in));
     }
   }
@@ -186,37 +185,37 @@ public final class Feed {
   }
 
   private void followTwins(Fleet fleet) {
-    var twins = new ArrayList<Twin>();
+    var twins = new ArrayList<TwinName>();
     for (int shard = 0; shard < fleet.shards().size(); shard++) {
       for (String node : fleet.shards().get(shard)) {
-        twins.add(new Twin(shard, node));
+        twins.add(new TwinName(shard, node));
       }
     }
     readers.keySet().retainAll(twins);
     Link.keepOnly(
         links,
         twins,
-        twin -> new Outlink(host, twin.node, new Route(Route.DEPOT, twin.shard), new Source(twin)));
+        twin -> new Outlink(host, twin.node(), new Route(Route.DEPOT, twin.shard()), new Source(twin)));
   }
 
   /** Only if the catalog has lost a change that this node had heard of. */
-  private boolean clashes(Twin twin, Order order) {
+  private boolean clashes(TwinName twin, Order order) {
     Optional<Deployment> program = order.clashWith(followed);
     program.ifPresent(
         own ->
             LOG.error(
                 "{} sends {} nothing, since the catalog has lost {} and given its id to another program: remove the program with id {}, and add it again",
                 depot,
-                twin.node,
+                twin.node(),
                 own.name(),
                 own.id()));
     return program.isPresent();
   }
 
   private final class Source implements Outlink.Sender {
-    private final Twin twin;
+    private final TwinName twin;
 
-    Source(Twin twin) {
+    Source(TwinName twin) {
       this.twin = twin;
     }
 
@@ -226,7 +225,7 @@ public final class Feed {
       if (!order.programs().stream().map(order.have()::of).distinct().allMatch(this::isOfThisLog)) {
         LOG.warn(
             "{} has more of {}'s log than this member, or another log: not serving it",
-            twin.node,
+            twin.node(),
             depot);
         return Optional.empty();
       }
@@ -241,7 +240,7 @@ public final class Feed {
       }
       unjudged.put(twin, admission.unknown());
       var reader =
-          new LogReader(log, parts(), twin.shard, order.having(admission.have()), turn::within);
+          new LogReader(log, parts(), twin.shard(), order.having(admission.have()), turn::within);
       readers.put(twin, reader);
       return Optional.of(reader);
     }

@@ -51,6 +51,8 @@ final class LogReader implements Outlink.Cursor {
   private @Nullable Harvest begun;
   private Pace pace = Pace.FREE;
   private byte[] terms = Pace.FREE.encode();
+  private @Nullable Ration ration;
+  private long sentBytes;
   private boolean mustered;
   private Fuel fuel;
 
@@ -80,6 +82,10 @@ final class LogReader implements Outlink.Cursor {
       terms = flow.terms();
       pace = Pace.decode(terms);
     }
+    if (ration == null) {
+      ration = new Ration(flow.name().receiverHalf(), now);
+    }
+    ration.follow(pace, now);
     if (!mustered) {
       muster();
     }
@@ -87,17 +93,18 @@ final class LogReader implements Outlink.Cursor {
         new Packer(
             body -> {
               fuel.spendOnBytes(body.length);
+              sentBytes += body.length;
               flow.send(Squeeze.pack(body), now);
             });
     movePack(flow, packer);
     boolean more = !fuel.isLeft();
     if (pack.strayCount() > 0) {
-      moveStrays(flow, packer);
+      moveStrays(flow, packer, ration);
       more |= !fuel.isLeft();
       more |= regroup(0);
     }
     packer.flush();
-    sealer.look(flow, now, log.length() - BACKFILL_ENTRIES);
+    sealer.look(flow, now, log.length() - BACKFILL_ENTRIES, ration);
     if (more) {
       again.accept(0);
     }
@@ -210,18 +217,22 @@ final class LogReader implements Outlink.Cursor {
   }
 
   /** The foremost first, so that a long backfill does not hold up one that is nearly live. */
-  private void moveStrays(Outflow flow, Packer packer) {
+  private void moveStrays(Outflow flow, Packer packer, Ration ration) {
     NavigableMap<Long, List<Stray>> strays = pack.strays();
     long end = dispatcher.passed();
     fuel = parts.fuel(LIVE_WORK_A_TURN);
     boolean old = false;
+    long sentBefore = sentBytes;
     Long position = strays.lowerKey(end);
     while (position != null && fuel.isLeft()) {
       long at = position;
       if (!old && isBackfill(at)) {
         old = true;
         refuel(at);
+        packer.flush();
+        sentBefore = sentBytes;
       }
+      boolean rationed = old && ration.waitMillis() > 0;
       if (at == pack.position()) {
         pack.admit(stray -> stray.placed && isFit(stray));
       }
@@ -230,13 +241,20 @@ final class LogReader implements Outlink.Cursor {
         pack.visit(
             at,
             stray -> {
-              if (fuel.isLeft() && flow.hasRoom()) {
+              if (fuel.isLeft() && flow.hasRoom() && !(rationed && stray.placed)) {
                 stepStray(stray, packer);
                 furthest[0] = Math.max(furthest[0], stray.position);
               }
             });
       }
       position = strays.lowerKey(furthest[0] > at ? Math.min(furthest[0] + 1, end) : at);
+    }
+    if (old) {
+      packer.flush();
+      ration.spend(sentBytes - sentBefore);
+      if (ration.waitMillis() > 0) {
+        again.accept(ration.waitMillis());
+      }
     }
     pack.admit(stray -> stray.placed && isFit(stray));
   }

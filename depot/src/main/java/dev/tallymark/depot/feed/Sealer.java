@@ -62,14 +62,17 @@ final class Sealer {
   }
 
   /** Seals if there is news. Programs before {@code recent} are far behind. */
-  void look(Outflow flow, long now, long recent) {
+  void look(Outflow flow, long now, long recent, Ration ration) {
     if (!pressing && now < lookDue) {
       again.accept(lookDue - now);
       return;
     }
     pressing = false;
     List<Long> backfilling = awaitedBefore(recent).sorted().toList();
-    lookDue = now + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI;
+    lookDue =
+        now
+            + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI
+            + (backfilling.isEmpty() ? 0 : ration.sealMillis());
     boolean current = awaitedBefore(log.length()).findAny().isEmpty();
     List<Suspended> suspended =
         parts.suspended().stream().filter(one -> pack.isOrdered(one.program())).toList();
@@ -80,7 +83,9 @@ final class Sealer {
         || !backfilling.equals(sealed.backfilling())
         || !suspended.equals(sealed.suspended())
         || holdsOtherwise(sealed, now)) {
-      sealed = new DepotClaim(coverage(), current, backfilling, holding(), suspended, undefined());
+      sealed =
+          new DepotClaim(
+              coverage(), log.length(), current, backfilling, holding(), suspended, undefined());
       sealedAt = now;
       moved = false;
       passedPromise = false;

@@ -41,6 +41,7 @@ class LogReaderTest {
 
   private final List<Forward> wire = new ArrayList<>();
   private final Outflow flow = new Outflow(FLOW, wire::add);
+  private long now;
   private final Parts parts = parts();
   private final LogReader reader =
       new LogReader(
@@ -83,7 +84,7 @@ class LogReaderTest {
     flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, pace.encode()), 0);
     for (int turn = 0; turn < 20; turn++) {
       parts.work();
-      reader.fill(flow, 0);
+      reader.fill(flow, now += 100);
     }
     return DepotClaim.decode(((Forward.Seal) wire.getLast()).claim());
   }

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * What a depot's seal claims.
  *
+ * @param length of its log, which tells how much of a backfill is left. It is sent only with one.
  * @param current whether every program that the depot can run has reached the end of its log
  * @param backfilling the programs that it runs and that are far behind the end of its log
  * @param holding what candidates that are pending at the depot itself wait for
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public record DepotClaim(
     Coverage coverage,
+    long length,
     boolean current,
     List<Long> backfilling,
     List<Holding> holding,
@@ -27,6 +29,7 @@ public record DepotClaim(
   public byte[] encode() {
     var out = new Out();
     coverage.write(out);
+    out.natural(backfilling.isEmpty() ? 0 : length);
     out.flag(current).list(backfilling, (program, o) -> o.natural(program)).natural(holding.size());
     // Many programs wait for the end of the same window.
     long previous = 0;
@@ -48,6 +51,7 @@ public record DepotClaim(
     var in = new In(bytes);
     return new DepotClaim(
         Coverage.read(in),
+        in.natural(),
         in.flag(),
         in.list(In::natural),
         readHolding(in),

@@ -31,7 +31,12 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
   }
 
   public static Order decode(byte[] bytes) {
+    return decode(bytes, ProgramSet.NONE);
+  }
+
+  /** Quicker if its programs are the likely ones. */
+  public static Order decode(byte[] bytes, ProgramSet likely) {
     var in = new In(bytes);
-    return new Order(ProgramSet.read(in), Reigns.read(in), Coverage.read(in));
+    return new Order(ProgramSet.read(in, likely), Reigns.read(in), Coverage.read(in));
   }
 }

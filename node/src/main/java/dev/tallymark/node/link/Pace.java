@@ -16,10 +16,16 @@ import java.util.TreeMap;
  * @param limits for programs that are far behind the log, the close at which to stop. A depot that
  *     ran ahead of the others would fill the twin with tuples that it cannot yet forget.
  * @param stops the same for programs that are short of memory, wherever they are in the log
+ * @param bytesAMilli how fast this depot may send for the programs that are far behind; 0 if unsaid
  */
-public record Pace(List<Long> held, SortedMap<Long, Long> limits, SortedMap<Long, Long> stops) {
+public record Pace(
+    List<Long> held, SortedMap<Long, Long> limits, SortedMap<Long, Long> stops, long bytesAMilli) {
   public Pace(List<Long> held, SortedMap<Long, Long> limits) {
-    this(held, limits, new TreeMap<>());
+    this(held, limits, new TreeMap<>(), 0);
+  }
+
+  public Pace at(long rate) {
+    return new Pace(held, limits, stops, rate);
   }
 
   public static final Pace FREE = new Pace(List.of(), Collections.emptySortedMap());
@@ -31,6 +37,7 @@ public record Pace(List<Long> held, SortedMap<Long, Long> limits, SortedMap<Long
             .list(held, (program, out) -> out.natural(program))
             .list(limits.entrySet(), Pace::writeLimit)
             .list(stops.entrySet(), Pace::writeLimit)
+            .natural(bytesAMilli)
             .toBytes();
   }
 
@@ -39,7 +46,7 @@ public record Pace(List<Long> held, SortedMap<Long, Long> limits, SortedMap<Long
       return FREE;
     }
     var in = new In(terms);
-    return new Pace(in.list(In::natural), readLimits(in), readLimits(in));
+    return new Pace(in.list(In::natural), readLimits(in), readLimits(in), in.natural());
   }
 
   private static void writeLimit(Map.Entry<Long, Long> limit, Out out) {

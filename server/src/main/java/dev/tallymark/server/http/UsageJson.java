@@ -32,11 +32,17 @@ final class UsageJson {
         .put("tuples", meters.tuples())
         .put("bytes_from_depots", meters.bytesFromDepots())
         .put("undefined_results", meters.undefinedResults());
-    if (meters.depotsBehind() > 0) {
-      long through = meters.backfilledThrough();
-      json.putObject("backfill")
-          .put("depots_behind", meters.depotsBehind())
-          .put("through", through == Time.NEVER ? -1 : through);
+    if (meters.backfill().depots() > 0) {
+      add(json.putObject("backfill"), meters.backfill());
     }
+  }
+
+  private static void add(ObjectNode json, Meters.Backfill backfill) {
+    json.put("depots_behind", backfill.depots())
+        .put("through", backfill.through() == Time.NEVER ? -1 : backfill.through())
+        .put("percent", 100 * backfill.done() / Math.max(1, backfill.done() + backfill.left()));
+    backfill
+        .millisLeft()
+        .ifPresent(millis -> json.put("seconds_left", Math.ceilDiv(millis, 1_000)));
   }
 }

@@ -11,7 +11,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.StageCuts;
 import dev.tallymark.tally.share.Share;
@@ -229,8 +228,7 @@ final class Evaluation implements Sharing.Owner {
         received,
         bytesFromDepots + sharing.bytesFor(planned.id()),
         undefined,
-        0,
-        Time.FOR_EVER);
+        Meters.Backfill.NONE);
   }
 
   /** Out of date while it sleeps. */

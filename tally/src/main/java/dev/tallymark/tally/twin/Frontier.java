@@ -26,13 +26,10 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -64,6 +61,7 @@ final class Frontier {
   private final Receiver receiver;
   private final TreeMap<String, Source> sources = new TreeMap<>();
   private final Map<String, Source> byNode = new HashMap<>();
+  private final Backfills backfills = new Backfills();
 
   private ProgramSet programs = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
@@ -73,9 +71,7 @@ final class Frontier {
   private boolean cutsAreOld;
   private byte[] terms = Pace.FREE.encode();
 
-  /** For each program, how many depots are far behind with it. */
-  private final Map<Long, Integer> backfilling = new TreeMap<>();
-
+  private Pace pace = Pace.FREE;
   private int suspensions;
 
   /** By depot, the programs for which it no longer has the part of its log that comes next. */
@@ -205,8 +201,8 @@ final class Frontier {
             source ->
                 source.current
                     || source.link().silentMillis() > PATIENCE_MILLIS
-                    || (!source.behind.isEmpty()
-                        && source.behind.stream().allMatch(excused::test)));
+                    || (!backfills.at(source.depot).isEmpty()
+                        && backfills.at(source.depot).stream().allMatch(excused::test)));
   }
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
@@ -217,14 +213,8 @@ final class Frontier {
             .filter(one -> shard == 0 && one.program() == program)
             .mapToLong(DepotClaim.Undefined::count)
             .sum();
-    List<Source> behind =
-        sources.values().stream().filter(source -> source.behind.contains(program)).toList();
-    long through =
-        behind.stream()
-            .mapToLong(source -> source.coverage.of(program).horizon())
-            .min()
-            .orElse(Time.FOR_EVER);
-    return new Meters(0, 0, 0, 0, undefined, behind.size(), through);
+    return new Meters(
+        0, 0, 0, 0, undefined, backfills.meters(program, host.clock().steadyMillis()));
   }
 
   SortedMap<String, List<Long>> refusals() {
@@ -249,21 +239,18 @@ final class Frontier {
   }
 
   boolean isBackfilling() {
-    return !backfilling.isEmpty();
+    return !backfills.programs().isEmpty();
   }
 
   Set<Long> backfilling() {
-    return backfilling.keySet();
+    return backfills.programs();
   }
 
   /** The earliest close among the depots that are heard, and are far behind for this program. */
   OptionalLong slowestBackfill(long program) {
-    return sources.values().stream()
-        .filter(
-            source ->
-                source.behind.contains(program) && source.link().silentMillis() <= PATIENCE_MILLIS)
-        .mapToLong(source -> source.coverage.of(program).horizon())
-        .min();
+    return backfills.slowest(
+        program,
+        depot -> requireNonNull(sources.get(depot)).link().silentMillis() <= PATIENCE_MILLIS);
   }
 
   /** The earliest close among all depots, heard or not. */
@@ -275,10 +262,10 @@ final class Frontier {
   }
 
   /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
-  void setPace(Pace pace) {
-    byte[] newer = pace.encode();
-    if (!Arrays.equals(newer, terms)) {
-      terms = newer;
+  void setPace(Pace newer) {
+    if (!newer.equals(pace)) {
+      pace = newer;
+      terms = pace.encode();
       sources.values().stream()
           .filter(source -> source.restrained)
           .forEach(source -> source.link().resume());
@@ -336,7 +323,7 @@ final class Frontier {
     boolean current;
     boolean heard;
     boolean restrained;
-    Set<Long> behind = Set.of();
+
     List<DepotClaim.Undefined> undefined = List.of();
     List<DepotClaim.Holding> holding = List.of();
     List<Suspended> suspended = List.of();
@@ -405,10 +392,7 @@ final class Frontier {
       heard = true;
       refusals.remove(depot);
       current |= claim.current();
-      behind.forEach(
-          program -> backfilling.computeIfPresent(program, (_, n) -> n > 1 ? n - 1 : null));
-      behind = claim.backfilling().isEmpty() ? Set.of() : new HashSet<>(claim.backfilling());
-      behind.forEach(program -> backfilling.merge(program, 1, Integer::sum));
+      backfills.claimed(depot, claim, host.clock().steadyMillis());
       undefined = claim.undefined();
       holding = claim.holding();
       suspensions += claim.suspended().size() - suspended.size();
@@ -432,7 +416,7 @@ final class Frontier {
     @Override
     public byte[] terms() {
       restrained = terms.length > 0;
-      return terms;
+      return backfills.at(depot).isEmpty() ? terms : pace.at(backfills.bytesAMilli()).encode();
     }
   }
 }

@@ -70,7 +70,7 @@ final class Pacer {
                         program, Math.min(horizon, Time.FOR_EVER - LEAD_MILLIS) + LEAD_MILLIS));
       }
     }
-    return new Pace(List.copyOf(held), limits, stops);
+    return new Pace(List.copyOf(held), limits, stops, 0);
   }
 
   boolean waitsForMemory(long program) {
