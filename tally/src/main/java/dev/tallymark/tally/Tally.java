@@ -41,7 +41,9 @@ public interface Tally {
    * A place in a program's answers. It holds no backlog: a slow subscriber reads the disk later.
    */
   interface Subscription {
-    /** The next events, about {@code max} at most. After none, the subscriber will be woken. */
+    /**
+     * The next events, about {@code max} at most. The subscriber is woken when there may be more.
+     */
     List<Event> poll(int max);
 
     /** Whether the program has been removed. */
@@ -71,7 +73,7 @@ public interface Tally {
   /**
    * All answers so far and then live ones, or those after a cursor.
    *
-   * @param wake called, later, when a poll that gave nothing is worth repeating
+   * @param wake called, later, when another poll is worth making
    * @throws IllegalArgumentException if no node made the cursor
    */
   Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake);

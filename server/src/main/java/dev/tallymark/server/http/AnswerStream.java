@@ -76,7 +76,6 @@ final class AnswerStream {
     if (!events.isEmpty()) {
       spoke = true;
       exchange.response().write(Events.text(schema, events));
-      wake();
     }
   }
 

@@ -15,10 +15,8 @@ import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,29 +29,27 @@ final class AnswerLog {
   record Entry(long position, int output, Tuple tuple) {}
 
   private static final int BYTES_A_READ = 256 << 10;
-  private static final int RECENT = 4096;
+
   private static final int CHECKS = 2048;
 
   // The kinds of key.
-  private static final int LENGTH = 0;
-  private static final int BY_POSITION = 1;
+  static final int LENGTH = 0;
+  static final int BY_POSITION = 1;
   private static final int BY_IDENTITY = 2;
   private static final int EXPIRED = 3;
 
   /** Lists the identities that outlive their answers, because those could be derived again. */
   private static final int TOMBSTONES = 4;
 
+  static final int MILESTONES = 5;
+
   private final Disk disk;
   private final long origin;
   private final Supplier<Planned> plan;
   private final long name;
   private final long[] progressByShard;
-  private final Set<Runnable> sleepers = new LinkedHashSet<>();
-
-  // The other twin's copy of an answer mostly comes within moments, and then costs no read.
-  private final LinkedHashSet<ByteBuffer> recent = new LinkedHashSet<>();
-
-  private long length;
+  private final Tail tail;
+  private final Sleepers sleepers;
   private long coveredSinceProgress;
   private long progress = Time.NEVER;
   private long expiredThrough;
@@ -62,13 +58,13 @@ final class AnswerLog {
   private Optional<String> suspended = Optional.empty();
 
   /** A power cut may have shortened the log, so each start of the node gives it a new name. */
-  AnswerLog(Disk disk, long origin, Supplier<Planned> plan, int shards, long name) {
-    this.disk = disk;
+  AnswerLog(Clerk clerk, long origin, Supplier<Planned> plan, int shards, long name) {
+    disk = clerk.disk;
     this.origin = origin;
     this.plan = plan;
     this.name = name;
-    length =
-        disk.get(keyOf(LENGTH).toBytes()) instanceof byte[] stored ? new In(stored).natural() : 0;
+    tail = new Tail(clerk, this::keyOf);
+    sleepers = new Sleepers(clerk.usher);
     expiredThrough =
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
             ? new In(time).signed()
@@ -91,7 +87,12 @@ final class AnswerLog {
   }
 
   long length() {
-    return length;
+    return tail.length();
+  }
+
+  /** The next progress that a subscriber which is far behind can be told on its way. */
+  Optional<Tail.Milestone> milestoneAfter(long position) {
+    return tail.milestoneAfter(position);
   }
 
   /** The log has every answer with a derivation stamped up to this time. */
@@ -105,41 +106,35 @@ final class AnswerLog {
 
   /** Both twins send each answer, and a restarted one sends some again. */
   void add(List<Item.Derived> answers) {
-    var batch = new Batch();
-    long before = length;
+    int added = 0;
     for (Item.Derived answer : answers) {
       if (hasExpired(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
         continue;
       }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
-      byte[] identity = identityOf(output, answer.tuple());
-      if (recent.add(ByteBuffer.wrap(identity)) && disk.get(identity) == null) {
+      if (offer(output, answer.tuple())) {
         Invariant.check(
             answer.tuple().stamp() > progress() || progress() == Time.NEVER,
             "no answer comes after the progress that covers it");
-        append(identity, output, answer.tuple(), batch);
+        added++;
       }
     }
-    while (recent.size() > RECENT) {
-      recent.removeFirst();
+    if (added > 0) {
+      sleepers.wake(added);
     }
-    commit(before, batch);
   }
 
   /** From another node's log. One that has expired is taken too, for its identity. */
   void addCopies(List<Entry> copies) {
-    var batch = new Batch();
-    long before = length;
-    for (Entry copy : copies) {
-      byte[] identity = identityOf(copy.output, copy.tuple);
-      if (disk.get(identity) == null) {
-        append(identity, copy.output, copy.tuple, batch);
-      }
-    }
-    commit(before, batch);
+    copies.forEach(copy -> offer(copy.output, copy.tuple));
+    tail.write();
+    wake();
   }
 
   void addTombstones(List<byte[]> rows) {
+    if (!rows.isEmpty()) {
+      tail.distrust();
+    }
     var batch = new Batch();
     for (byte[] row : rows) {
       batch.put(keyOf(BY_IDENTITY).raw(row).toBytes(), new byte[0]);
@@ -170,7 +165,7 @@ final class AnswerLog {
 
   /** Frees the disk of expired answers, so many at each call. It says whether there are more. */
   BooleanSupplier sweep(int step) {
-    long end = length;
+    long end = length();
     long[] next = {0};
     return () -> {
       List<Entry> entries = removed ? List.of() : entries(next[0], end, step);
@@ -183,6 +178,7 @@ final class AnswerLog {
   }
 
   private void erase(List<Entry> expired) {
+    tail.write();
     var batch = new Batch();
     var lastChance = new LastChance(planned().plan());
     for (Entry entry : expired) {
@@ -197,17 +193,9 @@ final class AnswerLog {
     disk.write(batch);
   }
 
-  private void append(byte[] identity, int output, Tuple tuple, Batch batch) {
-    var value = new Out().natural(output);
-    tuple.write(value);
-    batch.put(identity, new byte[0]).put(keyAt(length++), value.toBytes());
-  }
-
-  private void commit(long before, Batch batch) {
-    if (length > before) {
-      disk.write(batch.put(keyOf(LENGTH).toBytes(), new Out().natural(length).toBytes()));
-      wake();
-    }
+  private boolean offer(int output, Tuple tuple) {
+    return tail.offer(
+        identityOf(output, tuple), output, planned().plan().outputs().get(output), tuple);
   }
 
   /**
@@ -228,6 +216,7 @@ final class AnswerLog {
     progress = Arrays.stream(progressByShard).min().orElseThrow();
     if (progress() > before) {
       coveredSinceProgress = 0;
+      tail.progressed(progress);
       wake();
     }
   }
@@ -243,6 +232,7 @@ final class AnswerLog {
 
   void remove() {
     removed = true;
+    tail.discard();
     wake();
   }
 
@@ -258,12 +248,17 @@ final class AnswerLog {
 
   List<Entry> entries(long from, long to, int max) {
     var entries = new ArrayList<Entry>();
-    for (Disk.Item item : disk.scan(keyAt(from), keyAt(to), max, BYTES_A_READ)) {
+    long written = Math.min(to, tail.written());
+    List<Disk.Item> stored =
+        from < written ? disk.scan(keyAt(from), keyAt(written), max, BYTES_A_READ) : List.of();
+    for (Disk.Item item : stored) {
       var in = new In(item.value());
       long position = ByteBuffer.wrap(item.key()).getLong(item.key().length - Long.BYTES);
       entries.add(new Entry(position, in.index(), Tuple.read(in)));
     }
-    return entries;
+    return entries.isEmpty()
+        ? tail.entries(Math.max(from, written), to, max, BYTES_A_READ)
+        : entries;
   }
 
   /** The next rows that have tombstones, in the order of their bytes. */
@@ -293,9 +288,7 @@ final class AnswerLog {
   }
 
   private void wake() {
-    List<Runnable> woken = List.copyOf(sleepers);
-    sleepers.clear();
-    woken.forEach(Runnable::run);
+    sleepers.wake(0);
   }
 
   private byte[] identityOf(int output, Tuple tuple) {

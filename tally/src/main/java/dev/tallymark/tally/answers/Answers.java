@@ -45,12 +45,17 @@ public final class Answers {
   private static final byte[] PLACES = Space.ANSWERS.key().octet(0).toBytes();
 
   private static final long SAVE_MILLIS = 1_000;
+
+  /** Depots close on the second, and by this time the answers to that are out. */
+  private static final long QUIET_MILLIS = 400;
+
   private static final String LOST = Lacks.reason("no node has all of its answers");
 
   private final Host host;
   private final Function<Deployment, Planned> plans;
   private final Inbox inbox;
   private final EvidenceStore evidence;
+  private final Clerk clerk;
 
   /** By the id that each program has now. */
   private final TreeMap<Long, AnswerLog> logs = new TreeMap<>();
@@ -82,6 +87,7 @@ public final class Answers {
     this.host = host;
     this.plans = plans;
     this.fleet = fleet;
+    clerk = new Clerk(host);
     evidence = new EvidenceStore(host.disk(), genesis.schema());
     currentAt = new long[fleet.shards().size()];
     Arrays.fill(currentAt, -1);
@@ -218,16 +224,27 @@ public final class Answers {
 
   /** After the answers that they describe, and confirmed to the twins only once durable (I4). */
   private void savePlaces() {
-    if (placesMoved) {
-      placesMoved = false;
-      var out = new Out();
-      inbox.write(out);
-      byte[] places = out.natural(lostThrough).toBytes();
-      host.disk().write(new Batch().put(PLACES, places));
-      host.disk().sync(() -> saved = Trails.read(new In(places)));
-    }
     inbox.confirm(saved);
-    host.clock().after(SAVE_MILLIS, this::savePlaces);
+    if (!placesMoved) {
+      saveLater();
+      return;
+    }
+    placesMoved = false;
+    var out = new Out();
+    inbox.write(out);
+    byte[] places = out.natural(lostThrough).toBytes();
+    clerk.whenWritten(() -> save(places));
+  }
+
+  private void save(byte[] places) {
+    host.disk().write(new Batch().put(PLACES, places));
+    host.disk().sync(() -> saved = Trails.read(new In(places)));
+    saveLater();
+  }
+
+  private void saveLater() {
+    long late = Math.floorMod(host.clock().wallMillis() - QUIET_MILLIS, SAVE_MILLIS);
+    host.clock().after(SAVE_MILLIS - late, this::savePlaces);
   }
 
   private AnswerLog logOf(Deployment program) {
@@ -248,7 +265,7 @@ public final class Answers {
   private AnswerLog open(Deployment program) {
     reports.clear();
     return new AnswerLog(
-        host.disk(),
+        clerk,
         program.origin(),
         () -> plans.apply(program),
         currentAt.length,
@@ -292,6 +309,7 @@ public final class Answers {
       answers.forEach(
           (program, ofProgram) ->
               Optional.ofNullable(logs.get(program)).ifPresent(log -> log.add(ofProgram)));
+      clerk.keepUp();
       return true;
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One connection's place in an answer log. */
 final class Subscriber implements Tally.Subscription {
   /** Progress that holds for a subscriber that has the first {@code length} answers. */
-  private record Goal(long length, long through) {}
+  private record Goal(long length, long through, boolean onTheWay) {}
 
   /** A cursor that names answers is long, so only progress and one answer in so many have one. */
   private static final int ANSWERS_A_LONG_CURSOR = 1024;
@@ -75,7 +75,7 @@ final class Subscriber implements Tally.Subscription {
       events.add(new Tally.Expired(toldExpired, cursor()));
     }
     // The goal is kept until it is reached, so that a slow subscriber hears of progress too.
-    Goal next = goal == null ? new Goal(log.length(), log.progress()) : goal;
+    Goal next = goal == null ? nextGoal() : goal;
     if (position < next.length) {
       List<AnswerLog.Stored> read = log.read(position, next.length, max);
       position = read.isEmpty() ? next.length : position;
@@ -98,12 +98,12 @@ final class Subscriber implements Tally.Subscription {
       namedThrough = ahead.latest();
       events.add(new Tally.Progress(through, cursor()));
     }
-    if (goal == null && !suspended.equals(log.suspended())) {
+    if (goal == null && !next.onTheWay && !suspended.equals(log.suspended())) {
       suspended = log.suspended();
       events.add(new Tally.Status(suspended, cursor()));
     }
 
-    if (position < log.length() || log.progress() > next.through) {
+    if (next.onTheWay || position < log.length() || log.progress() > next.through) {
       wake.within(0);
     } else {
       log.await(sleeper);
@@ -120,6 +120,12 @@ final class Subscriber implements Tally.Subscription {
   public void cancel() {
     wake.stop();
     log.forget(sleeper);
+  }
+
+  private Goal nextGoal() {
+    return log.milestoneAfter(Math.max(position, sent))
+        .map(milestone -> new Goal(milestone.length(), milestone.through(), true))
+        .orElseGet(() -> new Goal(log.length(), log.progress(), false));
   }
 
   private Tally.Answer answerOf(AnswerLog.Stored stored) {

@@ -1,0 +1,92 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
+import dev.tallymark.seal.Invariant;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the answer logs of a node share. It writes their tails behind, a little at a time and in the
+ * quiet part of each second, so that no subscriber waits for the disk. That loses nothing: the
+ * twins send again whatever came after the places that were last saved.
+ */
+final class Clerk {
+  /** A millisecond or two. */
+  private static final int ANSWERS_A_STEP = 512;
+
+  private static final int MANY_UNWRITTEN = 50_000;
+  private static final long FILTER_BYTES = 64 << 20;
+
+  private record Promise(Set<Tail> tails, Runnable then) {}
+
+  final Disk disk;
+  final Usher usher;
+  final Recent recent = new Recent();
+  final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
+  private final LinkedHashSet<Tail> dirty = new LinkedHashSet<>();
+  private final Alarm step;
+  private @Nullable Promise promise;
+  private long unwritten;
+
+  Clerk(Host host) {
+    disk = host.disk();
+    usher = new Usher(host.clock());
+    step = new Alarm(host.clock(), this::step);
+  }
+
+  /** A tail has so many more answers to write. */
+  void note(Tail tail, int answers) {
+    dirty.add(tail);
+    unwritten += answers;
+    if (unwritten > MANY_UNWRITTEN) {
+      step.within(0);
+    }
+  }
+
+  /** A tail has nothing to write any more, and had so many answers. */
+  void clear(Tail tail, int answers) {
+    dirty.remove(tail);
+    unwritten -= answers;
+    if (promise != null) {
+      promise.tails.remove(tail);
+    }
+  }
+
+  /** Keeps memory bounded when answers come faster than the steps. */
+  void keepUp() {
+    while (unwritten > 2 * MANY_UNWRITTEN) {
+      writeSome();
+    }
+  }
+
+  /** Runs the task once all answers so far are written. One at a time. */
+  void whenWritten(Runnable then) {
+    Invariant.check(promise == null, "places are saved one after another");
+    promise = new Promise(new HashSet<>(dirty), then);
+    step();
+  }
+
+  private void step() {
+    writeSome();
+    if (promise instanceof Promise(var tails, var then) && tails.isEmpty()) {
+      promise = null;
+      then.run();
+    }
+    if (promise != null || unwritten > MANY_UNWRITTEN) {
+      step.within(1);
+    }
+  }
+
+  private void writeSome() {
+    var batch = new Batch();
+    while (!dirty.isEmpty() && batch.edits().size() < 2 * ANSWERS_A_STEP) {
+      dirty.getFirst().writeTo(batch);
+    }
+    disk.write(batch);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tallymark.tally.answers;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The identities of the last few hundred thousand answers at a node, exactly. The other twin's copy
+ * of an answer mostly comes within moments, and then costs no read. They lie in a few large arrays,
+ * since as objects they would lengthen every pause of the collector.
+ */
+final class Recent {
+  private static final int GENERATION_BYTES = 8 << 20;
+
+  private static final class Generation {
+    // Each text comes after its length. A slot has a text's hash above its offset, or is zero.
+    private ByteBuffer texts = ByteBuffer.allocate(256);
+    private long[] slots = new long[16];
+    private int size;
+
+    boolean has(byte[] text, int hash) {
+      for (int at = home(hash); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
+        int from = (int) slots[at];
+        if ((int) (slots[at] >>> 32) == hash
+            && Arrays.equals(
+                texts.array(),
+                from,
+                from + texts.getInt(from - Integer.BYTES),
+                text,
+                0,
+                text.length)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    void add(byte[] text, int hash) {
+      if (texts.remaining() < Integer.BYTES + text.length) {
+        texts = ByteBuffer.allocate(2 * texts.capacity() + text.length).put(texts.flip());
+      }
+      place((long) hash << 32 | texts.putInt(text.length).position());
+      texts.put(text);
+      if (++size > slots.length / 2) {
+        long[] old = slots;
+        slots = new long[2 * old.length];
+        Arrays.stream(old).filter(slot -> slot != 0).forEach(this::place);
+      }
+    }
+
+    void clear() {
+      texts.clear();
+      Arrays.fill(slots, 0);
+      size = 0;
+    }
+
+    private void place(long slot) {
+      int at = home((int) (slot >>> 32));
+      while (slots[at] != 0) {
+        at = (at + 1) & (slots.length - 1);
+      }
+      slots[at] = slot;
+    }
+
+    private int home(int hash) {
+      return hash & (slots.length - 1);
+    }
+  }
+
+  private Generation young = new Generation();
+  private Generation old = new Generation();
+  private long generation;
+
+  long generation() {
+    return generation;
+  }
+
+  /** Whether it still has all that it was given in that generation. */
+  boolean remembers(long earlier) {
+    return generation - earlier <= 1;
+  }
+
+  /** False if it is among them already. */
+  boolean add(byte[] identity, long hash) {
+    if (young.has(identity, (int) hash) || old.has(identity, (int) hash)) {
+      return false;
+    }
+    if (young.texts.position() + identity.length > GENERATION_BYTES) {
+      Generation spare = old;
+      old = young;
+      young = spare;
+      young.clear();
+      generation++;
+    }
+    young.add(identity, (int) hash);
+    return true;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.answers.AnswerLog.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** The end of one answer log, where answers are told from repeats and wait to be written. */
+final class Tail {
+  /** Whoever has the first {@code length} answers has all that are stamped up to this time. */
+  record Milestone(long length, long through) {}
+
+  private static final int ANSWERS_A_MILESTONE = 2_048;
+
+  private record Unwritten(byte[] identity, Entry entry) {}
+
+  private final Clerk clerk;
+  private final IntFunction<Out> keyOf;
+  private final Sightings sightings;
+  private final List<Milestone> milestones = new ArrayList<>();
+  private List<Unwritten> unwritten = new ArrayList<>();
+  private long length;
+  private long lastMilestone;
+
+  /** The generation of {@link Recent} in which the first unwritten answer came. */
+  private long generation;
+
+  /** {@code keyOf} starts the log's keys of one kind. */
+  Tail(Clerk clerk, IntFunction<Out> keyOf) {
+    this.clerk = clerk;
+    this.keyOf = keyOf;
+    long latest = Time.NEVER;
+    if (clerk.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] stored) {
+      var in = new In(stored);
+      length = in.natural();
+      latest = in.signed();
+    }
+    lastMilestone = length;
+    sightings = new Sightings(clerk.allowance, latest);
+  }
+
+  long length() {
+    return length;
+  }
+
+  /** Says whether the answer was new. */
+  boolean offer(byte[] identity, int output, Relation relation, Tuple tuple) {
+    long hash = Sightings.hash(identity);
+    if (!clerk.recent.add(identity, hash)) {
+      return false;
+    }
+    long date = Sightings.dateOf(relation, tuple.values());
+    if (sightings.mayHave(hash, date) && isOnDisk(identity)) {
+      return false;
+    }
+    sightings.add(hash, date);
+    generation = unwritten.isEmpty() ? clerk.recent.generation() : generation;
+    unwritten.add(new Unwritten(identity, new Entry(length++, output, tuple)));
+    clerk.note(this, 1);
+    return true;
+  }
+
+  /** The disk is about to get identities that have not passed through here. */
+  void distrust() {
+    sightings.giveUp();
+    write();
+  }
+
+  void progressed(long through) {
+    if (length - lastMilestone >= ANSWERS_A_MILESTONE) {
+      lastMilestone = length;
+      milestones.add(new Milestone(length, through));
+      clerk.note(this, 0);
+    }
+  }
+
+  /** For a subscriber that is far behind. */
+  Optional<Milestone> milestoneAfter(long position) {
+    if (length - position <= ANSWERS_A_MILESTONE) {
+      return Optional.empty();
+    }
+    byte[] end = Space.after(keyOf.apply(AnswerLog.MILESTONES).toBytes());
+    return clerk.disk.scan(milestoneKey(position + 1), end, 1, 1).stream()
+        .findFirst()
+        .map(item -> new In(item.value()))
+        .map(in -> new Milestone(in.natural(), in.signed()));
+  }
+
+  /** The position of the first answer that is not on the disk. */
+  long written() {
+    return length - unwritten.size();
+  }
+
+  /** From {@link #written} on. */
+  List<Entry> entries(long from, long to, int max, int maxBytes) {
+    var entries = new ArrayList<Entry>();
+    long bytes = 0;
+    for (long at = from; at < to && entries.size() < max && bytes < maxBytes; at++) {
+      entries.add(unwritten.get((int) (at - written())).entry);
+      bytes += entries.getLast().tuple().values().length;
+    }
+    return entries;
+  }
+
+  void write() {
+    var batch = new Batch();
+    writeTo(batch);
+    clerk.disk.write(batch);
+  }
+
+  void writeTo(Batch batch) {
+    // Keys that lie together are put together.
+    for (Unwritten one : unwritten) {
+      var value = new Out().natural(one.entry.output());
+      one.entry.tuple().write(value);
+      batch.put(
+          keyOf.apply(AnswerLog.BY_POSITION).fixed(one.entry.position()).toBytes(),
+          value.toBytes());
+    }
+    unwritten.forEach(one -> batch.put(one.identity, new byte[0]));
+    for (Milestone one : milestones) {
+      batch.put(
+          milestoneKey(one.length), new Out().natural(one.length).signed(one.through).toBytes());
+    }
+    batch.put(
+        keyOf.apply(AnswerLog.LENGTH).toBytes(),
+        new Out().natural(length).signed(sightings.latest()).toBytes());
+    empty();
+  }
+
+  /** The log has been removed. */
+  void discard() {
+    sightings.giveUp();
+    empty();
+  }
+
+  private void empty() {
+    clerk.clear(this, unwritten.size());
+    unwritten = new ArrayList<>();
+    milestones.clear();
+  }
+
+  private boolean isOnDisk(byte[] identity) {
+    if (!unwritten.isEmpty() && !clerk.recent.remembers(generation)) {
+      write();
+    }
+    return clerk.disk.get(identity) != null;
+  }
+
+  private byte[] milestoneKey(long position) {
+    return keyOf.apply(AnswerLog.MILESTONES).fixed(position).toBytes();
+  }
+}
