@@ -71,6 +71,7 @@ final class StandIns implements Connection.Listener {
   private Network.Listener catalog = (_, _) -> {};
   private String addressed;
   private ProgramSet lastOrdered = ProgramSet.NONE;
+  private boolean spoiled;
   private volatile Fleet fleet;
 
   StandIns(Genesis genesis) {
@@ -138,6 +139,14 @@ final class StandIns implements Connection.Listener {
           instanceof Feed feed) {
         feed.link.receive(Reply.read(in));
       }
+    }
+  }
+
+  /** Twins are about to get different tuples, and a node that notices will halt. */
+  private void spoil(String why) {
+    if (!spoiled) {
+      spoiled = true;
+      System.err.println("This run is spoiled by overload: " + why + ".");
     }
   }
 
@@ -223,9 +232,19 @@ final class StandIns implements Connection.Listener {
       ordered = ProgramSet.of(order.programs());
       lastOrdered = ordered;
       position = Math.max(order.have().usual().position(), depot.log.firstKey());
+      if (position > order.have().usual().position() && order.have().usual().position() > 0) {
+        spoil("a twin is further behind than the stand-ins' log");
+      }
       part = 0;
       unsealed = order.have().usual();
       return Optional.of(this::fill);
+    }
+
+    private boolean isOrdered(Item.Derived item) {
+      if (!ordered.isEmpty() && item.program() > ordered.getLast()) {
+        spoil("a twin has not ordered a program whose tuples have begun");
+      }
+      return ordered.has(item.program());
     }
 
     private void fill(Outflow flow, long now) {
@@ -233,7 +252,7 @@ final class StandIns implements Connection.Listener {
       while (flow.hasRoom() && depot.log.get(position) instanceof Span span) {
         if (part < span.parts.size()) {
           span.parts.get(part++).get(shard).stream()
-              .filter(item -> ordered.has(item.program()))
+              .filter(this::isOrdered)
               .forEach(packer::add);
         } else if (span.close != null) {
           unsealed = span.close;
