@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The gates that one store's rows wait at. */
 final class Gates {
-  private static final int FEW = 2048;
+  /** Thousands of engines must not each keep an empty gate for every depot. */
+  private static final int FEW = 32;
+
 
   private record Key(int stream, Depots depots) {}
 
