@@ -251,9 +251,7 @@ final class StandIns implements Connection.Listener {
       var packer = new Packer(body -> flow.send(Squeeze.pack(body), now));
       while (flow.hasRoom() && depot.log.get(position) instanceof Span span) {
         if (part < span.parts.size()) {
-          span.parts.get(part++).get(shard).stream()
-              .filter(this::isOrdered)
-              .forEach(packer::add);
+          span.parts.get(part++).get(shard).stream().filter(this::isOrdered).forEach(packer::add);
         } else if (span.close != null) {
           unsealed = span.close;
           position++;

@@ -195,7 +195,8 @@ public final class Feed {
     Link.keepOnly(
         links,
         twins,
-        twin -> new Outlink(host, twin.node(), new Route(Route.DEPOT, twin.shard()), new Source(twin)));
+        twin ->
+            new Outlink(host, twin.node(), new Route(Route.DEPOT, twin.shard()), new Source(twin)));
   }
 
   /** Only if the catalog has lost a change that this node had heard of. */

@@ -15,7 +15,6 @@ final class Gates {
   /** Thousands of engines must not each keep an empty gate for every depot. */
   private static final int FEW = 32;
 
-
   private record Key(int stream, Depots depots) {}
 
   private final Map<Key, Gate> byKey = new HashMap<>();

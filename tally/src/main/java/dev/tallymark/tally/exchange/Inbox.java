@@ -8,6 +8,7 @@ import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
@@ -33,18 +34,16 @@ public final class Inbox {
     boolean hasRoom();
   }
 
-  private record Twin(int shard, String node) {}
-
   private static final long SILENT_MILLIS = 5_000;
 
   private final Host host;
   private final int target;
   private final Receiver receiver;
   private final Trails trails = new Trails();
-  private final Map<Twin, Inlink> links = new LinkedHashMap<>();
+  private final Map<TwinName, Inlink> links = new LinkedHashMap<>();
 
   /** The twins whose outboxes start beyond what this receiver has. */
-  private final Map<Twin, Floor> refusals = new LinkedHashMap<>();
+  private final Map<TwinName, Floor> refusals = new LinkedHashMap<>();
 
   private final BitSet heard = new BitSet();
   private long refusalsHeard;
@@ -58,19 +57,19 @@ public final class Inbox {
 
   /** {@code shards} has each shard's twins. */
   public void listenTo(List<List<String>> shards) {
-    var twins = new ArrayList<Twin>();
+    var twins = new ArrayList<TwinName>();
     for (int shard = 0; shard < shards.size(); shard++) {
       for (String node : shards.get(shard)) {
-        twins.add(new Twin(shard, node));
+        twins.add(new TwinName(shard, node));
       }
     }
     refusals.keySet().retainAll(twins);
     Link.keepOnly(
-        links, twins, twin -> new Inlink(host, new Route(twin.shard, target), new From(twin)));
+        links, twins, twin -> new Inlink(host, new Route(twin.shard(), target), new From(twin)));
   }
 
   public void receive(int shard, String from, Forward message) {
-    if (links.get(new Twin(shard, from)) instanceof Inlink link) {
+    if (links.get(new TwinName(shard, from)) instanceof Inlink link) {
       link.receive(from, message);
     }
   }
@@ -80,11 +79,11 @@ public final class Inbox {
   }
 
   public long silentMillis(int shard, String node) {
-    return links.get(new Twin(shard, node)) instanceof Inlink link ? link.silentMillis() : 0;
+    return links.get(new TwinName(shard, node)) instanceof Inlink link ? link.silentMillis() : 0;
   }
 
   public boolean hasHeardEveryShard() {
-    return links.keySet().stream().allMatch(twin -> heard.get(twin.shard));
+    return links.keySet().stream().allMatch(twin -> heard.get(twin.shard()));
   }
 
   /** The places, to be saved together with the state that they describe, or after it (I4). */
@@ -99,9 +98,9 @@ public final class Inbox {
 
   /** Tells the senders what is safe on this node's disk, so that they can trim their outboxes. */
   public void confirm(Trails saved) {
-    for (Twin twin : links.keySet()) {
-      Out route = new Out().signed(twin.shard).signed(target);
-      host.network().send(twin.node, Topic.SAVED, saved.of(twin.shard).write(route).toBytes());
+    for (TwinName twin : links.keySet()) {
+      Out route = new Out().signed(twin.shard()).signed(target);
+      host.network().send(twin.node(), Topic.SAVED, saved.of(twin.shard()).write(route).toBytes());
     }
   }
 
@@ -117,7 +116,7 @@ public final class Inbox {
   /** Whether a receiver with those places would be served by a twin that refuses this one. */
   public boolean isHelpedBy(Trails others) {
     return refusals.entrySet().stream()
-        .anyMatch(refusal -> refusal.getValue().isMetBy(others.of(refusal.getKey().shard)));
+        .anyMatch(refusal -> refusal.getValue().isMetBy(others.of(refusal.getKey().shard())));
   }
 
   /** The receiver now has all that another had at those places. */
@@ -134,36 +133,36 @@ public final class Inbox {
    * @param lose is first told the last id of the programs that must never be sealed further here
    */
   public void giveUp(Verdict verdict, boolean replayable, long known, LongConsumer lose) {
-    List<Twin> hopeless =
+    List<TwinName> hopeless =
         refusals.keySet().stream()
-            .filter(twin -> isHopeless(twin.shard, verdict, replayable))
+            .filter(twin -> isHopeless(twin.shard(), verdict, replayable))
             .toList();
-    for (Twin twin : hopeless) {
+    for (TwinName twin : hopeless) {
       Floor floor = requireNonNull(refusals.get(twin));
       if (floor.version() <= known) {
         lose.accept(floor.version());
-        trails.of(twin.shard).add(floor.place());
+        trails.of(twin.shard()).add(floor.place());
         reopen(List.of(twin));
       }
     }
   }
 
   private boolean isHopeless(int shard, Verdict verdict, boolean replayable) {
-    List<Twin> others =
+    List<TwinName> others =
         links.keySet().stream()
-            .filter(twin -> twin.shard == shard && !refusals.containsKey(twin))
+            .filter(twin -> twin.shard() == shard && !refusals.containsKey(twin))
             .toList();
     return switch (verdict) {
       case OPEN -> false;
       case TIMED_OUT ->
           replayable
-              && others.stream().allMatch(twin -> silentMillis(shard, twin.node) > SILENT_MILLIS);
+              && others.stream().allMatch(twin -> silentMillis(shard, twin.node()) > SILENT_MILLIS);
       case NOBODY_HAS_IT -> replayable || others.isEmpty();
     };
   }
 
-  private void reopen(List<Twin> twins) {
-    for (Twin twin : twins) {
+  private void reopen(List<TwinName> twins) {
+    for (TwinName twin : twins) {
       refusals.remove(twin);
       requireNonNull(links.get(twin)).reopen();
     }
@@ -171,20 +170,20 @@ public final class Inbox {
   }
 
   private final class From implements Inlink.Receiver {
-    private final Twin twin;
+    private final TwinName twin;
 
-    From(Twin twin) {
+    From(TwinName twin) {
       this.twin = twin;
     }
 
     @Override
     public byte[] have() {
-      return trails.of(twin.shard).write(new Out()).toBytes();
+      return trails.of(twin.shard()).write(new Out()).toBytes();
     }
 
     @Override
     public List<String> speakers() {
-      return List.of(twin.node);
+      return List.of(twin.node());
     }
 
     @Override
@@ -200,11 +199,11 @@ public final class Inbox {
         return;
       }
       refusals.remove(twin);
-      heard.set(twin.shard);
-      if (trails.of(twin.shard).add(Place.read(in))) {
+      heard.set(twin.shard());
+      if (trails.of(twin.shard()).add(Place.read(in))) {
         receiver.moved();
       }
-      receiver.sealed(twin.shard, twin.node, in);
+      receiver.sealed(twin.shard(), twin.node(), in);
     }
 
     @Override
@@ -216,7 +215,7 @@ public final class Inbox {
       refusals.put(twin, floor);
       refusalsHeard++;
       // It may have got further since it opened the flow, by way of the other twin.
-      if (floor.isMetBy(trails.of(twin.shard))) {
+      if (floor.isMetBy(trails.of(twin.shard()))) {
         host.clock().after(0, () -> reopen(refusals.containsKey(twin) ? List.of(twin) : List.of()));
       }
     }

@@ -26,6 +26,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
