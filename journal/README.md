@@ -33,6 +33,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Compressing what leaves a depot](compressing-what-leaves-a-depot.md): 3.4 times fewer bytes, and a check that nearly went blind.
 - [A runaway is known by proportion](a-runaway-is-known-by-proportion.md): telling a runaway program from a busy one.
 - [What unshared programs cost](what-unshared-programs-cost.md): the figures that sharing has to beat.
+- [A cut wakes only whom it can move](a-cut-wakes-only-whom-it-can-move.md): 3,000 programs on a twin, under the seals of 600 depots.
+- [Answers are written behind](answers-are-written-behind.md): what an answer and a subscriber cost a node.
 - [A backfill is held to a rate](a-backfill-is-held-to-a-rate.md): why windows do not protect a twin from 600 depots.
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
 

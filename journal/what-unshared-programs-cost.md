@@ -1,6 +1,6 @@
 # What unshared programs cost
 
-Programs share nothing yet. This is what sharing has to beat.
+Programs share nothing yet. This is what sharing has to beat. [Cuts are no longer spaced](a-cut-wakes-only-whom-it-can-move.md) by the number of programs.
 
 ## The measurement
 Real processes: 2 depots, 2 tally nodes, 1 shard. Each depot took 100 scans a second, in batches of 10,

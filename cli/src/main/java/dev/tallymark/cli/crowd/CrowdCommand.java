@@ -86,7 +86,7 @@ public final class CrowdCommand implements Callable<Integer> {
       for (String name : tallies.config.tallies()) {
         tallies.start(name);
       }
-      try (var metronome = new Metronome(sampler, standIns, depots)) {
+      try (var metronome = new Metronome(sampler, standIns)) {
         for (String name : tallies.config.tallies()) {
           tallies.awaitServing(name);
         }

@@ -14,7 +14,7 @@ final class Metronome implements AutoCloseable {
   private static final long HOUR = 3_600_000;
   private static final int BEATS = 20;
   private static final int BURST_MILLIS = 50;
-  private static final int TUPLES_A_MESSAGE = 40;
+  
   private static final String THROUGH = "\"through\":";
 
   /** In microseconds from the last depot's close, for each event of the program that is watched. */
@@ -24,14 +24,14 @@ final class Metronome implements AutoCloseable {
   private final Map<Long, Long> closedAt = new ConcurrentHashMap<>();
   private final Sampler sampler;
   private final StandIns standIns;
-  private final int depots;
+  
   private long beat;
-  private int depot;
+  
 
-  Metronome(Sampler sampler, StandIns standIns, int depots) {
+  Metronome(Sampler sampler, StandIns standIns) {
     this.sampler = sampler;
     this.standIns = standIns;
-    this.depots = depots;
+    
     var _ =
         thread.scheduleAtFixedRate(
             this::beat,
@@ -65,26 +65,12 @@ final class Metronome implements AutoCloseable {
       closedAt.put(hour, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BURST_MILLIS));
       standIns.close(hour * HOUR, BURST_MILLIS);
     } else if (beat % BEATS == BEATS - 2) {
-      spread(sampler.close((hour + 1) * HOUR));
+      sampler.close((hour + 1) * HOUR).forEach(standIns::send);
     } else if (beat % BEATS < BEATS - 2) {
       // Ahead of the closes by more than the traffic's disorder.
-      spread(sampler.until((hour + 1) * HOUR + beat % BEATS * HOUR / (BEATS - 3)));
+      sampler.until((hour + 1) * HOUR + beat % BEATS * HOUR / (BEATS - 3)).forEach(standIns::send);
     }
     beat++;
   }
 
-  private void spread(List<List<Item.Derived>> byShard) {
-    int most = byShard.stream().mapToInt(List::size).max().orElse(0);
-    int messages = Math.min(Math.ceilDiv(most, TUPLES_A_MESSAGE), depots / 10 + 1);
-    for (int i = 0; i < messages; i++) {
-      int part = i;
-      standIns.send(
-          depot++ % depots,
-          byShard.stream()
-              .map(
-                  all ->
-                      all.subList(all.size() * part / messages, all.size() * (part + 1) / messages))
-              .toList());
-    }
-  }
 }

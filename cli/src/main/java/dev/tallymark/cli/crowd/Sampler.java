@@ -1,4 +1,8 @@
 package dev.tallymark.cli.crowd;
+import java.util.Map;
+import java.util.TreeMap;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.seal.Depots;
 
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Traffic;
@@ -36,7 +40,8 @@ final class Sampler {
   private final List<List<Part>> byLot = new ArrayList<>();
   private final AtomicLong closes = new AtomicLong();
   private long closed = Time.NEVER;
-  private List<List<Item.Derived>> byShard;
+  private Map<Integer, List<List<Item.Derived>>> byDepot = new TreeMap<>();
+ private int owner = -1;
 
   /** Each program but the first sees one parcel in {@code lots}. */
   Sampler(Genesis genesis, Traffic traffic, int lots) {
@@ -44,8 +49,7 @@ final class Sampler {
     this.traffic = traffic;
     roster = new Roster(genesis.fleet().sites().keySet());
     IntStream.range(0, lots).forEach(_ -> byLot.add(new CopyOnWriteArrayList<>()));
-    byShard = empty();
-  }
+    }
 
   /** From any thread. */
   void add(Deployment program) {
@@ -58,7 +62,7 @@ final class Sampler {
                     planned.send(0, send),
                     tuple,
                     shard ->
-                        byShard.get(shard).add(new Item.Derived(program.id(), 0, send, tuple))));
+                        byDepot.computeIfAbsent(senderOf(tuple), _ -> empty()).get(shard).add(new Item.Derived(program.id(), 0, send, tuple))));
     (whole.isEmpty() ? whole : byLot.get((int) (program.id() % byLot.size())))
         .add(new Part(planned, engine, closes.get() + CLOSES_UNSEEN));
   }
@@ -67,14 +71,14 @@ final class Sampler {
     byLot.forEach(lot -> lot.removeIf(part -> part.planned.program().name().equals(name)));
   }
 
-  /** The tuples, by shard, of the uploads until this time. */
-  List<List<Item.Derived>> until(long time) {
+  /** The tuples, by depot and shard, of the uploads until this time. */
+  Map<Integer, List<List<Item.Derived>>> until(long time) {
     traffic.until(time, upload -> upload.facts().forEach(this::give));
     return take();
   }
 
   /** The tuples that a close brings. */
-  List<List<Item.Derived>> close(long through) {
+  Map<Integer, List<List<Item.Derived>>> close(long through) { owner = -1;
     Cut cut = Cut.level(roster, genesis.schema().streams().size(), through);
     for (Part part :
         Stream.concat(Stream.of(whole), byLot.stream()).flatMap(List::stream).toList()) {
@@ -83,7 +87,7 @@ final class Sampler {
         part.engine.run(Integer.MAX_VALUE);
       }
     }
-    List<List<Item.Derived>> derived = take();
+    Map<Integer, List<List<Item.Derived>>> derived = take();
     closed = through;
     closes.incrementAndGet();
     return derived;
@@ -93,7 +97,18 @@ final class Sampler {
     return closes.get() >= part.fromClose;
   }
 
-  private void give(Fact fact) {
+  /** A twin relies on a tuple's coming before the seal of its own depot. */
+  private int senderOf(Tuple tuple) {
+    return owner >= 0
+        ? owner
+        : Values.decode(tuple.values()).stream()
+            .mapToInt(value -> value instanceof String name ? roster.indexOf(name) : -1)
+            .filter(depot -> depot >= 0)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private void give(Fact fact) { owner = roster.indexOf(fact.depot());
     int stream = genesis.schema().streamNumber(fact.stream());
     byte[] values = Values.encode(fact.values());
     int lot = Math.floorMod(fact.values().getFirst().hashCode(), byLot.size());
@@ -107,11 +122,11 @@ final class Sampler {
     }
   }
 
-  private List<List<Item.Derived>> take() {
-    List<List<Item.Derived>> taken = byShard;
-    byShard = empty();
+  private Map<Integer, List<List<Item.Derived>>> take() {
+    Map<Integer, List<List<Item.Derived>>> taken = byDepot;
+    byDepot = new TreeMap<>();
     // What follows from static relations alone is older than the closes that were made meanwhile.
-    taken.forEach(items -> items.removeIf(item -> item.tuple().stamp() <= closed));
+    taken.values().stream().flatMap(List::stream).forEach(items -> items.removeIf(item -> item.tuple().stamp() <= closed));
     return taken;
   }
 

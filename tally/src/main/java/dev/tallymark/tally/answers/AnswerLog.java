@@ -30,7 +30,7 @@ final class AnswerLog {
 
   private static final int BYTES_A_READ = 256 << 10;
 
-  private static final int CHECKS = 2048;
+  
 
   // The kinds of key.
   static final int LENGTH = 0;
@@ -50,7 +50,7 @@ final class AnswerLog {
   private final long[] progressByShard;
   private final Tail tail;
   private final Sleepers sleepers;
-  private long coveredSinceProgress;
+  private final Clerk clerk;
   private long progress = Time.NEVER;
   private long expiredThrough;
   private boolean removed;
@@ -59,7 +59,7 @@ final class AnswerLog {
 
   /** A power cut may have shortened the log, so each start of the node gives it a new name. */
   AnswerLog(Clerk clerk, long origin, Supplier<Planned> plan, int shards, long name) {
-    disk = clerk.disk;
+    this.clerk = clerk; disk = clerk.disk;
     this.origin = origin;
     this.plan = plan;
     this.name = name;
@@ -113,9 +113,7 @@ final class AnswerLog {
       }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       if (offer(output, answer.tuple())) {
-        Invariant.check(
-            answer.tuple().stamp() > progress() || progress() == Time.NEVER,
-            "no answer comes after the progress that covers it");
+        checkIsAboveProgress(answer.tuple().stamp());
         added++;
       }
     }
@@ -193,6 +191,12 @@ final class AnswerLog {
     disk.write(batch);
   }
 
+  private void checkIsAboveProgress(long stamp) {
+    if (stamp <= progress && progress != Time.NEVER) {
+      Invariant.check(false, "no answer comes after the progress that covers it: %s has one at %d, after %d".formatted(planned().program().name(), stamp, progress));
+    }
+  }
+
   private boolean offer(int output, Tuple tuple) {
     return tail.offer(
         identityOf(output, tuple), output, planned().plan().outputs().get(output), tuple);
@@ -200,13 +204,13 @@ final class AnswerLog {
 
   /**
    * A twin that catches up sends seconds of old answers at once, and looking each up would delay
-   * the live ones. Progress has promised that they are here; only the first few thousand after each
-   * step of it are held to that.
+   * the live ones. Progress has promised that they are here; only a few thousand a second, over
+   * all programs, are held to that.
    */
   private boolean isSurelyHeld(Tuple answer) {
     return progress() != Time.NEVER
         && answer.stamp() <= progress()
-        && ++coveredSinceProgress > CHECKS;
+        && !clerk.mayCheck();
   }
 
   /** One twin speaks for its whole shard. */
@@ -215,7 +219,7 @@ final class AnswerLog {
     progressByShard[shard] = Math.max(progressByShard[shard], through);
     progress = Arrays.stream(progressByShard).min().orElseThrow();
     if (progress() > before) {
-      coveredSinceProgress = 0;
+      
       tail.progressed(progress);
       wake();
     }
