@@ -54,3 +54,9 @@ The programs see few facts here, so this measures what a program costs by being 
   seconds on "no answer comes after the progress that covers it", as they should. Nor may a tuple come by way of any depot:
   a twin drops it as a repeat if its own depot has closed by then.
 - An engine kept up to 2,048 empty gates. With needs that name the owner that is 600 for each, and 1,000 programs had a million. It now keeps 32.
+
+## What is wrong with this load
+Since twins have sieves, three runs of three with 3,000 of the analysts' programs ended with a node halting on that same check. The last
+named a count over a sieved negation. A sieve takes the tuples of all its members, and each twin chooses the members by cost. That is right
+when programs with equal extracts are owed equal tuples, and the stand-ins give each its own sample. We have this cause from reading,
+not from an experiment. Runs with `--echo`, and with 30 and 300 programs, ended well. The stand-ins should send shared extracts in full.
