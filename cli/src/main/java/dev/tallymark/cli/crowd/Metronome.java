@@ -1,7 +1,5 @@
 package dev.tallymark.cli.crowd;
 
-import dev.tallymark.node.link.Item;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -14,7 +12,7 @@ final class Metronome implements AutoCloseable {
   private static final long HOUR = 3_600_000;
   private static final int BEATS = 20;
   private static final int BURST_MILLIS = 50;
-  
+
   private static final String THROUGH = "\"through\":";
 
   /** In microseconds from the last depot's close, for each event of the program that is watched. */
@@ -24,14 +22,13 @@ final class Metronome implements AutoCloseable {
   private final Map<Long, Long> closedAt = new ConcurrentHashMap<>();
   private final Sampler sampler;
   private final StandIns standIns;
-  
+
   private long beat;
-  
 
   Metronome(Sampler sampler, StandIns standIns) {
     this.sampler = sampler;
     this.standIns = standIns;
-    
+
     var _ =
         thread.scheduleAtFixedRate(
             this::beat,
@@ -72,5 +69,4 @@ final class Metronome implements AutoCloseable {
     }
     beat++;
   }
-
 }

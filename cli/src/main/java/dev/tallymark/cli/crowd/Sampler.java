@@ -1,13 +1,10 @@
 package dev.tallymark.cli.crowd;
-import java.util.Map;
-import java.util.TreeMap;
-import dev.tallymark.engine.Tuple;
-import dev.tallymark.seal.Depots;
 
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -18,6 +15,8 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -41,7 +40,7 @@ final class Sampler {
   private final AtomicLong closes = new AtomicLong();
   private long closed = Time.NEVER;
   private Map<Integer, List<List<Item.Derived>>> byDepot = new TreeMap<>();
- private int owner = -1;
+  private int owner = -1;
 
   /** Each program but the first sees one parcel in {@code lots}. */
   Sampler(Genesis genesis, Traffic traffic, int lots) {
@@ -49,7 +48,7 @@ final class Sampler {
     this.traffic = traffic;
     roster = new Roster(genesis.fleet().sites().keySet());
     IntStream.range(0, lots).forEach(_ -> byLot.add(new CopyOnWriteArrayList<>()));
-    }
+  }
 
   /** From any thread. */
   void add(Deployment program) {
@@ -62,7 +61,10 @@ final class Sampler {
                     planned.send(0, send),
                     tuple,
                     shard ->
-                        byDepot.computeIfAbsent(senderOf(tuple), _ -> empty()).get(shard).add(new Item.Derived(program.id(), 0, send, tuple))));
+                        byDepot
+                            .computeIfAbsent(senderOf(tuple), _ -> empty())
+                            .get(shard)
+                            .add(new Item.Derived(program.id(), 0, send, tuple))));
     (whole.isEmpty() ? whole : byLot.get((int) (program.id() % byLot.size())))
         .add(new Part(planned, engine, closes.get() + CLOSES_UNSEEN));
   }
@@ -78,7 +80,8 @@ final class Sampler {
   }
 
   /** The tuples that a close brings. */
-  Map<Integer, List<List<Item.Derived>>> close(long through) { owner = -1;
+  Map<Integer, List<List<Item.Derived>>> close(long through) {
+    owner = -1;
     Cut cut = Cut.level(roster, genesis.schema().streams().size(), through);
     for (Part part :
         Stream.concat(Stream.of(whole), byLot.stream()).flatMap(List::stream).toList()) {
@@ -108,7 +111,8 @@ final class Sampler {
             .orElse(0);
   }
 
-  private void give(Fact fact) { owner = roster.indexOf(fact.depot());
+  private void give(Fact fact) {
+    owner = roster.indexOf(fact.depot());
     int stream = genesis.schema().streamNumber(fact.stream());
     byte[] values = Values.encode(fact.values());
     int lot = Math.floorMod(fact.values().getFirst().hashCode(), byLot.size());
@@ -126,7 +130,9 @@ final class Sampler {
     Map<Integer, List<List<Item.Derived>>> taken = byDepot;
     byDepot = new TreeMap<>();
     // What follows from static relations alone is older than the closes that were made meanwhile.
-    taken.values().stream().flatMap(List::stream).forEach(items -> items.removeIf(item -> item.tuple().stamp() <= closed));
+    taken.values().stream()
+        .flatMap(List::stream)
+        .forEach(items -> items.removeIf(item -> item.tuple().stamp() <= closed));
     return taken;
   }
 

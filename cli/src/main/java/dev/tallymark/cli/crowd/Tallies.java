@@ -54,7 +54,8 @@ final class Tallies implements AutoCloseable {
     FleetDir.write(dir.schemaFile(), Files.readAllBytes(schema));
     TrafficFiles.writeStatics(Files.createDirectories(dir.statics()), traffic.geography());
     FleetDir.writeJson(dir.fleetFile(), config);
- Runtime.getRuntime().addShutdownHook(new Thread(() -> running.values().forEach(Process::destroyForcibly)));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> running.values().forEach(Process::destroyForcibly)));
   }
 
   Endpoint first() {

@@ -99,9 +99,10 @@ final class LogReader implements Outlink.Cursor {
     movePack(flow, packer);
     boolean more = !fuel.isLeft();
     if (pack.strayCount() > 0) {
-      moveStrays(flow, packer, ration);
+      boolean waiting = moveStrays(flow, packer, ration);
       more |= !fuel.isLeft();
-      more |= regroup(0);
+      // A stray that cannot move now might become the pack, and be expelled again, without end.
+      more |= !waiting && regroup(0);
     }
     packer.flush();
     sealer.look(flow, now, log.length() - BACKFILL_ENTRIES, ration);
@@ -216,8 +217,11 @@ final class LogReader implements Outlink.Cursor {
     return false;
   }
 
-  /** The foremost first, so that a long backfill does not hold up one that is nearly live. */
-  private void moveStrays(Outflow flow, Packer packer, Ration ration) {
+  /**
+   * The foremost first, so that a long backfill does not hold up one that is nearly live. Says
+   * whether the backfills wait for their ration.
+   */
+  private boolean moveStrays(Outflow flow, Packer packer, Ration ration) {
     NavigableMap<Long, List<Stray>> strays = pack.strays();
     long end = dispatcher.passed();
     fuel = parts.fuel(LIVE_WORK_A_TURN);
@@ -257,6 +261,7 @@ final class LogReader implements Outlink.Cursor {
       }
     }
     pack.admit(stray -> stray.placed && isFit(stray));
+    return old && ration.waitMillis() > 0;
   }
 
   private void stepStray(Stray stray, Packer packer) {

@@ -30,8 +30,6 @@ final class AnswerLog {
 
   private static final int BYTES_A_READ = 256 << 10;
 
-  
-
   // The kinds of key.
   static final int LENGTH = 0;
   static final int BY_POSITION = 1;
@@ -59,7 +57,8 @@ final class AnswerLog {
 
   /** A power cut may have shortened the log, so each start of the node gives it a new name. */
   AnswerLog(Clerk clerk, long origin, Supplier<Planned> plan, int shards, long name) {
-    this.clerk = clerk; disk = clerk.disk;
+    this.clerk = clerk;
+    disk = clerk.disk;
     this.origin = origin;
     this.plan = plan;
     this.name = name;
@@ -193,7 +192,10 @@ final class AnswerLog {
 
   private void checkIsAboveProgress(long stamp) {
     if (stamp <= progress && progress != Time.NEVER) {
-      Invariant.check(false, "no answer comes after the progress that covers it: %s has one at %d, after %d".formatted(planned().program().name(), stamp, progress));
+      Invariant.check(
+          false,
+          "no answer comes after the progress that covers it: %s has one at %d, after %d"
+              .formatted(planned().program().name(), stamp, progress));
     }
   }
 
@@ -204,13 +206,11 @@ final class AnswerLog {
 
   /**
    * A twin that catches up sends seconds of old answers at once, and looking each up would delay
-   * the live ones. Progress has promised that they are here; only a few thousand a second, over
-   * all programs, are held to that.
+   * the live ones. Progress has promised that they are here; only a few thousand a second, over all
+   * programs, are held to that.
    */
   private boolean isSurelyHeld(Tuple answer) {
-    return progress() != Time.NEVER
-        && answer.stamp() <= progress()
-        && !clerk.mayCheck();
+    return progress() != Time.NEVER && answer.stamp() <= progress() && !clerk.mayCheck();
   }
 
   /** One twin speaks for its whole shard. */
@@ -219,7 +219,7 @@ final class AnswerLog {
     progressByShard[shard] = Math.max(progressByShard[shard], through);
     progress = Arrays.stream(progressByShard).min().orElseThrow();
     if (progress() > before) {
-      
+
       tail.progressed(progress);
       wake();
     }

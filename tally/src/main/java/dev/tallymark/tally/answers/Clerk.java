@@ -1,8 +1,8 @@
 package dev.tallymark.tally.answers;
-import dev.tallymark.node.Clock;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.seal.Invariant;
@@ -21,7 +21,7 @@ final class Clerk {
   private static final int ANSWERS_A_STEP = 512;
 
   private static final int CHECKS_A_SECOND = 2_048;
- private static final int MANY_UNWRITTEN = 50_000;
+  private static final int MANY_UNWRITTEN = 50_000;
   private static final long FILTER_BYTES = 64 << 20;
 
   private record Promise(Set<Tail> tails, Runnable then) {}
@@ -31,12 +31,16 @@ final class Clerk {
   final Recent recent = new Recent();
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
   private final LinkedHashSet<Tail> dirty = new LinkedHashSet<>();
-  private final Clock clock; private final Alarm step;
+  private final Clock clock;
+  private final Alarm step;
   private @Nullable Promise promise;
-  private long unwritten; private long second; private int checks;
+  private long unwritten;
+  private long second;
+  private int checks;
 
   Clerk(Host host) {
-    disk = host.disk(); clock = host.clock();
+    disk = host.disk();
+    clock = host.clock();
     usher = new Usher(host.clock());
     step = new Alarm(host.clock(), this::step);
   }
