@@ -71,7 +71,7 @@ final class FindSilence {
     Table candidates = table(candidate.relation());
     if (window == null
         || alsoWitness == null
-        || (!alsoWitness.isEmpty() && alsoWitness.get(u) != t)
+        || (!alsoWitness.isEmpty() && !isOwnWitness(alsoWitness, columns, u, t))
         || columns.get(u) >= 0
         || columns.contains(t)
         || need.size() != 1
@@ -81,11 +81,22 @@ final class FindSilence {
     var pattern =
         new Silence.Pattern(
             types(candidate), t, types(witness), u, columns, window.from, alsoWitness);
+    boolean onlyUse =
+        stage.sends().stream().noneMatch(send -> send.relation().equals(witness.relation()))
+            && steps.stream()
+                .noneMatch(step -> !step.equals(decide) && reads(step, witness.relation()));
+    var atItsTime = new Lag.Part(Optional.of(stream), 0);
     return Lag.past(t, candidates.complete(), candidates.row())
+        .filter(arrival -> arrival.parts().stream().allMatch(atItsTime::equals))
         .map(
-            arrival ->
+            _ ->
                 new Silence(
-                    candidate.relation(), witness.relation(), pattern, window.to, stream, arrival));
+                    candidate.relation(), witness.relation(), pattern, window.to, stream, onlyUse));
+  }
+
+  private static boolean reads(Step step, String relation) {
+    return Literals.atoms(Origins.body(step)).stream()
+        .anyMatch(atom -> atom.relation().equals(relation));
   }
 
   /** Null unless the body's comparisons put {@code u} in a window after {@code t}, and no more. */
@@ -118,7 +129,7 @@ final class FindSilence {
         }
       }
     }
-    return 0 <= from && from <= to && to <= Silence.LONGEST ? new Window(from, to) : null;
+    return 0 < from && from <= to && to <= Silence.LONGEST ? new Window(from, to) : null;
   }
 
   /**
@@ -130,10 +141,7 @@ final class FindSilence {
     List<Integer> columns = List.of();
     for (Step step : steps) {
       String head = step.head().relation();
-      boolean reads =
-          !step.equals(decide)
-              && Literals.atoms(Origins.body(step)).stream()
-                  .anyMatch(atom -> atom.relation().equals(candidates));
+      boolean reads = !step.equals(decide) && reads(step, candidates);
       if (reads
           && head.equals(witnesses)
           && columns.isEmpty()
@@ -150,6 +158,13 @@ final class FindSilence {
     return stage.sends().stream().anyMatch(send -> send.relation().equals(candidates))
         ? null
         : columns;
+  }
+
+  /** Whether a candidate, as a witness, has the same key and time. */
+  private static boolean isOwnWitness(List<Integer> copy, List<Integer> columns, int u, int t) {
+    return copy.get(u) == t
+        && IntStream.range(0, copy.size())
+            .allMatch(i -> columns.get(i) < 0 || columns.get(i).equals(copy.get(i)));
   }
 
   /** The column in which each tuple of an extract has its fact's clock, or -1. */

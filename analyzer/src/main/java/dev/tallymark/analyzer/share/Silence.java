@@ -9,17 +9,22 @@ import java.util.List;
  * so programs with one pattern can keep their candidates together.
  *
  * @param millis a witness refutes a candidate up to this long after it
- * @param stream the candidate is decided when every depot has closed this that far
- * @param arrival when all candidates up to a time have come
+ * @param stream of both. A candidate is decided when every depot has closed it that far.
+ * @param onlyUse whether the stage has no other use for the witnesses
  */
 public record Silence(
-    String candidates, String witnesses, Pattern pattern, long millis, String stream, Lag arrival) {
+    String candidates,
+    String witnesses,
+    Pattern pattern,
+    long millis,
+    String stream,
+    boolean onlyUse) {
 
   /**
    * What does not depend on the program. Both times are their facts' clocks, and so their stamps.
    *
    * @param columns for each column of a witness, the candidate's that it must equal, or -1
-   * @param after a witness refutes a candidate from this long after it
+   * @param after a witness refutes a candidate from this long after it, which is not 0
    * @param alsoWitness if candidates are witnesses too, where they have each of a witness's columns
    */
   public record Pattern(

@@ -31,6 +31,10 @@ final class Cabinet {
     return racks.getLast();
   }
 
+  Decoder decoder(List<Type> types, int ownWords) {
+    return new Decoder(types, ownWords, symbols);
+  }
+
   /** For all the rows of a rack. */
   RowHeap heap(Rack of) {
     cellars.add(new Cellar(of.store.rows(), pages));
@@ -39,7 +43,7 @@ final class Cabinet {
 
   /**
    * Goes on forgetting the symbols that no row has. A symbol is marked whenever it is decoded, and
-   * rows come from nowhere else.
+   * a row is copied only to a later rack.
    *
    * @return how many of the rows that it might look at are left
    */

@@ -1,13 +1,10 @@
 package dev.tallymark.tally.share;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.analyzer.share.Silence;
 import dev.tallymark.seal.Time;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** Decides how each reader is fed, by how many tuples the extracts have brought lately. */
@@ -17,6 +14,9 @@ final class Chooser {
 
   /** A program waits while its engine is swept for keys, so a large one stays as it is. */
   private static final long MOST_BYTES_TO_SWEEP = 32 << 20;
+
+  /** A sieve pays if its members have a candidate in all for so many witnesses. */
+  private static final long WITNESSES_A_CANDIDATE = 3;
 
   private final Stock stock;
   private final Tuning tuning;
@@ -48,32 +48,57 @@ final class Chooser {
   }
 
   void add(Reader reader) {
-    kindOf(reader).ifPresent(kind -> asking.merge(kind, 1, Integer::sum));
+    reader.sieveKind.ifPresent(kind -> asking.merge(kind, 1, Integer::sum));
   }
 
   void remove(Reader reader) {
-    kindOf(reader)
-        .ifPresent(kind -> asking.computeIfPresent(kind, (_, n) -> n == 1 ? null : n - 1));
+    reader.sieveKind.ifPresent(
+        kind -> asking.computeIfPresent(kind, (_, n) -> n == 1 ? null : n - 1));
   }
 
   /**
-   * There is no way back, so it takes evidence: as many candidates in all as there are witnesses.
+   * A reader joins a sieve once that has closed past all that the reader might have and the sieve
+   * not. From then on the reader's cuts speak for the sieve too.
+   *
+   * @param isNew whether it has not been offered anything yet
    */
   void considerSieve(Reader reader, boolean isNew) {
-    if (reader.isSieved() || !(kindOf(reader).orElse(null) instanceof Sieve.Kind kind)) {
+    if (reader.isSieved() || !(reader.sieveKind.orElse(null) instanceof Sieve.Kind kind)) {
       return;
     }
     Silence silence = reader.stage.silence().orElseThrow();
-    long readers = asking.getOrDefault(kind, 0);
-    long candidates = reader.door(silence.candidates()).rate();
-    if (stock.sieves.containsKey(kind)
-        || (readers >= tuning.fewestReaders()
-            && candidates >= tuning.evidence() / 4
-            && readers * candidates >= reader.door(silence.witnesses()).rate())) {
-      Sieve sieve = stock.sieve(kind);
-      long seen = Math.max(sieve.retiredThrough, isNew ? Time.NEVER : reader.latestWitness());
-      reader.join(sieve, silence, Math.max(seen, Way.before(reader.since, 1)));
+    long beforeSince = Way.before(reader.since, 1);
+    long latest = isNew ? Time.NEVER : reader.latestWitness();
+    Sieve sieve = stock.sieves.get(kind);
+    if (sieve == null) {
+      if (!isBroad(reader, silence, kind)) {
+        return;
+      }
+      sieve = stock.sieve(kind);
+      sieve.closedThrough = Math.max(beforeSince, latest);
+    } else if (sieve.closedThrough < beforeSince
+        || (!isNew
+            && sieve.closedThrough < Math.max(sieve.madeAfter, reader.latestPrivateWitness()))) {
+      return;
     }
+    long lastOwn = Math.max(sieve.closedThrough, latest);
+    reader.join(
+        sieve,
+        silence,
+        new Member.Terms(sieve.closedThrough, lastOwn <= beforeSince ? Time.NEVER : lastOwn));
+  }
+
+  /**
+   * A sieve reads every witness, and there is no way back from it. So it takes evidence, or the
+   * planner's word that the candidates are most of the witnesses.
+   */
+  private boolean isBroad(Reader reader, Silence silence, Sieve.Kind kind) {
+    long candidates = reader.door(silence.candidates()).rate();
+    long witnesses = reader.door(silence.witnesses()).rate();
+    return tuning.sieves()
+        && (!silence.pattern().alsoWitness().isEmpty()
+            || (candidates >= tuning.evidence() / 4
+                && WITNESSES_A_CANDIDATE * asking.getOrDefault(kind, 0) * candidates >= witnesses));
   }
 
   void considerFilter(Reader reader) {
@@ -98,17 +123,8 @@ final class Chooser {
     }
   }
 
-  static Optional<Sieve.Kind> kindOf(Reader reader) {
-    Map<String, Long> ids = reader.stage.extracted();
-    return reader
-        .stage
-        .silence()
-        .map(
-            silence ->
-                new Sieve.Kind(
-                    requireNonNull(ids.get(silence.candidates())),
-                    requireNonNull(ids.get(silence.witnesses())),
-                    silence.pattern()));
+  boolean hasSieve(Reader reader) {
+    return !reader.isSieved() && reader.sieveKind.filter(stock.sieves::containsKey).isPresent();
   }
 
   private static int readersOf(Door door) {

@@ -20,6 +20,9 @@ final class Door {
 
   final List<Spring> springs = new ArrayList<>();
 
+  /** Its engine has no more use for what the inlets bring. */
+  boolean shut;
+
   /** How many tuples the engine has been handed lately. */
   long handed;
 
@@ -33,6 +36,9 @@ final class Door {
 
   /** How many tuples it would be handed with no filter. */
   long rate() {
+    if (shut) {
+      return 0;
+    }
     return inlets.isEmpty() || inlets.getFirst().upTo != Time.FOR_EVER
         ? handed
         : inlets.stream().mapToLong(Inlet::rate).sum();

@@ -2,35 +2,39 @@ package dev.tallymark.tally.share;
 
 import dev.tallymark.analyzer.share.Silence;
 import dev.tallymark.engine.Tuple;
-import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Bits;
+import dev.tallymark.engine.store.Still;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /**
  * What a twin's programs share, as sections of its checkpoint: first how each reader is fed and
  * what shelves and sieves there are, then their rows, a few at a time, then an empty section.
  *
- * <p>It starts when the twin notes what it has been given, and nothing is forgotten until it ends.
- * So it has every row that was there then (I4). Later ones come again after a restart, as repeats.
+ * <p>It is as of the moment when the twin notes what it has been given. It must not be later: a row
+ * that has gone since may be wanted by an engine that is saved before it has got that far (I4).
  */
 final class Inventory {
   record Place(long program, int stage) {}
 
-  private final List<Rack> racks = new ArrayList<>();
+  private final Deque<Still> stills = new ArrayDeque<>();
+  private final Out rows = new Out();
   private byte[] header;
-  private int rack;
-  private int row = Rows.NONE;
 
   Inventory(Stock stock, Collection<Reader> readers) {
     var out = new Out();
@@ -38,35 +42,48 @@ final class Inventory {
     out.list(stock.shelves.keySet(), Inventory::write);
     out.list(stock.sieves.values(), Inventory::write);
     header = out.toBytes();
-    stock.shelves.values().forEach(shelf -> racks.add(shelf.rack));
-    stock
-        .sieves
-        .values()
-        .forEach(sieve -> racks.addAll(List.of(sieve.candidates, sieve.witnesses)));
+    int number = 0;
+    for (Shelf shelf : stock.shelves.values()) {
+      take(number++, shelf.rack, shelf.rack.store::stamp);
+    }
+    for (Sieve sieve : stock.sieves.values()) {
+      take(number, sieve.unread, sieve::rolesOf);
+      // They have done their work as witnesses. After a restart they are sifted into line again.
+      take(number++, sieve.pending, _ -> Sieve.CANDIDATE);
+    }
+  }
+
+  /** A row is its values and one number: on a shelf its stamp, in a sieve its roles. */
+  private void take(int number, Rack rack, IntToLongFunction note) {
+    stills.add(
+        rack.store.still(
+            new Bits(),
+            row -> rows.natural(number).bytes(rack.values(row)).signed(note.applyAsLong(row))));
   }
 
   /** Says whether it has got to the end. */
-  boolean saveSome(Consumer<byte[]> sections, int rows) {
+  boolean saveSome(Consumer<byte[]> sections, int most) {
     if (header.length > 0) {
       sections.accept(header);
       header = new byte[0];
     }
-    var out = new Out();
-    for (int left = rows; left > 0 && rack < racks.size(); left--) {
-      row = racks.get(rack).store.rows().after(row);
-      if (row == Rows.NONE) {
-        rack++;
-      } else {
-        racks.get(rack).tuple(row).write(out.natural(rack));
+    for (int left = most; left > 0 && !stills.isEmpty(); left--) {
+      if (!stills.element().next()) {
+        stills.remove();
       }
     }
-    if (out.size() > 0) {
-      sections.accept(out.toBytes());
+    if (rows.size() > 0) {
+      sections.accept(rows.toBytes());
+      rows.clear();
     }
-    if (rack == racks.size()) {
+    if (stills.isEmpty()) {
       sections.accept(new byte[0]);
     }
-    return rack == racks.size();
+    return stills.isEmpty();
+  }
+
+  void abandon() {
+    stills.forEach(Still::abandon);
   }
 
   /** Fills the stock. */
@@ -79,7 +96,9 @@ final class Inventory {
           new Place(in.natural(), in.index()),
           new Reader.Saved(
               Choice.read(in),
-              in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
+              in.flag()
+                  ? Optional.of(new Member.Terms(in.signed(), in.signed()))
+                  : Optional.empty(),
               in.signed()));
     }
     var racks = new ArrayList<Consumer<Tuple>>();
@@ -89,15 +108,14 @@ final class Inventory {
     }
     for (int left = in.index(); left > 0; left--) {
       Sieve sieve = stock.sieve(new Sieve.Kind(in.fixed(), in.fixed(), pattern(in)));
-      sieve.retiredThrough = in.signed();
-      racks.add(sieve::putCandidate);
-      racks.add(sieve::putWitness);
+      sieve.closedThrough = in.signed();
+      racks.add(tuple -> sieve.put(tuple, (int) tuple.stamp()));
     }
     for (in = new In(sections.next().readAllBytes());
         in.hasMore();
         in = new In(sections.next().readAllBytes())) {
       while (in.hasMore()) {
-        racks.get(in.index()).accept(Tuple.read(in));
+        racks.get(in.index()).accept(new Tuple(in.bytes(), in.signed(), Need.NOTHING));
       }
     }
     return readers;
@@ -106,8 +124,8 @@ final class Inventory {
   private static void write(Reader reader, Out out) {
     Reader.Saved saved = reader.saved();
     saved.choice().write(out.natural(reader.program).natural(reader.number));
-    out.flag(saved.from().isPresent());
-    saved.from().ifPresent(out::signed);
+    out.flag(saved.terms().isPresent());
+    saved.terms().ifPresent(terms -> out.signed(terms.from()).signed(terms.lastOwn()));
     out.signed(saved.latestWitness());
   }
 
@@ -121,7 +139,7 @@ final class Inventory {
     types(pattern.candidateTypes(), out).natural(pattern.candidateTime());
     types(pattern.witnessTypes(), out).natural(pattern.witnessTime());
     out.list(pattern.columns(), (column, o) -> o.signed(column)).natural(pattern.after());
-    out.list(pattern.alsoWitness(), (column, o) -> o.natural(column)).signed(sieve.retiredThrough);
+    out.list(pattern.alsoWitness(), (column, o) -> o.natural(column)).signed(sieve.closedThrough);
   }
 
   private static Silence.Pattern pattern(In in) {

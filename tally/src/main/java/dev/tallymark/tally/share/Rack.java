@@ -3,7 +3,6 @@ package dev.tallymark.tally.share;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.store.Codec;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
@@ -17,31 +16,17 @@ import java.util.List;
 /**
  * Tuples of an extract in one of the engine's stores. A row may have words of its own after them.
  */
-final class Rack {
+final class Rack extends Decoder {
   final Store store;
-
-  /** The row that was last decoded or read. */
-  final long[] words;
-
   private final Symbols symbols;
-  private final Codec codec;
-  private final boolean[] symbolic;
-  private final boolean[] all;
   private final Out out = new Out();
 
   Rack(List<Type> types, int ownWords, Symbols symbols, Pages pages) {
+    super(types, ownWords, symbols);
     var columns = new ArrayList<>(types);
     columns.addAll(Collections.nCopies(ownWords, Type.NUMBER));
     store = new Store(columns, true, pages);
-    words = new long[columns.size()];
     this.symbols = symbols;
-    codec = new Codec(symbols);
-    symbolic = Codec.symbolic(types);
-    all = Codec.all(types.size());
-  }
-
-  void decode(Tuple tuple) {
-    codec.decode(tuple.values(), symbolic, all, words);
   }
 
   /** Adds the words as a row. For a repeat it gives none. */
@@ -54,6 +39,10 @@ final class Rack {
   }
 
   Tuple tuple(int row) {
+    return new Tuple(values(row), store.stamp(row), Need.NOTHING);
+  }
+
+  byte[] values(int row) {
     out.clear();
     for (int column = 0; column < symbolic.length; column++) {
       long word = store.rows().get(row, column);
@@ -63,7 +52,7 @@ final class Rack {
         Values.writeNumber(out, word);
       }
     }
-    return new Tuple(out.toBytes(), store.stamp(row), Need.NOTHING);
+    return out.toBytes();
   }
 
   int size() {

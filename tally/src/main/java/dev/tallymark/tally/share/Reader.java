@@ -22,8 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * other. It passes a cut on only when it has handed over all that it owes under that cut.
  */
 final class Reader implements Engine {
-  /** What lasts of it, beside its engine. {@code from} is empty unless it is in a sieve. */
-  record Saved(Choice choice, OptionalLong from, long latestWitness) {}
+  /** What lasts of it, beside its engine. It has terms if it is in a sieve. */
+  record Saved(Choice choice, Optional<Member.Terms> terms, long latestWitness) {}
 
   /** Handing a row over costs about as much as so many steps of an engine. */
   private static final int FUEL_A_ROW = 8;
@@ -44,6 +42,7 @@ final class Reader implements Engine {
   final SharedStage stage;
   final Map<String, Door> doors = new LinkedHashMap<>();
   final SemiJoin semiJoin;
+  final Optional<Sieve.Kind> sieveKind;
 
   private final Schema schema;
   private final Tuning tuning;
@@ -88,6 +87,17 @@ final class Reader implements Engine {
       }
     }
     semiJoin = new SemiJoin(stage, doors, stock::shelf);
+    sieveKind =
+        stage
+            .silence()
+            .map(
+                one ->
+                    new Sieve.Kind(
+                        extractOf(one.candidates()), extractOf(one.witnesses()), one.pattern()));
+  }
+
+  private long extractOf(String relation) {
+    return door(relation).inlets.getFirst().feed.extract;
   }
 
   Door door(String relation) {
@@ -115,12 +125,19 @@ final class Reader implements Engine {
         .orElse(Time.NEVER);
   }
 
-  /** Its candidates after {@code from} wait in the sieve. */
-  void join(Sieve sieve, Silence silence, long from) {
+  /** The same, of the witnesses that came for it alone or before a restart. */
+  long latestPrivateWitness() {
+    return stage
+        .silence()
+        .map(one -> Math.max(door(one.candidates()).latestStamp, door(one.witnesses()).latestStamp))
+        .orElse(Time.NEVER);
+  }
+
+  void join(Sieve sieve, Silence silence, Member.Terms terms) {
     Door survivors = door(silence.survivors());
-    member = new Member(sieve, silence, from, schema, tuple -> hand(survivors, tuple));
+    member = new Member(sieve, silence, terms, schema, tuple -> hand(survivors, tuple));
     Inlet candidates = door(silence.candidates()).inlets.getFirst();
-    candidates.upTo = from;
+    candidates.upTo = terms.from();
     candidates.door.handed = 0;
     // Its engine no longer sees the candidates that are witnesses to earlier ones.
     if (!silence.pattern().alsoWitness().isEmpty()) {
@@ -131,7 +148,19 @@ final class Reader implements Engine {
           silence.pattern().alsoWitness());
     }
     passed = null;
+    shutOutWitnesses();
     filter(semiJoin.choice());
+  }
+
+  /** Says whether it has just done so, which is once its engine can have no use for any more. */
+  private boolean shutOutWitnesses() {
+    if (member == null || !member.hasAllWitnesses() || !stage.silence().orElseThrow().onlyUse()) {
+      return false;
+    }
+    Door witnesses = door(stage.silence().orElseThrow().witnesses());
+    boolean before = witnesses.shut;
+    witnesses.shut = true;
+    return !before;
   }
 
   /** Every tuple reaches the engine by this, so that its keys are wanted. */
@@ -179,6 +208,7 @@ final class Reader implements Engine {
     int left = rows;
     if (member != null && next != null) {
       left = member.work(next, left);
+      owner.sifted(rows - left);
     }
     if (owes && left > 0) {
       left = semiJoin.work(left, () -> handed);
@@ -204,6 +234,9 @@ final class Reader implements Engine {
     }
     // A survivor may bring a key, so in a sieve only the cuts that it has worked through count.
     Cut cut = member == null ? owner.cut(number) : passed;
+    if (!owes && shutOutWitnesses()) {
+      filter(semiJoin.choice());
+    }
     share = member == null ? Share.NONE : member.share;
     for (Way way : semiJoin.ways()) {
       if (!owes && cut != null) {
@@ -235,9 +268,7 @@ final class Reader implements Engine {
 
   Saved saved() {
     return new Saved(
-        semiJoin.choice(),
-        member == null ? OptionalLong.empty() : OptionalLong.of(member.from),
-        latestWitness());
+        semiJoin.choice(), Optional.ofNullable(member).map(one -> one.terms), latestWitness());
   }
 
   void close() {
@@ -277,18 +308,7 @@ final class Reader implements Engine {
 
   @Override
   public List<Holdup> holdups(Cut cut) {
-    List<Holdup> own = engine.holdups(cut);
-    if (member == null) {
-      return own;
-    }
-    var earliest = new LinkedHashMap<List<Object>, Holdup>();
-    for (Holdup holdup : Stream.concat(own.stream(), member.holdups(cut).stream()).toList()) {
-      earliest.merge(
-          List.of(holdup.depot(), holdup.stream()),
-          holdup,
-          (a, b) -> a.needed() < b.needed() ? a : b);
-    }
-    return List.copyOf(earliest.values());
+    return member == null ? engine.holdups(cut) : Holdups.of(member, cut, engine.holdups(cut));
   }
 
   @Override

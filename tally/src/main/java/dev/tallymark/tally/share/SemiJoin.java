@@ -55,7 +55,9 @@ final class SemiJoin {
     for (Door door : doors.values()) {
       door.springs.clear();
       List<Filter.Way> wanted =
-          filter.ways().stream().filter(way -> way.key().relation().equals(door.relation)).toList();
+          filter.ways().stream()
+              .filter(way -> !door.shut && way.key().relation().equals(door.relation))
+              .toList();
       door.inlets.forEach(inlet -> lay(inlet, wanted));
     }
     for (Filter.Way planned : filter.ways()) {
@@ -126,7 +128,7 @@ final class SemiJoin {
         ways.add(way);
       }
     }
-    inlet.setOpen(wanted.isEmpty());
+    inlet.setOpen(wanted.isEmpty() && !inlet.door.shut);
   }
 
   private Shelf.Kind kindOf(Inlet inlet, Filter.Way way) {

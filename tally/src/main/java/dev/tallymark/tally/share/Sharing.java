@@ -29,6 +29,9 @@ public final class Sharing {
     /** One of its engines has been given a tuple. */
     void handed();
 
+    /** It has worked through so many tuples in a sieve, as if it had been given them. */
+    void sifted(int tuples);
+
     /** One of its engines has work. */
     void wake();
 
@@ -106,8 +109,8 @@ public final class Sharing {
         .ifPresent(
             silence -> {
               reader.door(silence.witnesses()).latestStamp = was.latestWitness();
-              Sieve.Kind kind = Chooser.kindOf(reader).orElseThrow();
-              was.from().ifPresent(from -> reader.join(stock.sieve(kind), silence, from));
+              Sieve.Kind kind = reader.sieveKind.orElseThrow();
+              was.terms().ifPresent(terms -> reader.join(stock.sieve(kind), silence, terms));
             });
     reader.filter(was.choice());
     return reader;
@@ -156,7 +159,7 @@ public final class Sharing {
         reckon();
       }
     }
-    if (trimming && (inventory != null || trim())) {
+    if (trimming && trim()) {
       trimming = false;
       visited = Long.MIN_VALUE;
       choosing = chosenIn != chooser.epoch();
@@ -167,11 +170,11 @@ public final class Sharing {
   }
 
   private void visit(Reader reader) {
+    // A checkpoint has the sieves as of its start, and the engines as of later.
+    if (!checkpointing && (choosing || chooser.hasSieve(reader))) {
+      chooser.considerSieve(reader, false);
+    }
     if (choosing) {
-      // The checkpoint has its place in the sieve as of the start, and its engine as of later.
-      if (!checkpointing) {
-        chooser.considerSieve(reader, false);
-      }
       chooser.considerFilter(reader);
       reader.age();
     }
@@ -189,7 +192,7 @@ public final class Sharing {
       shelf.charge();
     }
     for (Sieve sieve : stock.sieves.values()) {
-      sieve.reckon();
+
       sieve.charge();
     }
     trimming = true;
@@ -226,7 +229,10 @@ public final class Sharing {
   /** It has been committed, or given up. */
   public void endCheckpoint() {
     checkpointing = false;
-    inventory = null;
+    if (inventory != null) {
+      inventory.abandon();
+      inventory = null;
+    }
   }
 
   /** Before any engine is made. */
@@ -247,9 +253,7 @@ public final class Sharing {
         (int) all.stream().filter(reader -> !reader.semiJoin.ways().isEmpty()).count(),
         (int) all.stream().filter(Reader::isSieved).count(),
         stock.shelves.values().stream().mapToLong(shelf -> shelf.rack.size()).sum(),
-        stock.sieves.values().stream()
-            .mapToLong(s -> s.candidates.size() + s.witnesses.size())
-            .sum(),
+        stock.sieves.values().stream().mapToLong(s -> s.unread.size() + s.pending.size()).sum(),
         all.stream().flatMap(r -> r.semiJoin.ways().stream()).mapToLong(Way::keys).sum());
   }
 }

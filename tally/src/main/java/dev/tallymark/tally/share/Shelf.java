@@ -111,9 +111,13 @@ final class Shelf {
     for (; left > 0 && (sweptTo != Rows.NONE || leastStamp < since); left--) {
       leastStamp = sweptTo == Rows.NONE ? Time.FOR_EVER : leastStamp;
       sweptTo = rack.store.rows().after(sweptTo);
-      if (sweptTo != Rows.NONE && rack.store.stamp(sweptTo) < since) {
+      // A row that has been removed stays for a checkpoint that has yet to write it.
+      if (sweptTo == Rows.NONE || !rack.store.isPublished(sweptTo)) {
+        continue;
+      }
+      if (rack.store.stamp(sweptTo) < since) {
         rack.store.remove(sweptTo);
-      } else if (sweptTo != Rows.NONE) {
+      } else {
         leastStamp = Math.min(leastStamp, rack.store.stamp(sweptTo));
       }
     }

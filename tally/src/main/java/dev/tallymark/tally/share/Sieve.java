@@ -5,158 +5,141 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.Rows;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.stream.IntStream;
 
 /**
  * The pending candidates of programs that ask for the same {@link Silence} and differ in its
- * length. Each is kept once, and a program is handed it only when it is due and has no witness.
+ * length. Each is kept once, and a program is handed it only when it is known to have survived.
  *
- * <p>It has no cut of its own. It is offered all that any member is, so under a member's cut it has
- * every witness that matters to that member. A witness is retired, with the candidates before it,
- * when all members have passed its time: it has refuted them, or came after they were due.
+ * <p>Tuples lie unread until their time is closed, and are then sifted in the order of time. So the
+ * first witness that meets a candidate is its earliest, and settles it for every length; and no
+ * witness has to be kept. The sieve is offered all that any member is, so any member's cut will do.
  */
 final class Sieve {
   record Kind(long candidates, long witnesses, Silence.Pattern pattern) {}
+
+  static final int CANDIDATE = 1;
+  static final int WITNESS = 2;
+
+  private static final int BATCH = 128;
 
   /** Beyond this the engine's sums wrap around, and no witness refutes a candidate. */
   private static final long LAST_ORDINARY = Time.FOR_EVER - Silence.LONGEST;
 
   final Kind kind;
-  final List<Member> members = new ArrayList<>();
-  final Rack candidates;
-  final Rack witnesses;
-
-  /** Tuples up to this time are repeats to every member, or not its business. */
-  long retiredThrough = Time.NEVER;
-
   final Cabinet cabinet;
+
+  /** Witnesses and candidates alike, in the columns of a candidate. */
+  final Rack unread;
+
+  final Rack pending;
+  final Line line;
+  final List<Member> members = new ArrayList<>();
+
+  /** A tuple up to this time is a repeat, or from before the sieve. */
+  long closedThrough = Time.NEVER;
+
+  /** No shared tuple that came before the sieve was made is later than this. */
+  long madeAfter = Time.NEVER;
+
   private final Silence.Pattern pattern;
+  private final int time;
+  private final int roleWord;
   private final int[] columns;
-  private final Index candidatesByKey;
-  private final Index candidatesByTime;
-  private final Index witnessesByKey;
-  private final RowHeap witnessesByTime;
-  private final long[] candidate;
-  private final long[] witness;
-  private long handedThrough = Time.NEVER;
+  private final Decoder witnesses;
+  private final RowHeap unreadByTime;
+  private final Index byKey;
+  private final IntArrayList batch = new IntArrayList();
+  private final long[] search;
+  private long shortest;
 
   Sieve(Kind kind, Cabinet cabinet) {
-    this.cabinet = cabinet;
     this.kind = kind;
+    this.cabinet = cabinet;
     pattern = kind.pattern;
+    time = pattern.candidateTime();
     columns = pattern.columns().stream().mapToInt(column -> column).toArray();
-    candidates = cabinet.rack(pattern.candidateTypes(), 0);
-    witnesses = cabinet.rack(pattern.witnessTypes(), 0);
-    witnessesByTime = cabinet.heap(witnesses);
-    candidate = new long[candidates.words.length];
-    witness = new long[witnesses.words.length];
-    int[] key = Arrays.stream(columns).filter(column -> column >= 0).sorted().toArray();
-    candidatesByKey = candidates.store.index(key, pattern.candidateTime());
-    candidatesByTime = candidates.store.index(new int[0], pattern.candidateTime());
-    witnessesByKey =
-        witnesses.store.index(
-            IntStream.range(0, columns.length).filter(column -> columns[column] >= 0).toArray(),
-            pattern.witnessTime());
+    // In this order, since symbols move from the one to the other while they are marked.
+    unread = cabinet.rack(pattern.candidateTypes(), 0);
+    pending = cabinet.rack(pattern.candidateTypes(), 0);
+    witnesses = cabinet.decoder(pattern.witnessTypes(), 0);
+    roleWord = unread.store.rows().widen();
+    unreadByTime = cabinet.heap(unread);
+    byKey =
+        pending.store.index(Arrays.stream(columns).filter(c -> c >= 0).sorted().toArray(), time);
+    line = new Line(pending.store.rows(), time);
+    search = new long[pending.words.length];
+  }
+
+  void add(Member member) {
+    members.add(member);
+    shortest = members.stream().mapToLong(one -> one.millis).min().orElseThrow();
   }
 
   void offer(long extract, Tuple tuple) {
-    if (tuple.stamp() <= retiredThrough) {
+    if (tuple.stamp() <= closedThrough) {
       return;
     }
-    if (extract == kind.witnesses) {
-      putWitness(tuple);
-    }
     if (extract == kind.candidates) {
-      int row = putCandidate(tuple);
-      for (int column = 0; column < pattern.alsoWitness().size(); column++) {
-        witnesses.words[column] = candidates.words[pattern.alsoWitness().get(column)];
-      }
-      if (!pattern.alsoWitness().isEmpty()) {
-        addWitness(tuple.stamp());
-      }
-      // The candidates' stream may be closed later than the witnesses'.
-      for (int i = 0; row != Rows.NONE && i < members.size(); i++) {
-        Member member = members.get(i);
-        if (member.from < tuple.stamp() && tuple.stamp() <= member.handedThrough) {
-          handIfSilent(row, member);
+      put(tuple, pattern.alsoWitness().isEmpty() ? CANDIDATE : CANDIDATE | WITNESS);
+    }
+    if (extract == kind.witnesses) {
+      witnesses.decode(tuple);
+      Arrays.fill(unread.words, 0);
+      for (int column = 0; column < columns.length; column++) {
+        if (columns[column] >= 0) {
+          unread.words[columns[column]] = witnesses.words[column];
         }
       }
+      unread.words[time] = tuple.stamp();
+      put(WITNESS);
     }
   }
 
-  int putCandidate(Tuple tuple) {
-    candidates.decode(tuple);
-    return candidates.add(tuple.stamp());
+  void put(Tuple tuple, int roles) {
+    unread.decode(tuple);
+    put(roles);
   }
 
-  void putWitness(Tuple tuple) {
-    witnesses.decode(tuple);
-    addWitness(tuple.stamp());
+  int rolesOf(int unreadRow) {
+    return (int) unread.store.rows().get(unreadRow, roleWord);
   }
 
   /**
-   * Hands the member its survivors up to a time for which its cut has brought all witnesses. It
-   * looks at about so many rows, and returns how many of those are left; none if it owes more.
+   * Sifts so many tuples at most, of those up to a time that a member's cut has closed.
+   *
+   * @return how many of that number are left; none if there may be more to do
    */
-  int hand(Member member, long through, int rows) {
+  int sift(long closed, int rows) {
+    closedThrough = Math.max(closedThrough, closed);
     int left = rows;
-    if (member.handedThrough < through) {
-      int row = candidatesByTime.first(candidate, member.handedThrough + 1);
-      for (; row != Rows.NONE && timeOf(row) <= through; row = candidatesByTime.next(candidate)) {
-        // It stops only between two times.
-        if (--left <= 0 && timeOf(row) > member.handedThrough + 1) {
-          member.handedThrough = timeOf(row) - 1;
-          return 0;
-        }
-        handIfSilent(row, member);
+    do {
+      batch.clear();
+      for (; left > 0 && batch.size() < BATCH && hasUnread(closed); left--) {
+        batch.add(unreadByTime.takeFirst());
       }
-      member.handedThrough = through;
-    }
-    return Math.max(1, left);
+      if (pending.store.rows().areMany()) {
+        unread.store.rows().fetch(batch.elements(), batch.size());
+        pending.store.fetchCopies(unread.store, batch.elements(), 0, batch.size());
+      }
+      for (int i = 0; i < batch.size(); i++) {
+        sift(batch.getInt(i));
+      }
+    } while (!batch.isEmpty());
+    return left;
   }
 
-  /** The time of the member's first candidate after this one that has no witness so far. */
-  OptionalLong pendingAfter(Member member, long time, int rows) {
-    if (time == Time.FOR_EVER) {
-      return OptionalLong.empty();
-    }
-    int row = candidatesByTime.first(candidate, time + 1);
-    for (int left = rows; left > 0 && row != Rows.NONE && isRefuted(row, member); left--) {
-      row = candidatesByTime.next(candidate);
-    }
-    return row == Rows.NONE ? OptionalLong.empty() : OptionalLong.of(timeOf(row));
-  }
-
-  /** Hears how far each member has come. */
-  void reckon() {
-    long passed = members.stream().mapToLong(Member::passed).min().orElse(Time.NEVER);
-    retiredThrough = Math.max(retiredThrough, passed);
-    handedThrough =
-        members.stream()
-            .mapToLong(member -> member.handedThrough)
-            .reduce(retiredThrough, Math::min);
-  }
-
-  /** Removes about so many rows at most, and returns how many of those are left. */
+  /** Removes the candidates that every member has passed, and returns how many rows are left. */
   int trim(int rows) {
+    long passed = members.stream().mapToLong(one -> one.handedThrough).min().orElse(Time.NEVER);
     int left = rows;
-    for (; left > 0 && witnessesByTime.size() > 0; left--) {
-      if (witnessesByTime.earliest() > retiredThrough) {
-        break;
-      }
-      left -= retire(witnessesByTime.takeFirst());
-    }
-    for (; left > 0; left--) {
-      int row = candidatesByTime.first(candidate, Long.MIN_VALUE);
-      if (row == Rows.NONE || timeOf(row) > handedThrough) {
-        break;
-      }
-      candidates.store.remove(row);
+    for (; left > 0 && line.first() != Rows.NONE && line.time(line.first()) <= passed; left--) {
+      remove(line.first());
     }
     return cabinet.collect(left);
   }
@@ -166,52 +149,60 @@ final class Sieve {
     members.forEach(member -> member.share = each);
   }
 
-  private void addWitness(long time) {
-    int row = witnesses.add(time);
-    if (row != Rows.NONE) {
-      witnessesByTime.add(time, row);
-    }
+  Tuple survivor(int row) {
+    return new Tuple(pending.values(row), line.time(row), Need.NOTHING);
   }
 
-  private void handIfSilent(int row, Member member) {
-    if (!isRefuted(row, member)) {
-      member.take(candidates.tuple(row));
-    }
+  private void put(int roles) {
+    int row = unread.store.append(unread.words, Time.NEVER, Need.NOTHING);
+    unread.store.rows().set(row, roleWord, roles);
+    unreadByTime.add(unread.words[time], row);
   }
 
-  private boolean isRefuted(int row, Member member) {
-    for (int column = 0; column < columns.length; column++) {
-      if (columns[column] >= 0) {
-        witness[column] = candidates.store.rows().get(row, columns[column]);
+  private boolean hasUnread(long through) {
+    return unreadByTime.size() > 0 && unreadByTime.earliest() <= through;
+  }
+
+  private void sift(int unreadRow) {
+    int roles = rolesOf(unreadRow);
+    unread.store.read(unreadRow, pending.words);
+    unread.store.release(unreadRow);
+    if ((roles & WITNESS) != 0) {
+      long at = pending.words[time];
+      long last = Math.min(LAST_ORDINARY, Way.before(at, pattern.after()));
+      System.arraycopy(pending.words, 0, search, 0, search.length);
+      for (int row = byKey.first(search, Long.MIN_VALUE);
+          row != Rows.NONE && search[time] <= last;
+          row = byKey.next(search)) {
+        settle(row, at);
       }
     }
-    long time = timeOf(row);
-    return time <= Time.FOR_EVER - pattern.after()
-        && witnessesByKey.first(witness, time + pattern.after()) != Rows.NONE
-        && witness[pattern.witnessTime()] <= time + member.millis;
-  }
-
-  /** Returns how many candidates went with it. */
-  private int retire(int witnessRow) {
-    witnesses.store.read(witnessRow, witness);
-    for (int column = 0; column < columns.length; column++) {
-      if (columns[column] >= 0) {
-        candidate[columns[column]] = witness[column];
+    if ((roles & CANDIDATE) != 0) {
+      int row = pending.add(Time.NEVER);
+      if (row != Rows.NONE) {
+        line.append(row);
       }
     }
-    long last =
-        Math.min(LAST_ORDINARY, Way.before(witness[pattern.witnessTime()], pattern.after()));
-    int gone = 0;
-    int row = candidatesByKey.first(candidate, Long.MIN_VALUE);
-    for (; row != Rows.NONE && timeOf(row) <= last; row = candidatesByKey.next(candidate)) {
-      candidates.store.remove(row);
-      gone++;
-    }
-    witnesses.store.remove(witnessRow);
-    return gone;
   }
 
-  private long timeOf(int row) {
-    return candidates.store.rows().get(row, pattern.candidateTime());
+  /** The candidate has met its earliest witness, which is too late for the shorter silences. */
+  private void settle(int row, long witness) {
+    long at = line.time(row);
+    if (at + shortest < witness) {
+      for (Member member : members) {
+        if (at > member.handedThrough && at + member.millis < witness) {
+          member.take(survivor(row));
+        }
+      }
+    }
+    remove(row);
+  }
+
+  private void remove(int row) {
+    if (line.isPassed(row)) {
+      members.forEach(member -> member.leave(row));
+    }
+    line.remove(row);
+    pending.store.remove(row);
   }
 }

@@ -39,6 +39,7 @@ final class Stock {
         _ -> {
           var sieve = new Sieve(kind, new Cabinet(kennel.commons()));
           feedsOf(kind).forEach(feed -> feed.sieves.add(sieve));
+          sieve.madeAfter = feedsOf(kind).mapToLong(feed -> feed.latestStamp).max().orElseThrow();
           return sieve;
         });
   }

@@ -5,7 +5,7 @@ package dev.tallymark.tally.share;
  *
  * @param evidence rates are trusted once so many tuples have come. Until then all that can be
  *     shelved is, since a thousand programs may be about to get a broad extract.
- * @param fewestReaders of an extract, for it to go on a shelf or through a sieve
+ * @param fewestReaders of an extract, for it to go on a shelf
  * @param costOfAKey as a number of tuples that are handed over
  * @param epoch choices are looked at again after so many tuples, at the latest
  * @param fewestASweep a sweep is paid for by the tuples handed over since the last, and so many
@@ -13,6 +13,7 @@ package dev.tallymark.tally.share;
  * @param rowsASave bounds the pause that a step of a checkpoint makes
  */
 public record Tuning(
+    boolean sieves,
     int evidence,
     int fewestReaders,
     int costOfAKey,
@@ -26,9 +27,9 @@ public record Tuning(
   private static final int ROWS_A_SAVE = 16_384;
 
   public static final Tuning USUAL =
-      new Tuning(EVIDENCE, FEWEST_READERS, 3, 1 << 18, FEWEST_A_SWEEP, 8_000, ROWS_A_SAVE);
+      new Tuning(true, EVIDENCE, FEWEST_READERS, 3, 1 << 18, FEWEST_A_SWEEP, 8_000, ROWS_A_SAVE);
 
   /** Every reader is handed every tuple. */
   public static final Tuning FAN_OUT =
-      new Tuning(0, Integer.MAX_VALUE, 3, 1 << 18, 1, 8_000, ROWS_A_SAVE);
+      new Tuning(false, 0, Integer.MAX_VALUE, 3, 1 << 18, 1, 8_000, ROWS_A_SAVE);
 }

@@ -90,7 +90,7 @@ final class Way {
   int work(int rows) {
     int left = rows;
     for (; left > 0 && emptying; left--) {
-      emptiedTo = shelf.rack.store.rows().after(emptiedTo);
+      emptiedTo = inlet.door.shut ? Rows.NONE : shelf.rack.store.rows().after(emptiedTo);
       if (emptiedTo == Rows.NONE) {
         return left;
       }

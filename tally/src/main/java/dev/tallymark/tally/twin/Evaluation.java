@@ -121,6 +121,12 @@ final class Evaluation implements Sharing.Owner {
   }
 
   @Override
+  public void sifted(int tuples) {
+    received += tuples;
+    leash.fed(tuples);
+  }
+
+  @Override
   public void wake() {
     keeper.rouse(this);
   }

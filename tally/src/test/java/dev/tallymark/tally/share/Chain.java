@@ -131,6 +131,9 @@ final class Chain implements Sharing.Owner {
   }
 
   @Override
+  public void sifted(int tuples) {}
+
+  @Override
   public void wake() {
     Collections.fill(resting, false);
   }

@@ -34,15 +34,15 @@ class SharingProperties {
       List.of(
           "out(p, t) :- scan{parcel: p, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.",
           "out(cat(p, d), t) :- scan{parcel: p, depot: d, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.",
-          "out(p, t) :- move{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t <= u, u < t + 1 + # }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: 1}, !{ scan{parcel: p, at: u}, t < u, u < t + 2 + # }.",
           "out(p, t) :- pack{item: p, container: c, at: t}, !{ pack{item: c, container: p, at: u}, t + 1 < u, t + 2 + # >= u }.",
-          "out(p, t) :- move{parcel: p, at: t}, !{ pack{at: u}, t < u, u <= t + # / 4 + 1 }.",
+          "out(p, t) :- pack{item: p, at: t}, !{ pack{at: u}, t < u, u <= t + # / 4 + 1 }.",
           """
           out(p, t) :- scan{parcel: p, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # },
                        !{ pack{item: p, container: c, at: l}, t <= l, scan{parcel: c, at: u}, l < u, u <= t + 8 }.""",
           """
           .decl lost(p: symbol, w: time)
-          lost(p, w) :- move{parcel: p, at: t}, w = bucket(t, 8), !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
+          lost(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 8), !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
           out(to_string(n), w) :- lost(_, w), n = count : { lost(_, w) }.""");
 
   private static final List<String> JOINS =

@@ -96,6 +96,7 @@ final class Trial {
     }
     tuning =
         new Tuning(
+            true,
             among(0, 8, 40, 1 << 20),
             among(1, 1, 2),
             among(0, 0, 1, 3),
