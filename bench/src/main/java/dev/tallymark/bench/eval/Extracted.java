@@ -1,0 +1,86 @@
+package dev.tallymark.bench.eval;
+
+import java.util.ArrayList;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.node.fleet.Genesis;
+import java.util.HashMap;
+import dev.tallymark.node.link.Item;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Map;
+import dev.tallymark.seal.Out;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.language.core.Schema;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Time;
+import java.util.TreeSet;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.share.Extract;
+import dev.tallymark.bench.traffic.Fact;
+
+/** What the depots would send for some extracts. Each is tried only on facts that have its constant. */
+final class Extracted {
+  private record Guard(String stream, int column, Object value) {}
+
+  private record Sender(long extract, Engine engine, List<Tuple> sent) {}
+
+  private final Schema schema;
+  private final List<Sender> senders = new ArrayList<>();
+  private final Map<Guard, Set<Integer>> guarded = new HashMap<>();
+
+  Extracted(Genesis genesis, List<Planned> programs) {
+    schema = genesis.schema();
+    var extracts = new LinkedHashMap<Long, Extract>();
+    programs.forEach(one -> one.extracts().forEach(extract -> extracts.put(extract.id(), extract)));
+    for (Extract extract : extracts.values()) {
+      Stage stage = extract.form().stage(schema);
+      for (Step step : stage.strata().stream().flatMap(List::stream).toList()) {
+        for (Literal.Atom atom : Literals.atoms(((Step.Join) step).body())) {
+          guarded.computeIfAbsent(guardOf(atom), _ -> new TreeSet<>()).add(senders.size());
+        }
+      }
+      var sent = new ArrayList<Tuple>();
+      var setup = new Engine.Setup(schema, stage, genesis.statics(), Time.NEVER);
+      senders.add(new Sender(extract.id(), Engines.create(setup, (_, tuple) -> sent.add(tuple)), sent));
+    }
+  }
+
+  /** As they are on the wire. */
+  byte[] of(List<Fact> facts) {
+    for (Fact fact : facts) {
+      List<Object> values = fact.values();
+      byte[] encoded = Values.encode(values);
+      for (int column = -1; column < values.size(); column++) {
+        var guard = new Guard(fact.stream(), column, column < 0 ? "" : values.get(column));
+        for (int sender : guarded.getOrDefault(guard, Set.of())) {
+          senders.get(sender).engine.fact(schema.streamNumber(fact.stream()), encoded);
+        }
+      }
+    }
+    var out = new Out();
+    for (Sender sender : senders) {
+      sender.engine.run(Long.MAX_VALUE / 2);
+      if (!sender.sent.isEmpty()) {
+        new Item.Shared(sender.extract, sender.sent).write(out);
+        sender.sent.clear();
+      }
+    }
+    return out.toBytes();
+  }
+
+  private static Guard guardOf(Literal.Atom atom) {
+    for (int column = 0; column < atom.arguments().size(); column++) {
+      if (atom.arguments().get(column) instanceof Term.Symbol(String value)) {
+        return new Guard(atom.relation(), column, value);
+      }
+    }
+    return new Guard(atom.relation(), -1, "");
+  }
+}
