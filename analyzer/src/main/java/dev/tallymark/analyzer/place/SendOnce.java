@@ -86,7 +86,10 @@ final class SendOnce {
     return true;
   }
 
-  /** If another sent relation has the columns for the facts that pass a test, send the others. */
+  /**
+   * If another sent relation has the columns for all facts but those with one value, send just
+   * those. The rest of a narrower test would be a broad extract that no other program shares.
+   */
   private void sendTheRest(Step.Join join) {
     if (join.body().size() != 1 || !(join.body().getFirst() instanceof Atom all) || !plain(all)) {
       return;
@@ -96,6 +99,7 @@ final class SendOnce {
           && body.size() == 2
           && body.get(0) instanceof Atom some
           && body.get(1) instanceof Comparison test
+          && test.operator() == Operator.NOT_EQUAL
           && some.relation().equals(all.relation())
           && plain(some)
           && plain(head)
@@ -144,17 +148,7 @@ final class SendOnce {
         .anyMatch(side -> side instanceof Term.Call || side.type() == Type.FLOAT)) {
       return Optional.empty();
     }
-    Optional<Operator> opposite =
-        switch (test.operator()) {
-          case EQUAL -> Optional.of(Operator.NOT_EQUAL);
-          case NOT_EQUAL -> Optional.of(Operator.EQUAL);
-          case LESS -> Optional.of(Operator.GREATER_OR_EQUAL);
-          case LESS_OR_EQUAL -> Optional.of(Operator.GREATER);
-          case GREATER -> Optional.of(Operator.LESS_OR_EQUAL);
-          case GREATER_OR_EQUAL -> Optional.of(Operator.LESS);
-          default -> Optional.empty();
-        };
-    return opposite.map(op -> new Comparison(op, test.left(), test.right(), test.span()));
+    return Optional.of(new Comparison(Operator.EQUAL, test.left(), test.right(), test.span()));
   }
 
   private static boolean plain(Atom atom) {

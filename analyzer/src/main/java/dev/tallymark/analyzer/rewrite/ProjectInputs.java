@@ -79,7 +79,7 @@ public final class ProjectInputs {
     for (Literal literal : body) {
       if (literal instanceof Atom atom && wanted.test(atom.relation())) {
         var schedule = new Schedule(rest);
-        List<Literal> group = gather(atom, schedule);
+        List<Literal> group = gather(atom, schedule, used);
         Set<Variable> outside = Variables.of(projected);
         outside.addAll(used);
         projected.add(projection(group, schedule.live(outside), span));
@@ -97,7 +97,7 @@ public final class ProjectInputs {
    * The atom and what can be evaluated with it. A static relation is joined on the atom's own
    * columns only, and a range not at all, since either could multiply the tuples.
    */
-  private List<Literal> gather(Atom atom, Schedule schedule) {
+  private List<Literal> gather(Atom atom, Schedule schedule, Set<Variable> used) {
     schedule.take(atom);
     Set<Variable> columns = Variables.of(atom);
     List<Literal> group =
@@ -111,10 +111,24 @@ public final class ProjectInputs {
                               || schedule.bound().containsAll(Variables.of(other)));
                   default ->
                       feeds.fixed(literal)
+                          && !savesNothing(literal, used)
                           && !Collections.disjoint(Variables.of(literal), schedule.bound());
                 });
     group.addFirst(atom);
     return group;
+  }
+
+  /**
+   * Whether it rules out one value of a column that travels anyway. With such a test in it, nearly
+   * a whole stream would travel once more for each program, since no two could share it.
+   */
+  private static boolean savesNothing(Literal literal, Set<Variable> used) {
+    return literal instanceof Literal.Comparison(var operator, var left, var right, _)
+        && operator == Literal.Operator.NOT_EQUAL
+        && ((left instanceof Variable one && used.contains(one) && right instanceof Term.Symbol)
+            || (right instanceof Variable other
+                && used.contains(other)
+                && left instanceof Term.Symbol));
   }
 
   private Atom projection(List<Literal> group, List<Variable> row, Span span) {
