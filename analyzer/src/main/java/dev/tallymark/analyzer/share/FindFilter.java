@@ -30,11 +30,17 @@ public final class FindFilter {
   private record Keys(Set<Place> places, Set<Term> constants) {}
 
   private final Collection<String> filtered;
+  private final List<Lineage> lineages;
   private final Origins origins;
   private final Map<Place, Keys> ways = new LinkedHashMap<>();
 
-  private FindFilter(Stage stage, Collection<String> filtered, ToLongFunction<String> weights) {
+  private FindFilter(
+      Stage stage,
+      List<Lineage> lineages,
+      Collection<String> filtered,
+      ToLongFunction<String> weights) {
     this.filtered = filtered;
+    this.lineages = lineages;
     origins = new Origins(stage, name -> filtered.contains(name) ? 0 : weights.applyAsLong(name));
   }
 
@@ -43,11 +49,14 @@ public final class FindFilter {
    *     right.
    */
   public static Optional<Filter> of(
-      Stage stage, Collection<String> tables, ToLongFunction<String> weights) {
+      Stage stage,
+      List<Lineage> lineages,
+      Collection<String> tables,
+      ToLongFunction<String> weights) {
     if (stage.sends().stream().anyMatch(send -> tables.contains(send.relation()))) {
       return Optional.empty();
     }
-    var search = new FindFilter(stage, tables, weights);
+    var search = new FindFilter(stage, lineages, tables, weights);
     return stage.strata().stream().flatMap(List::stream).allMatch(search::anchor)
         ? Optional.of(search.filter())
         : Optional.empty();
@@ -67,6 +76,12 @@ public final class FindFilter {
   }
 
   private boolean anchor(Step step) {
+    // A row that is wanted has a parent that is wanted too.
+    if (filtered.contains(step.head().relation()) && lineageOf(step.head()).isPresent()) {
+      var links = new ArrayList<>(Origins.body(step));
+      links.removeAll(Lineage.parents(step));
+      return anchor(links, Lineage.parents(step));
+    }
     // With no member there is no least, greatest or mean, so such a candidate derives nothing.
     if (step instanceof Step.Decide decide
         && filtered.contains(decide.candidate().relation())
@@ -110,7 +125,7 @@ public final class FindFilter {
       for (int i = 0; i < atom.arguments().size(); i++) {
         int column = i;
         Term value = atom.arguments().get(column);
-        if (isKey(value) && shared.test(value)) {
+        if (isKey(value) && mayFilter(atom, column) && shared.test(value)) {
           origins
               .lightest(value, anchors)
               .ifPresent(place -> found.add(new Anchor(atom, column, place)));
@@ -127,13 +142,21 @@ public final class FindFilter {
     for (Atom atom : loose) {
       for (int column = 0; column < atom.arguments().size(); column++) {
         Optional<Term> value = Origins.constant(atom.arguments().get(column), body);
-        if (value.isPresent()) {
+        if (value.isPresent() && mayFilter(atom, column)) {
           keysOf(atom, column).constants.add(value.get());
           return Optional.of(atom);
         }
       }
     }
     return Optional.empty();
+  }
+
+  private boolean mayFilter(Atom atom, int column) {
+    return lineageOf(atom).stream().allMatch(lineage -> lineage.key() == column);
+  }
+
+  private Optional<Lineage> lineageOf(Atom atom) {
+    return lineages.stream().filter(one -> one.relation().equals(atom.relation())).findFirst();
   }
 
   private void add(Anchor anchor) {
@@ -171,7 +194,7 @@ public final class FindFilter {
   }
 
   /** Every program is interested in the current hour, so a time would filter nothing. */
-  private static boolean isKey(Term value) {
+  static boolean isKey(Term value) {
     return value.type() != Type.TIME && value.type() != Type.FLOAT;
   }
 }

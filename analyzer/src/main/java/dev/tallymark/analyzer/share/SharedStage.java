@@ -16,6 +16,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ public record SharedStage(
     Stage stage,
     Map<String, Long> extracted,
     Map<String, Optional<Lag>> filterable,
+    List<Lineage> lineages,
     Optional<Silence> silence) {
 
   public static SharedStage of(Plan plan, List<Extract> extracts, int number) {
@@ -46,25 +48,44 @@ public record SharedStage(
     Optional<Silence> silence =
         FindSilence.in(plan.stages().getFirst(), original, extracted.keySet());
     Stage stage = silence.map(one -> withSurvivors(original, one)).orElse(original);
+    // Where nearly every fact is a candidate, nearly every key would be wanted.
+    boolean broad = silence.filter(one -> !one.pattern().alsoWitness().isEmpty()).isPresent();
+    List<Lineage> lineages = broad ? List.of() : lineages(plan, stage, extracted.keySet());
     var filterable = new LinkedHashMap<String, Optional<Lag>>();
     var tables = new ArrayList<Table>();
     for (Table table : stage.tables()) {
       String name = table.relation().name();
+      List<Wait> spent = table.spent();
+      for (Lineage lineage : lineages) {
+        spent = both(spent, lineage.keptUntil().getOrDefault(name, List.of()));
+      }
       if (extracted.containsKey(name)
           && !table.complete().isEmpty()
-          && FindFilter.of(stage, List.of(name), _ -> 0).isPresent()) {
-        List<Wait> spent = both(table.spent(), needs(stage, table));
+          && FindFilter.of(stage, lineages, List.of(name), _ -> 0).isPresent()) {
+        spent = both(spent, needs(stage, table));
         filterable.put(name, Lag.of(spent, table.row()));
         tables.add(completeOnce(table, table.relation(), spent));
       } else {
-        tables.add(table);
+        tables.add(
+            new Table(table.relation(), table.received(), table.row(), table.complete(), spent));
       }
     }
     return new SharedStage(
         new Stage(tables, stage.strata(), stage.sends(), stage.stateless()),
         extracted,
         filterable,
+        lineages,
         silence);
+  }
+
+  /** Only those that can be filtered, since it costs to keep their links longer. */
+  private static List<Lineage> lineages(Plan plan, Stage stage, Collection<String> extracted) {
+    return stage.tables().stream()
+        .filter(table -> extracted.contains(table.relation().name()))
+        .flatMap(table -> Lineage.of(plan, stage, table, extracted).stream())
+        .filter(
+            one -> FindFilter.of(stage, List.of(one), List.of(one.relation()), _ -> 0).isPresent())
+        .toList();
   }
 
   /** Whether the send leads to that stage. */
@@ -156,7 +177,7 @@ public record SharedStage(
     return new Wait.Close(close.stream(), owners, names.terms(close.through()));
   }
 
-  private static List<Wait> both(List<Wait> some, List<Wait> more) {
+  static List<Wait> both(List<Wait> some, List<Wait> more) {
     return Stream.concat(some.stream(), more.stream()).distinct().toList();
   }
 }
