@@ -182,7 +182,8 @@ public final class StageEngine implements Engine {
   public boolean run(long fuel) {
     machine.refuel(fuel);
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
-      if (inbox.isEmpty() && !rivalIsDue) {
+      // What is ready in a pause must be decided under the cut that made it so.
+      if (inbox.isEmpty() && (!rivalIsDue || cuts.paused)) {
         return true;
       }
       if (machine.exhausted()) {

@@ -11,12 +11,15 @@ import java.util.List;
 
 /** The racks of one shelf or sieve, with the symbols and the pages that they have in common. */
 final class Cabinet {
+  private static final long FEW_BYTES = 64 << 10;
+
   private final Commons pages;
   private final Symbols symbols;
   private final List<Rack> racks = new ArrayList<>();
   private final List<Cellar> cellars = new ArrayList<>();
 
   // How far a collection of the symbols has marked.
+  private long mostRowBytes;
   private boolean collecting;
   private int rack;
   private int row = Rows.NONE;
@@ -48,7 +51,12 @@ final class Cabinet {
    * @return how many of the rows that it might look at are left
    */
   int collect(int rows) {
-    if (!collecting && symbols.worthCollecting(0) && symbols.worthCollecting(rowBytes())) {
+    long rowBytes = rowBytes();
+    mostRowBytes = Math.max(mostRowBytes, rowBytes);
+    boolean emptied =
+        rowBytes < mostRowBytes / 2 && symbols.bytes() > Math.max(rowBytes, FEW_BYTES);
+    if (!collecting && (emptied || symbols.worthCollecting(rowBytes))) {
+      mostRowBytes = rowBytes;
       symbols.startCollecting();
       collecting = true;
       rack = 0;
@@ -64,7 +72,7 @@ final class Cabinet {
     }
     if (collecting && left > 0) {
       collecting = !symbols.sweep(left);
-      return 0;
+      return collecting ? 0 : 1;
     }
     return left;
   }

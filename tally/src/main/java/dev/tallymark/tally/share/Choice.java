@@ -74,7 +74,7 @@ record Choice(List<String> tables, SortedMap<String, Long> rates) {
   private Optional<Filter> find(SharedStage stage) {
     return tables.isEmpty()
         ? Optional.of(Filter.NONE)
-        : FindFilter.of(stage.stage(), tables, this::rate);
+        : FindFilter.of(stage.stage(), stage.lineages(), tables, this::rate);
   }
 
   private long rate(String table) {

@@ -81,11 +81,7 @@ final class Chooser {
             && sieve.closedThrough < Math.max(sieve.madeAfter, reader.latestPrivateWitness()))) {
       return;
     }
-    long lastOwn = Math.max(sieve.closedThrough, latest);
-    reader.join(
-        sieve,
-        silence,
-        new Member.Terms(sieve.closedThrough, lastOwn <= beforeSince ? Time.NEVER : lastOwn));
+    reader.join(sieve, silence, sieve.closedThrough);
   }
 
   /**

@@ -96,9 +96,7 @@ final class Inventory {
           new Place(in.natural(), in.index()),
           new Reader.Saved(
               Choice.read(in),
-              in.flag()
-                  ? Optional.of(new Member.Terms(in.signed(), in.signed()))
-                  : Optional.empty(),
+              in.flag() ? Optional.of(in.signed()) : Optional.empty(),
               in.signed()));
     }
     var racks = new ArrayList<Consumer<Tuple>>();
@@ -124,8 +122,8 @@ final class Inventory {
   private static void write(Reader reader, Out out) {
     Reader.Saved saved = reader.saved();
     saved.choice().write(out.natural(reader.program).natural(reader.number));
-    out.flag(saved.terms().isPresent());
-    saved.terms().ifPresent(terms -> out.signed(terms.from()).signed(terms.lastOwn()));
+    out.flag(saved.from().isPresent());
+    saved.from().ifPresent(out::signed);
     out.signed(saved.latestWitness());
   }
 

@@ -12,14 +12,11 @@ import java.util.function.Consumer;
 
 /** One reader's place in a sieve. */
 final class Member {
-  /**
-   * @param from the sieve takes its candidates after this time; earlier ones go to its engine
-   * @param lastOwn its engine is never given a later candidate than this
-   */
-  record Terms(long from, long lastOwn) {}
-
   final Sieve sieve;
-  final Terms terms;
+
+  /** The sieve takes its candidates after this time; earlier ones go to its engine. */
+  final long from;
+
   final long millis;
   final int stream;
 
@@ -31,23 +28,27 @@ final class Member {
 
   Share share = Share.NONE;
 
+  /** Of the survivors that have gone to its engine since its share was worked out. */
+  long movedBytes;
+
   private final Consumer<Tuple> survivors;
 
   // The last row of the line that it has passed.
   private int finger;
 
-  Member(Sieve sieve, Silence silence, Terms terms, Schema schema, Consumer<Tuple> survivors) {
+  Member(Sieve sieve, Silence silence, long from, Schema schema, Consumer<Tuple> survivors) {
     this.sieve = sieve;
-    this.terms = terms;
+    this.from = from;
     this.survivors = survivors;
     millis = silence.millis();
     stream = schema.streamNumber(silence.stream());
-    handedThrough = terms.from;
+    handedThrough = from;
     finger = sieve.line.pass(sieve.line.last());
     sieve.add(this);
   }
 
   void take(Tuple survivor) {
+    movedBytes += survivor.values().length;
     survivors.accept(survivor);
   }
 
@@ -79,11 +80,6 @@ final class Member {
       closed = Math.max(closed, cut.through(stream));
     }
     return left;
-  }
-
-  /** Whether its engine has been offered every witness to the candidates that it has itself. */
-  boolean hasAllWitnesses() {
-    return terms.lastOwn == Time.NEVER || terms.lastOwn <= Way.before(closed, millis);
   }
 
   /** Any new close may make a candidate due that its engine does not know of. */

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * other. It passes a cut on only when it has handed over all that it owes under that cut.
  */
 final class Reader implements Engine {
-  /** What lasts of it, beside its engine. It has terms if it is in a sieve. */
-  record Saved(Choice choice, Optional<Member.Terms> terms, long latestWitness) {}
+  /** What lasts of it, beside its engine. {@code from} is empty unless it is in a sieve. */
+  record Saved(Choice choice, Optional<Long> from, long latestWitness) {}
 
   /** Handing a row over costs about as much as so many steps of an engine. */
   private static final int FUEL_A_ROW = 8;
@@ -55,7 +55,7 @@ final class Reader implements Engine {
   private boolean owes;
   private long handed;
   private long handedAtSweep;
-  private Share share = Share.NONE;
+
   private long work;
 
   Reader(
@@ -133,11 +133,11 @@ final class Reader implements Engine {
         .orElse(Time.NEVER);
   }
 
-  void join(Sieve sieve, Silence silence, Member.Terms terms) {
+  void join(Sieve sieve, Silence silence, long from) {
     Door survivors = door(silence.survivors());
-    member = new Member(sieve, silence, terms, schema, tuple -> hand(survivors, tuple));
+    member = new Member(sieve, silence, from, schema, tuple -> hand(survivors, tuple));
     Inlet candidates = door(silence.candidates()).inlets.getFirst();
-    candidates.upTo = terms.from();
+    candidates.upTo = from;
     candidates.door.handed = 0;
     // Its engine no longer sees the candidates that are witnesses to earlier ones.
     if (!silence.pattern().alsoWitness().isEmpty()) {
@@ -154,13 +154,17 @@ final class Reader implements Engine {
 
   /** Says whether it has just done so, which is once its engine can have no use for any more. */
   private boolean shutOutWitnesses() {
-    if (member == null || !member.hasAllWitnesses() || !stage.silence().orElseThrow().onlyUse()) {
+    if (member == null || (since <= member.from && member.closed < member.from)) {
       return false;
     }
-    Door witnesses = door(stage.silence().orElseThrow().witnesses());
-    boolean before = witnesses.shut;
+    Silence silence = stage.silence().orElseThrow();
+    Door witnesses = door(silence.witnesses());
+    // Only the engine can say: after a restart it may have candidates that have yet to come again.
+    if (witnesses.shut || !silence.onlyUse() || engine.held(silence.candidates()).hasNext()) {
+      return false;
+    }
     witnesses.shut = true;
-    return !before;
+    return true;
   }
 
   /** Every tuple reaches the engine by this, so that its keys are wanted. */
@@ -229,7 +233,6 @@ final class Reader implements Engine {
   /** Lets go of what it no longer needs. */
   void tidy() {
     if (semiJoin.ways().isEmpty() && member == null) {
-      share = Share.NONE;
       return;
     }
     // A survivor may bring a key, so in a sieve only the cuts that it has worked through count.
@@ -237,12 +240,11 @@ final class Reader implements Engine {
     if (!owes && shutOutWitnesses()) {
       filter(semiJoin.choice());
     }
-    share = member == null ? Share.NONE : member.share;
+
     for (Way way : semiJoin.ways()) {
       if (!owes && cut != null) {
         way.pass(cut, schema);
       }
-      share = share.plus(way.share);
     }
     if (handed - handedAtSweep >= Math.max(tuning.fewestASweep(), semiJoin.rowsSwept())
         && !semiJoin.isSweeping()) {
@@ -253,6 +255,10 @@ final class Reader implements Engine {
   }
 
   Share share() {
+    Share share = member == null ? Share.NONE : member.share;
+    for (Way way : semiJoin.ways()) {
+      share = share.plus(way.share);
+    }
     return share;
   }
 
@@ -268,7 +274,7 @@ final class Reader implements Engine {
 
   Saved saved() {
     return new Saved(
-        semiJoin.choice(), Optional.ofNullable(member).map(one -> one.terms), latestWitness());
+        semiJoin.choice(), Optional.ofNullable(member).map(one -> one.from), latestWitness());
   }
 
   void close() {
@@ -319,7 +325,8 @@ final class Reader implements Engine {
 
   @Override
   public long stateBytes() {
-    return engine.stateBytes();
+    // A survivor is not charged twice on its way out of the sieve.
+    return Math.max(0, engine.stateBytes() - (member == null ? 0 : member.movedBytes));
   }
 
   @Override

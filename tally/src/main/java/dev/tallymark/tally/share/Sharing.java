@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.share.SharedStage;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
@@ -53,6 +54,9 @@ public final class Sharing {
   /** What a visit to a program counts as. */
   private static final int ROWS_A_VISIT = 16;
 
+  /** A round among many programs is not made for less than pays for its visits. */
+  private static final int BYTES_A_READER = 1_024;
+
   private static final int ROWS_A_CHOICE = 200;
 
   private final Tuning tuning;
@@ -63,6 +67,8 @@ public final class Sharing {
   private @Nullable Inventory inventory;
   private boolean checkpointing;
   private boolean removed;
+  private long bytesShared;
+  private long bytesSince;
 
   // A round visits each reader, and then trims what they all have passed.
   private long visited = Long.MIN_VALUE;
@@ -110,7 +116,7 @@ public final class Sharing {
             silence -> {
               reader.door(silence.witnesses()).latestStamp = was.latestWitness();
               Sieve.Kind kind = reader.sieveKind.orElseThrow();
-              was.terms().ifPresent(terms -> reader.join(stock.sieve(kind), silence, terms));
+              was.from().ifPresent(from -> reader.join(stock.sieve(kind), silence, from));
             });
     reader.filter(was.choice());
     return reader;
@@ -127,14 +133,22 @@ public final class Sharing {
 
   public void take(Item.Shared shared) {
     if (stock.feeds.get(shared.extract()) instanceof Feed feed) {
+      long before = feed.bytes;
       feed.offer(shared.tuples());
+      bytesSince += feed.bytes - before;
       chooser.count(shared.tuples().size());
     }
   }
 
-  /** So many tuples have been given to one program's engines, and not to {@link #take}. */
-  public void tookPrivately(int tuples) {
-    chooser.count(tuples);
+  /** A tuple has been given to one program's engines, and not to {@link #take}. */
+  public void tookPrivately(Tuple tuple) {
+    chooser.count(1);
+    bytesSince += tuple.values().length;
+  }
+
+  /** Whether so much has come that the programs should soon hear what they answer for. */
+  public boolean mayHaveGrown() {
+    return bytesSince > bytesShared / 16 + (long) BYTES_A_READER * Math.max(0, readers.size() - 1);
   }
 
   /** The bytes of the shared tuples that the program has been offered. */
@@ -148,18 +162,14 @@ public final class Sharing {
     while (!trimming && rows > 0) {
       if (readers.higherEntry(visited) instanceof Map.Entry<Long, List<Reader>> next) {
         visited = next.getKey();
-        Share share = Share.NONE;
-        for (Reader reader : next.getValue()) {
-          visit(reader);
-          share = share.plus(reader.share());
-        }
-        next.getValue().getFirst().owner.charge(share);
+        next.getValue().forEach(this::visit);
         rows -= choosing ? ROWS_A_CHOICE : ROWS_A_VISIT;
       } else {
         reckon();
       }
     }
     if (trimming && trim()) {
+      charge();
       trimming = false;
       visited = Long.MIN_VALUE;
       choosing = chosenIn != chooser.epoch();
@@ -189,13 +199,24 @@ public final class Sharing {
     }
     for (Shelf shelf : stock.shelves.values()) {
       shelf.reckon();
-      shelf.charge();
     }
-    for (Sieve sieve : stock.sieves.values()) {
 
-      sieve.charge();
-    }
     trimming = true;
+  }
+
+  private void charge() {
+    stock.shelves.values().forEach(Shelf::charge);
+    stock.sieves.values().forEach(Sieve::charge);
+    bytesShared = 0;
+    bytesSince = 0;
+    for (List<Reader> stages : readers.values()) {
+      Share share = Share.NONE;
+      for (Reader reader : stages) {
+        share = share.plus(reader.share());
+      }
+      bytesShared += share.onHeap() + share.onDisk();
+      stages.getFirst().owner.charge(share);
+    }
   }
 
   /** Says whether it has got to the end. */

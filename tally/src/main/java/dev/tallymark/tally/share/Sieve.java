@@ -146,7 +146,10 @@ final class Sieve {
 
   void charge() {
     Share each = cabinet.weight().among(Math.max(1, members.size()));
-    members.forEach(member -> member.share = each);
+    for (Member member : members) {
+      member.share = each;
+      member.movedBytes = 0;
+    }
   }
 
   Tuple survivor(int row) {

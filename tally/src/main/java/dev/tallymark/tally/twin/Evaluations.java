@@ -153,7 +153,7 @@ final class Evaluations {
   private void take(Item.Derived derived) {
     if (running.get(derived.program()) instanceof Evaluation evaluation) {
       evaluation.take(derived);
-      sharing.tookPrivately(1);
+      sharing.tookPrivately(derived.tuple());
     }
   }
 

@@ -274,14 +274,8 @@ public final class Twin {
       notary.retry();
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
-    if (now() >= tidyDue) {
-      tidying = evaluations.sharing().tidy();
-      tidyDue = now() + (tidying ? CUT_MILLIS : TIDY_MILLIS);
-    }
-    if (tidying) {
-      turn.by(tidyDue);
-    }
     boolean more = evaluations.work(outboxes().anyMatch(Outbox::isCrowded));
+    tidy();
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
@@ -301,6 +295,16 @@ public final class Twin {
       turn.within(sealsMoved ? CUT_MILLIS : CROWDED_MILLIS);
     } else if (!atRest || sealsMoved) {
       turn.by(atRest ? cutDue : now());
+    }
+  }
+
+  private void tidy() {
+    if (now() >= tidyDue || (!tidying && evaluations.sharing().mayHaveGrown())) {
+      tidying = evaluations.sharing().tidy();
+      tidyDue = now() + (tidying ? CUT_MILLIS : TIDY_MILLIS);
+    }
+    if (tidying) {
+      turn.by(tidyDue);
     }
   }
 
