@@ -18,11 +18,14 @@ import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** The random programs, static data and facts of one run. */
@@ -43,6 +46,9 @@ final class Workload {
   /** The naive evaluator is slow, so in a large fleet most depots only close. */
   private static final int BUSY_DEPOTS = 8;
 
+  /** In so many runs the programs are variants of one, so that they share shelves and sieves. */
+  private static final int VARIANTS_PERCENT = 20;
+
   private static final String BULKY = "c".repeat(40_000);
   private static final List<String> FED = List.of("scan", "move", "pack");
 
@@ -50,10 +56,25 @@ final class Workload {
   private final Dice dice;
   private final Map<String, List<List<Object>>> statics;
 
+  private final Optional<String> theme;
+
   Workload(Shape shape, Dice dice) {
     this.shape = shape;
     this.dice = dice;
-    statics = RandomCases.of(dice.random().nextLong()).statics();
+    long seed = dice.random().nextLong();
+    statics = RandomCases.of(seed).statics();
+    var own = new SplittableRandom(seed);
+    List<String> shapes =
+        List.of(
+                Variants.SILENCES,
+                Variants.JOINS,
+                Variants.SILENCES,
+                Variants.JOINS,
+                Variants.LINEAGES)
+            .get(own.nextInt(5));
+    theme =
+        Optional.of(shapes.get(own.nextInt(shapes.size())))
+            .filter(_ -> own.nextInt(100) < VARIANTS_PERCENT);
   }
 
   Genesis genesis(OptionalLong factsKept) {
@@ -73,7 +94,10 @@ final class Workload {
     while (true) {
       long seed = dice.random().nextLong();
       Case drawn = dice.percent(25) ? RandomCases.of(seed) : RandomCases.withoutLateStreams(seed);
-      String text = drawn.program();
+      String text =
+          theme
+              .map(one -> Variants.member(one, 6, new SplittableRandom(seed)))
+              .orElse(drawn.program());
       if (!(shape.wallClock() && text.contains("tick("))
           && Compiler.compile(SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards()))
               .value()

@@ -138,8 +138,19 @@ class InvariantsTest {
 
   @Test
   void aWitnessIsKeptForADepotThatIsCutOff() {
+    aWitnessIsKeptFor(example("missing"));
+  }
+
+  /** A test of the witness's depot keeps the program out of a sieve. */
+  @Test
+  void anEngineKeepsAWitnessForADepotThatIsCutOff() {
+    aWitnessIsKeptFor(
+        example("missing").replace("at: u},", "depot: e, at: u}, cat(d, e) != \"\","));
+  }
+
+  private static void aWitnessIsKeptFor(String source) {
     var fleet = new ScriptedFleet(2, 2, 1);
-    Deployment missing = fleet.deploy("missing", example("missing"));
+    Deployment missing = fleet.deploy("missing", source);
     fleet.close(HOUR, "d000", "d001");
     fleet.settle();
     fleet.world.network().isolate(site("d001"));

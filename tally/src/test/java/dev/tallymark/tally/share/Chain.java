@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ final class Chain implements Sharing.Owner {
   private final List<Optional<Cut>> finished = new ArrayList<>();
   private final List<Optional<Cut>> given = new ArrayList<>();
   private final List<Boolean> resting = new ArrayList<>();
+  private final BitSet busyWithCut = new BitSet();
   private Optional<Cut> depots = Optional.empty();
   long handed;
 
@@ -81,18 +83,25 @@ final class Chain implements Sharing.Owner {
     for (int i = 0; i < engines.size(); i++) {
       Engine engine = engines.get(i);
       Optional<Cut> cut = Optional.ofNullable(cut(i + 1));
-      if (cut.isPresent() && !cut.equals(given.get(i)) && given.get(i).equals(finished.get(i))) {
+      boolean asleep = resting.get(i);
+      if (cut.isPresent()
+          && !cut.equals(given.get(i))
+          && !busyWithCut.get(i)
+          && (!asleep || (engine.due().isReachedBy(cut.get()) && engine.awaits(cut.get())))) {
         given.set(i, cut);
-        if (!resting.get(i) || (engine.due().isReachedBy(cut.get()) && engine.awaits(cut.get()))) {
-          engine.advance(cut.get());
-          resting.set(i, false);
-        }
+        engine.advance(cut.get());
+        busyWithCut.set(i, true);
+        asleep = false;
       }
-      if (resting.get(i) || engine.run(fuel)) {
-        resting.set(i, true);
-        finished.set(i, given.get(i));
+      resting.set(i, asleep || engine.run(fuel));
+      if (resting.get(i)) {
+        busyWithCut.set(i, false);
+        // A cut that it slept through is given to it once a tuple has woken it.
+        finished.set(i, asleep ? cut : given.get(i));
       }
-      done &= resting.get(i) && cut.equals(finished.get(i));
+      boolean owed = !asleep && !cut.equals(given.get(i));
+      resting.set(i, resting.get(i) && !owed);
+      done &= resting.get(i);
     }
     return done;
   }

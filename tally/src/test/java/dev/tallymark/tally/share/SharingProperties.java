@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,63 +28,23 @@ class SharingProperties {
   private static final Schema SCHEMA =
       Language.schema(new Source("schema", RandomCases.SCHEMA)).orElseThrow();
 
-  /** {@code #} is a number that differs between the programs of a trial. */
-  private static final String OUT = ".decl out(p: symbol, t: time)\n.output out\n";
-
-  private static final List<String> SILENCES =
-      List.of(
-          "out(p, t) :- scan{parcel: p, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.",
-          "out(cat(p, d), t) :- scan{parcel: p, depot: d, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.",
-          "out(p, t) :- scan{parcel: p, at: t, weight: 1}, !{ scan{parcel: p, at: u}, t < u, u < t + 2 + # }.",
-          "out(p, t) :- pack{item: p, container: c, at: t}, !{ pack{item: c, container: p, at: u}, t + 1 < u, t + 2 + # >= u }.",
-          "out(p, t) :- pack{item: p, at: t}, !{ pack{at: u}, t < u, u <= t + # / 4 + 1 }.",
-          """
-          out(p, t) :- scan{parcel: p, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # },
-                       !{ pack{item: p, container: c, at: l}, t <= l, scan{parcel: c, at: u}, l < u, u <= t + 8 }.""",
-          """
-          .decl lost(p: symbol, w: time)
-          lost(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 8), !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
-          out(to_string(n), w) :- lost(_, w), n = count : { lost(_, w) }.""");
-
-  private static final List<String> JOINS =
-      List.of(
-          "out(p, t) :- move{parcel: p, depot: \"d000\", next: n, at: t}, !{ scan{parcel: p, depot: n, at: u}, t < u, u <= t + # }.",
-          "out(p, t) :- scan{parcel: p, at: t, weight: 1}, !{ scan{parcel: p, at: u}, t - # <= u, u < t }.",
-          "out(p, u) :- move{parcel: p, next: \"d001\", at: t}, scan{parcel: p, at: u}, t < u, u <= t + #.",
-          "out(p, m) :- scan{parcel: p, at: t}, m = max u : { move{parcel: p, next: \"d001\", at: u}, t - 3 < u, u <= t + # }.",
-          "out(cat(p, to_string(n)), t) :- scan{parcel: p, at: t}, n = count : { move{parcel: p, at: u}, t < u, u <= t + # }.",
-          """
-          .decl around(c: symbol, t: time)
-          around(c, t) :- pack{item: "a", container: c, at: t}.
-          around(p, t) :- move{parcel: p, next: "gone", at: t}.
-          around(o, u) :- around(c, t), pack{item: c, container: o, at: u}, t <= u, u <= t + #.
-          out(c, u) :- around(c, t), scan{parcel: c, at: u}, t - 2 <= u.""",
-          """
-          .decl seen(c: symbol)
-          seen(p) :- move{parcel: p, next: "gone", at: t}, t > #.
-          seen(o) :- seen(c), pack{item: c, container: o}.
-          out(c, 0) :- seen(c), scan{parcel: c, weight: 1}.""",
-          """
-          .state held(parcel: symbol)
-          +held(p) @ t :- move{parcel: p, at: t, next: "gone"}.
-          -held(p) @ t :- pack{item: p, at: t}.
-          out(p, t) :- scan{parcel: p, at: t}, held(p) @ t, t > #.""",
-          """
-          .decl late(p: symbol, t: time)
-          late(p, t) :- move{parcel: p, next: "d001", at: t}, !{ pack{item: p, at: u}, t < u, u <= t + # }.
-          out(p, u) :- late(p, t), scan{parcel: p, at: u}, t - 4 < u, u < t + 20.""");
-
   private static final Function<RandomGenerator, List<String>> DRAWN = SharingProperties::drawn;
 
   @Test
   void programsThatDifferInTheLengthOfASilence() {
-    List<Trial.Use> uses = trials(150, random -> written(SILENCES, random));
+    List<Trial.Use> uses = trials(150, random -> written(Variants.SILENCES, random));
     assertThat(uses).filteredOn(Trial.Use::sieved).hasSizeGreaterThan(uses.size() / 3);
   }
 
   @Test
   void narrowProgramsOverBroadExtracts() {
-    List<Trial.Use> uses = trials(150, random -> written(JOINS, random));
+    List<Trial.Use> uses = trials(150, random -> written(Variants.JOINS, random));
+    assertThat(uses).filteredOn(Trial.Use::filtered).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
+  void recursionsThatAreDerivedOnlyForTheKeysThatAreWanted() {
+    List<Trial.Use> uses = trials(120, random -> written(Variants.LINEAGES, random));
     assertThat(uses).filteredOn(Trial.Use::filtered).hasSizeGreaterThan(uses.size() / 2);
   }
 
@@ -101,8 +62,7 @@ class SharingProperties {
           programs.isEmpty() || random.nextInt(5) == 0
               ? shapes.get(random.nextInt(shapes.size()))
               : shape;
-      programs.add(
-          OUT + shape.replace("#", "" + (1 + random.nextInt(random.nextBoolean() ? 6 : 30))));
+      programs.add(Variants.member(shape, random.nextBoolean() ? 6 : 30, random));
     }
     return programs;
   }
@@ -140,7 +100,10 @@ class SharingProperties {
         seed++) {
       var random = new SplittableRandom(seed);
       List<String> programs = draw.apply(random);
-      Case subject = RandomCases.lengthyAround(String.join("\n", programs), seed);
+      // In a long history parcels come and go; in a short one they meet more often.
+      String all = String.join("\n", programs);
+      Case subject =
+          seed % 3 == 0 ? RandomCases.around(all, seed) : RandomCases.lengthyAround(all, seed);
       if (draw.equals(DRAWN)
           && !subject
               .withProgram(programs.getFirst())

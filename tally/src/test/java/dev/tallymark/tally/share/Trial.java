@@ -91,7 +91,7 @@ final class Trial {
     furthest = new int[depots];
     head = new int[depots];
     for (String text : programs) {
-      long since = random.nextInt(3) == 0 ? random.nextInt(60) : 0;
+      long since = random.nextInt(3) == 0 ? random.nextInt(1 + subject.history().size() / 3) : 0;
       waiting.add(Planned.of(new Deployment(waiting.size() + 1, "p", text, since), genesis));
     }
     tuning =
@@ -110,6 +110,7 @@ final class Trial {
   Use run() {
     int stumbles = among(0, 5, 30);
     int crashes = among(0, 1, 4);
+    int saves = among(60, 60, 8);
     int settles = among(1, 10);
     int slow = random.nextInt(2 * depots);
     for (int first = 1 + random.nextInt(waiting.size()); first > 0; first--) {
@@ -124,7 +125,7 @@ final class Trial {
       running.values().forEach(one -> maybe(600, () -> one.chain.work(among(1, 30, 100_000))));
       maybe(500, sharing::tidy);
       maybe(8, this::addOrRemove);
-      maybe(60, this::saveSome);
+      maybe(saving == null ? 60 : saves, this::saveSome);
       maybe(crashes, this::crash);
       maybe(settles, this::compare);
     }
@@ -198,7 +199,7 @@ final class Trial {
     for (Logs.Sent sent : logs.own(one.planned, depot, one.sent[depot]++)) {
       if (sends.test(sent.send())) {
         one.chain.take(one.planned.send(0, sent.send()), sent.tuple());
-        sharing.tookPrivately(1);
+        sharing.tookPrivately(sent.tuple());
       }
     }
   }
@@ -234,6 +235,7 @@ final class Trial {
     sharing.endCheckpoint();
     saved = saving;
     saving = null;
+    maybe(300, this::crash);
   }
 
   private void crash() {

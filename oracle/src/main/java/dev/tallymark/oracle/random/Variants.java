@@ -1,0 +1,78 @@
+package dev.tallymark.oracle.random;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Programs over {@link RandomCases#SCHEMA} that differ in a number, as those of many analysts do.
+ * Random programs seldom have anything in common.
+ */
+public final class Variants {
+  /** Negations that differ in how long a key must stay silent. {@code #} is the number. */
+  public static final List<String> SILENCES =
+      List.of(
+          "out(p, t) :- scan{parcel: p, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.",
+          "out(cat(p, d), t) :- scan{parcel: p, depot: d, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: 1}, !{ scan{parcel: p, at: u}, t < u, u < t + 2 + # }.",
+          "out(p, t) :- pack{item: p, container: c, at: t}, !{ pack{item: c, container: p, at: u}, t + 1 < u, t + 2 + # >= u }.",
+          "out(p, t) :- pack{item: p, at: t}, !{ pack{at: u}, t < u, u <= t + # / 4 + 1 }.",
+          """
+          out(p, t) :- scan{parcel: p, at: t, weight: w}, w != 0, !{ scan{parcel: p, at: u}, t < u, u <= t + # },
+                       !{ pack{item: p, container: c, at: l}, t <= l, scan{parcel: c, at: u}, l < u, u <= t + 8 }.""",
+          """
+          .decl lost(p: symbol, w: time)
+          lost(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 8), !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
+          out(to_string(n), w) :- lost(_, w), n = count : { lost(_, w) }.""");
+
+  /** A few tuples, and a broad extract that they are joined with. */
+  public static final List<String> JOINS =
+      List.of(
+          "out(p, t) :- move{parcel: p, depot: \"d000\", next: n, at: t}, !{ scan{parcel: p, depot: n, at: u}, t < u, u <= t + # }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: 1}, !{ scan{parcel: p, at: u}, t - # <= u, u < t }.",
+          "out(p, u) :- move{parcel: p, next: \"d001\", at: t}, scan{parcel: p, at: u}, t < u, u <= t + #.",
+          "out(p, m) :- scan{parcel: p, at: t}, m = max u : { move{parcel: p, next: \"d001\", at: u}, t - 3 < u, u <= t + # }.",
+          "out(cat(p, to_string(n)), t) :- scan{parcel: p, at: t}, n = count : { move{parcel: p, at: u}, t < u, u <= t + # }.",
+          """
+          .decl around(c: symbol, t: time)
+          around(c, t) :- pack{item: "a", container: c, at: t}.
+          around(p, t) :- move{parcel: p, next: "gone", at: t}.
+          around(o, u) :- around(c, t), pack{item: c, container: o, at: u}, t <= u, u <= t + #.
+          out(c, u) :- around(c, t), scan{parcel: c, at: u}, t - 2 <= u.""",
+          """
+          .decl seen(c: symbol)
+          seen(p) :- move{parcel: p, next: "gone", at: t}, t > #.
+          seen(o) :- seen(c), pack{item: c, container: o}.
+          out(c, 0) :- seen(c), scan{parcel: c, weight: 1}.""",
+          """
+          .state held(parcel: symbol)
+          +held(p) @ t :- move{parcel: p, at: t, next: "gone"}.
+          -held(p) @ t :- pack{item: p, at: t}.
+          out(p, t) :- scan{parcel: p, at: t}, held(p) @ t, t > #.""",
+          """
+          .decl late(p: symbol, t: time)
+          late(p, t) :- move{parcel: p, next: "d001", at: t}, !{ pack{item: p, at: u}, t < u, u <= t + # }.
+          out(p, u) :- late(p, t), scan{parcel: p, at: u}, t - 4 < u, u < t + 20.""");
+
+  /** Recursions whose rows keep their key and the time of the first. */
+  public static final List<String> LINEAGES =
+      List.of(
+          """
+          .decl inside(p: symbol, c: symbol, f: time, l: time)
+          inside(p, c, t, t) :- pack{item: p, container: c, at: t}.
+          inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 12.
+          out(p, t) :- move{parcel: p, at: t},
+                       !{ inside(p, c, f, l), t <= f, scan{parcel: c, at: u}, l < u, u <= t + 12 + # }.""",
+          """
+          .decl inside(p: symbol, c: symbol, f: time, l: time)
+          inside(p, c, t, t) :- pack{item: p, container: c, at: t}.
+          inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 12.
+          out(cat(p, c), l) :- move{parcel: p, at: t}, inside(p, c, f, l), t - 3 <= f, t <= f + #.""");
+
+  private Variants() {}
+
+  /** A program of that shape, with a length of time up to this. */
+  public static String member(String shape, int longest, RandomGenerator random) {
+    return ".decl out(p: symbol, t: time)\n.output out\n"
+        + shape.replace("#", String.valueOf(1 + random.nextInt(longest)));
+  }
+}
