@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** One reader's place in a sieve. */
@@ -69,6 +70,7 @@ final class Member {
   int work(Cut cut, int rows) {
     long due = Way.before(cut.through(stream), millis);
     int left = sieve.sift(cut.through(stream), rows);
+    boolean sifted = left > 0;
     for (; left > 0 && next() != Rows.NONE && sieve.line.time(next()) <= due; left--) {
       finger = sieve.line.pass(next());
       if (sieve.line.time(finger) > handedThrough) {
@@ -78,8 +80,28 @@ final class Member {
     if (left > 0) {
       handedThrough = Math.max(handedThrough, due);
       closed = Math.max(closed, cut.through(stream));
+    } else if (sifted && next() != Rows.NONE) {
+      handedThrough =
+          Math.max(handedThrough, Math.min(due, Way.before(sieve.line.time(next()), 1)));
     }
     return left;
+  }
+
+  /**
+   * As much of the cut as its survivors have been handed over for, and no less of it than before.
+   */
+  Cut partOf(Cut cut, Optional<Cut> before) {
+    long reached = Way.before(handedThrough, -millis);
+    return new Cut(
+        cut.roster(),
+        cut.streams(),
+        cut.horizon(),
+        (s, d) -> {
+          String depot = cut.roster().names().get(d);
+          long earlier = before.map(one -> one.through(s, depot)).orElse(Time.NEVER);
+          return Math.min(
+              cut.through(s, depot), s == stream ? Math.max(earlier, reached) : Time.FOR_EVER);
+        });
   }
 
   /** Any new close may make a candidate due that its engine does not know of. */

@@ -52,6 +52,11 @@ final class Reader implements Engine {
   private @Nullable Member member;
   private @Nullable Cut next;
   private @Nullable Cut passed;
+
+  // A cut that the engine is given in parts, and the last that it had finished before those.
+  private @Nullable Cut inParts;
+  private Optional<Cut> finishedWhole = Optional.empty();
+
   private boolean owes;
   private long handed;
   private long handedAtSweep;
@@ -209,25 +214,49 @@ final class Reader implements Engine {
   @Override
   public boolean run(long fuel) {
     int rows = Math.clamp(fuel / FUEL_A_ROW, 2, 1 << 20);
-    int left = rows;
-    if (member != null && next != null) {
-      left = member.work(next, left);
-      owner.sifted(rows - left);
+    boolean ready = handOver(rows);
+    if (ready && member != null && next != null) {
+      if (inParts != null && !engine.run(fuel)) {
+        return false;
+      }
+      ready = takeSurvivors(member, next, rows);
     }
-    if (owes && left > 0) {
-      left = semiJoin.work(left, () -> handed);
+    if (ready && next != null) {
+      engine.advance(next);
+      passed = next;
+      next = null;
+    }
+    return !semiJoin.isSweeping() && engine.run(fuel) && ready;
+  }
+
+  /** Says whether it owes no more rows from the shelves. */
+  private boolean handOver(int rows) {
+    if (owes) {
+      int left = semiJoin.work(rows, () -> handed);
+      work += rows - left;
       if (left > 0) {
         owes = false;
         engine.resume();
       }
     }
+    return !owes;
+  }
+
+  /**
+   * Says whether it owes nothing more under the cut. Very many survivors are decided a part of the
+   * cut at a time, so that the engine never has them all.
+   */
+  private boolean takeSurvivors(Member member, Cut cut, int rows) {
+    long before = member.handedThrough;
+    int left = member.work(cut, rows);
+    owner.sifted(rows - left);
     work += rows - left;
-    if (left > 0 && next != null) {
-      engine.advance(next);
-      passed = next;
-      next = null;
+    if (handOver(rows) && left == 0 && member.handedThrough > before) {
+      finishedWhole = finished();
+      inParts = cut;
+      engine.advance(member.partOf(cut, finishedWhole));
     }
-    return !semiJoin.isSweeping() && engine.run(fuel) && left > 0;
+    return left > 0 && !owes;
   }
 
   /** Lets go of what it no longer needs. */
@@ -247,6 +276,7 @@ final class Reader implements Engine {
       }
     }
     if (handed - handedAtSweep >= Math.max(tuning.fewestASweep(), semiJoin.rowsSwept())
+        && !semiJoin.ways().isEmpty()
         && !semiJoin.isSweeping()) {
       handedAtSweep = handed;
       semiJoin.sweep(engine);
@@ -360,8 +390,10 @@ final class Reader implements Engine {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // A part may equal the whole.
   public Optional<Cut> finished() {
-    return engine.finished();
+    inParts = engine.finished().orElse(null) == inParts ? null : inParts;
+    return inParts == null ? engine.finished() : finishedWhole;
   }
 
   @Override
