@@ -8,6 +8,8 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.Event;
+import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.Variants;
 import java.util.ArrayList;
@@ -46,6 +48,27 @@ class SharingProperties {
   void recursionsThatAreDerivedOnlyForTheKeysThatAreWanted() {
     List<Trial.Use> uses = trials(120, random -> written(Variants.LINEAGES, random));
     assertThat(uses).filteredOn(Trial.Use::filtered).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
+  void aLinkIsKeptForARowThatIsWantedLater() {
+    String program =
+        Variants.member(Variants.LINEAGES.getLast().replace("#", "40"), 1, new SplittableRandom(0));
+    Case blank = RandomCases.around(program, 0);
+    var history = new ArrayList<Event>();
+    history.add(new Fact("pack", "d000", 1, List.of(1L, "a", "b", "d000")));
+    history.add(new Fact("pack", "d000", 2, List.of(2L, "b", "c", "d000")));
+    for (long time = 2; time < 40; time++) {
+      for (String depot : blank.depots()) {
+        history.add(new Event.Close("pack", depot, time));
+      }
+    }
+    history.add(new Fact("move", "d000", 4, List.of("a", "d000", "d001", 4L)));
+    for (int seed = 0; seed < 30; seed++) {
+      new Trial(
+              blank.withHistory(history), List.of(program, program), 1, new SplittableRandom(seed))
+          .run();
+    }
   }
 
   @Test

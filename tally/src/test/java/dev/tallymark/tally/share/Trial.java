@@ -131,7 +131,20 @@ final class Trial {
     }
     Arrays.setAll(furthest, logs::length);
     compare();
+    sharing.endCheckpoint();
+    assertThat(tidied().sieveRows()).as("a sieve's rows, once all is closed").isZero();
+    running.keySet().forEach(sharing::remove);
+    assertThat(tidied())
+        .as("what is left with no programs")
+        .isEqualTo(new Sharing.Census(0, 0, 0, 0, 0));
     return new Use(filtered, sieved, answers.values().stream().mapToLong(Set::size).sum());
+  }
+
+  private Sharing.Census tidied() {
+    for (int rounds = 0; rounds < 3; ) {
+      rounds += sharing.tidy() ? 0 : 1;
+    }
+    return sharing.census();
   }
 
   private boolean hasEnded() {
