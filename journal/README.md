@@ -37,6 +37,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Answers are written behind](answers-are-written-behind.md): what an answer and a subscriber cost a node.
 - [A backfill is held to a rate](a-backfill-is-held-to-a-rate.md): why windows do not protect a twin from 600 depots.
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
+- [A shelf for broad extracts](a-shelf-for-broad-extracts.md): a semi-join that spares a program the scans of other parcels.
+- [A sieve sifts in the order of time](a-sieve-sifts-in-the-order-of-time.md): `missing` with fifty bounds in the memory of one.
 
 ## The depot
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.

@@ -1,31 +1,33 @@
 package dev.tallymark.bench.eval;
 
-import java.util.ArrayList;
-import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
-import dev.tallymark.node.fleet.Genesis;
-import java.util.HashMap;
-import dev.tallymark.node.link.Item;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import dev.tallymark.seal.Out;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.language.core.Schema;
-import java.util.Set;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.seal.Time;
-import java.util.TreeSet;
-import dev.tallymark.engine.Tuple;
-import dev.tallymark.engine.Values;
-import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** What the depots would send for some extracts. Each is tried only on facts that have its constant. */
+/**
+ * What the depots would send for some extracts. Each is tried only on facts that have its constant.
+ */
 final class Extracted {
   private record Guard(String stream, int column, Object value) {}
 
@@ -48,7 +50,8 @@ final class Extracted {
       }
       var sent = new ArrayList<Tuple>();
       var setup = new Engine.Setup(schema, stage, genesis.statics(), Time.NEVER);
-      senders.add(new Sender(extract.id(), Engines.create(setup, (_, tuple) -> sent.add(tuple)), sent));
+      senders.add(
+          new Sender(extract.id(), Engines.create(setup, (_, tuple) -> sent.add(tuple)), sent));
     }
   }
 

@@ -1,43 +1,44 @@
 package dev.tallymark.bench.eval;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.tallymark.seal.Cut;
-import dev.tallymark.node.fleet.Deployment;
-import java.nio.file.Files;
-import dev.tallymark.node.fleet.Genesis;
-import java.io.IOException;
-import dev.tallymark.node.link.Item;
-import dev.tallymark.node.Kennel;
-import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.Quotas;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.language.core.Source;
-import java.util.stream.Stream;
-import java.util.stream.Gatherers;
-import java.util.function.ToLongFunction;
-import java.util.TreeMap;
-import dev.tallymark.engine.Values;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
+import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Kennel;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
 import dev.tallymark.tally.share.Sharing;
 import dev.tallymark.tally.share.Tuning;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * What one twin's thread pays for programs, with sharing and with plain fan-out: {@code SharingCosts
- * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-SECOND SPEED SECONDS [fan-out]}. {@code PROGRAMS} is {@code
- * missing}, for copies with bounds an hour apart, or a pattern for the names of analysts' shapes.
- * There is one shard, 600 depots and a close each second. The figures are for the last third.
+ * What one twin's thread pays for programs, with sharing and with plain fan-out: {@code
+ * SharingCosts NORTHGATE-DIR PROGRAMS COUNT FACTS-A-SECOND SPEED SECONDS [fan-out]}. {@code
+ * PROGRAMS} is {@code missing}, for copies with bounds an hour apart, or a pattern for the names of
+ * analysts' shapes. There is one shard, 600 depots and a close each second. The figures are for the
+ * last third.
  *
  * <p>It measures from decoding extracts' tuples to deriving answers. What a depot's stateful parts
  * would send is left out, as are flows, outboxes and checkpoints.
@@ -61,16 +62,19 @@ public final class SharingCosts {
     List<Planned> programs =
         sources(northgate, arguments[1], profile)
             .limit(Integer.parseInt(arguments[2]))
-            .gather(Gatherers.scan(
-                () -> new Deployment(0, "", "", 0),
-                (last, source) -> new Deployment(last.id() + 1, source.name(), source.text(), 0)))
+            .gather(
+                Gatherers.scan(
+                    () -> new Deployment(0, "", "", 0),
+                    (last, source) ->
+                        new Deployment(last.id() + 1, source.name(), source.text(), 0)))
             .map(program -> Planned.of(program, genesis))
             .toList();
     var costs = new SharingCosts(arguments.length > 6 ? Tuning.FAN_OUT : Tuning.USUAL);
     for (Planned planned : programs) {
       costs.tenants.add(new Tenant(planned.program().name(), planned, costs.sharing));
     }
-    costs.play(profile, genesis, new Extracted(genesis, programs), speed, Integer.parseInt(arguments[5]));
+    costs.play(
+        profile, genesis, new Extracted(genesis, programs), speed, Integer.parseInt(arguments[5]));
   }
 
   private void play(Profile profile, Genesis genesis, Extracted depots, long speed, int seconds) {
@@ -91,21 +95,28 @@ public final class SharingCosts {
       facts += uploaded.size();
       byte[] body = depots.of(uploaded);
       Optional<Cut> cut =
-          Optional.of(Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
+          Optional.of(
+              Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
       nanos += turn(body, turn % TURNS_A_SECOND == 0 ? cut : Optional.empty(), turn % 2 == 0);
     }
     System.out.printf(
         "%.3f cores, %d ns a fact, %d MiB, %d answers, %s%n",
-        nanos / 1e9 / measured, nanos / facts, sum(tenants, Tenant::bytes) >> 20,
-        sum(tenants, tenant -> tenant.answers), sharing.census());
+        nanos / 1e9 / measured,
+        nanos / facts,
+        sum(tenants, Tenant::bytes) >> 20,
+        sum(tenants, tenant -> tenant.answers),
+        sharing.census());
     tenants.stream().collect(Collectors.groupingBy(tenant -> tenant.shape)).values().stream()
         .sorted(Comparator.comparingLong(like -> -sum(like, tenant -> tenant.nanos)))
         .forEach(
             like ->
                 System.out.printf(
                     "%5d %-28s %9d tuples/s %7.3f s/s %6d MiB %7d answers/s%n",
-                    like.size(), like.getFirst().shape, sum(like, tenant -> tenant.handed) / measured,
-                    sum(like, tenant -> tenant.nanos) / 1e9 / measured, sum(like, Tenant::bytes) >> 20,
+                    like.size(),
+                    like.getFirst().shape,
+                    sum(like, tenant -> tenant.handed) / measured,
+                    sum(like, tenant -> tenant.nanos) / 1e9 / measured,
+                    sum(like, Tenant::bytes) >> 20,
                     sum(like, tenant -> tenant.answers) / measured));
   }
 
@@ -134,9 +145,14 @@ public final class SharingCosts {
   private static Genesis genesis(Path northgate, Traffic traffic) throws IOException {
     var schema = new Source("schema", Files.readString(northgate.resolve("schema.dl")));
     var statics = new TreeMap<String, List<byte[]>>();
-    traffic.geography().statics().forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
+    traffic
+        .geography()
+        .statics()
+        .forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
     return new Genesis(
-        Language.schema(schema).orElseThrow(), statics, OptionalLong.empty(),
+        Language.schema(schema).orElseThrow(),
+        statics,
+        OptionalLong.empty(),
         SmallFleet.fleet(traffic.geography().depots(), 0, 2, 1));
   }
 

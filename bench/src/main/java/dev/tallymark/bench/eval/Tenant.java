@@ -1,19 +1,19 @@
 package dev.tallymark.bench.eval;
 
-import java.util.ArrayList;
-import dev.tallymark.seal.Cut;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.share.SharedStage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
-import dev.tallymark.analyzer.share.SharedStage;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.tally.share.Share;
 import dev.tallymark.tally.share.Sharing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The engines of one program on a twin that has only one shard, and no network or disk. */
 final class Tenant implements Sharing.Owner {
@@ -49,7 +49,13 @@ final class Tenant implements Sharing.Owner {
     }
     long start = System.nanoTime();
     for (Engine engine : engines) {
-      newer.filter(one -> awake || engine.awaits(one)).ifPresent(one -> { awake = true; engine.advance(one); });
+      newer
+          .filter(one -> awake || engine.awaits(one))
+          .ifPresent(
+              one -> {
+                awake = true;
+                engine.advance(one);
+              });
       while (awake && !engine.run(SLICE)) {}
     }
     awake = false;
