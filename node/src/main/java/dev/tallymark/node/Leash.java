@@ -20,6 +20,11 @@ import org.slf4j.LoggerFactory;
  * only what it uses beyond that counts against its quotas.
  */
 public final class Leash {
+  /**
+   * What it has cost here. What is owed is beyond what it has earned, and counts against quotas.
+   */
+  public record Bill(long work, long stateBytes, long workOwed, long outputOwed) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Leash.class);
 
   /** Well under a millisecond, which is how long one program can keep another waiting. */
@@ -204,6 +209,14 @@ public final class Leash {
   /** Steps of the engine since this node started the program. */
   public long work() {
     return work;
+  }
+
+  public Bill bill() {
+    return new Bill(
+        work,
+        stateBytes + sharedOnHeap + sharedOnDisk,
+        Math.max(0, workDebt.owed()),
+        Math.max(0, outputDebt.owed()));
   }
 
   /** From any thread. The first reason stays. */

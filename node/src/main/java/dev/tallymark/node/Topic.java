@@ -17,5 +17,7 @@ public enum Topic {
   /** Between tally nodes: copies of a twin, and of the answers. */
   COPY,
   /** From the receiver of an outbox: what it has on disk. */
-  SAVED
+  SAVED,
+  /** Between tally nodes: how each is doing, when somebody looks. */
+  VIEW
 }

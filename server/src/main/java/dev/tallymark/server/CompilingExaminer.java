@@ -32,7 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Compiles a program just as every node will, before the catalog hears of it. A program that broke
  * the compiler there would stop the whole fleet, so here it breaks only its own request.
  */
-final class CompilingExaminer implements Examiner {
+public final class CompilingExaminer implements Examiner {
   private static final Logger LOG = LoggerFactory.getLogger(CompilingExaminer.class);
   private static final int THREADS = 2;
   private static final int MAX_WAITING = 1_024;
@@ -59,13 +59,14 @@ final class CompilingExaminer implements Examiner {
   @Override
   public void examine(Source source, Consumer<Verdict> done) {
     try {
-      threads.execute(() -> done.accept(verdict(compile(source))));
+      threads.execute(() -> done.accept(verdict(compile(schema, source, layout))));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }
   }
 
-  private Result<Accepted> compile(Source source) {
+  /** Refuses what the fleet would. It must be called on a thread with a small stack. */
+  public static Result<Accepted> compile(Schema schema, Source source, Layout layout) {
     try {
       List<Diagnostic> inputs =
           Language.check(schema, source).value().map(CompilingExaminer::inputs).orElse(List.of());
@@ -110,9 +111,13 @@ final class CompilingExaminer implements Examiner {
     if (result.value().isPresent()) {
       return result.value().get();
     }
-    ArrayNode diagnostics = Json.MAPPER.createArrayNode();
-    result.diagnostics().forEach(diagnostic -> diagnostics.add(json(diagnostic)));
-    return new Refused(Diagnostics.render(result.diagnostics()), diagnostics);
+    return new Refused(Diagnostics.render(result.diagnostics()), json(result.diagnostics()));
+  }
+
+  public static JsonNode json(List<Diagnostic> diagnostics) {
+    ArrayNode json = Json.MAPPER.createArrayNode();
+    diagnostics.forEach(diagnostic -> json.add(json(diagnostic)));
+    return json;
   }
 
   private static JsonNode json(Diagnostic diagnostic) {
@@ -133,5 +138,6 @@ final class CompilingExaminer implements Examiner {
 
   private static void place(ObjectNode json, Span span) {
     json.put("line", Diagnostics.line(span)).put("column", Diagnostics.column(span));
+    json.put("start", span.start()).put("end", span.end());
   }
 }

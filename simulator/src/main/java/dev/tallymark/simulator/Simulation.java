@@ -12,6 +12,8 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.view.TwinView;
+import dev.tallymark.tally.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -292,6 +294,9 @@ public final class Simulation {
                       fresh ->
                           Violation.check(
                               fresh && open.remove(read), "a healed catalog answers", read)));
+      String looked = machine.name() + " looks at the fleet";
+      open.add(looked);
+      machine.call(node -> node.tally().look(view -> checkView(view, open.remove(looked))));
       for (Deployment program : cluster.newestFleet().programs().values()) {
         String asked = machine.name() + " asks who holds back " + program.name();
         open.add(asked);
@@ -310,6 +315,24 @@ public final class Simulation {
       }
     }
     await("every call is answered", 0, open::stream);
+  }
+
+  private void checkView(View view, boolean first) {
+    Violation.check(first, "a look at the fleet is answered once", view.nodes());
+    for (Map<String, TwinView> twins : view.shards()) {
+      Violation.check(!twins.isEmpty(), "a healed cluster shows every shard", view.nodes());
+      twins.values().forEach(twin -> twin.depots().forEach(this::checkShown));
+    }
+  }
+
+  private void checkShown(TwinView.Depot shown) {
+    DepotRecord depot = cluster.depots().get(shown.name());
+    for (int stream = 0; stream < shown.closes().size(); stream++) {
+      Violation.check(
+          depot != null && shown.closes().get(stream).mark().through() <= depot.closed(stream),
+          "a close that is shown was made",
+          shown);
+    }
   }
 
   private void checkWaiting(Tally.Waiting waiting) {

@@ -4,6 +4,7 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
 import static dev.tallymark.simulator.ScriptedFleet.site;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.Health;
@@ -11,6 +12,8 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.view.TwinView;
+import dev.tallymark.tally.view.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +71,42 @@ class TallyNodeTest {
     assertThat(replies)
         .containsExactly(
             Optional.of(List.of(new Tally.Waiting("d001", "scan", HOUR, 24 * HOUR + 1))));
+  }
+
+  @Test
+  void aLookShowsEachDepotsCloseAndForHowLongItHasStood() {
+    fleet.scan("lost", "d000", 1, "arrive");
+    fleet.close(HOUR, "d000", "d001");
+    fleet.settle();
+    fleet.close(25 * HOUR, "d000");
+    fleet.settle();
+    View view = look();
+    assertThat(view.nodes()).containsOnlyKeys("t0", "t1", "t2");
+    assertThat(requireNonNull(view.outputs().get(missing.id())).progress()).isEqualTo(HOUR);
+    TwinView twin = view.shards().getFirst().firstEntry().getValue();
+    TwinView.Close moved = twin.depots().get(0).closes().getFirst();
+    TwinView.Close stuck = twin.depots().get(1).closes().getFirst();
+    assertThat(moved.mark()).isEqualTo(new Mark(25 * HOUR, 1));
+    assertThat(stuck.mark()).isEqualTo(new Mark(HOUR, 0));
+    assertThat(stuck.stillMillis()).isGreaterThan(moved.stillMillis());
+    assertThat(twin.costs()).extracting(TwinView.Cost::program).containsExactly(missing.id());
+  }
+
+  @Test
+  void aLookDoesNotWaitForANodeThatIsDown() {
+    fleet.tally("t0").crash();
+    View view = look();
+    assertThat(view.nodes()).containsOnlyKeys("t1", "t2");
+    assertThat(view.shards())
+        .allSatisfy(twins -> assertThat(twins).isNotEmpty().doesNotContainKey("t0"));
+  }
+
+  private View look() {
+    var views = new ArrayList<View>();
+    fleet.tally("t2").call(node -> node.look(views::add));
+    fleet.settle();
+    assertThat(views).hasSize(1);
+    return views.getFirst();
   }
 
   @Test

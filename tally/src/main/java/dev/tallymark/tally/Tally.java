@@ -5,6 +5,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
+import dev.tallymark.tally.view.View;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -88,6 +89,9 @@ public interface Tally {
 
   /** Why the program's answers have stopped, if they have. */
   Optional<String> suspended(Deployment program);
+
+  /** Calls back once, with what could be learned in a second or two. */
+  void look(Consumer<View> done);
 
   Health health();
 }

@@ -18,6 +18,9 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.twin.Twin;
+import dev.tallymark.tally.view.Lookout;
+import dev.tallymark.tally.view.TwinView;
+import dev.tallymark.tally.view.View;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -35,6 +38,7 @@ public final class TallyNode implements Tally {
   private final Answers answers;
   private final Inquiries inquiries;
   private final AnswerMender mender;
+  private final Lookout lookout;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
@@ -63,6 +67,7 @@ public final class TallyNode implements Tally {
             .toList();
     inquiries = new Inquiries(host, catalog, this::askTwin);
     mender = new AnswerMender(host, catalog, answers);
+    lookout = new Lookout(host, catalog, new Here());
     new Understudy(host, catalog, answers);
     shards.forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
@@ -102,6 +107,11 @@ public final class TallyNode implements Tally {
   @Override
   public Optional<String> suspended(Deployment program) {
     return answers.suspended(program.id());
+  }
+
+  @Override
+  public void look(Consumer<View> done) {
+    lookout.look(done);
   }
 
   @Override
@@ -174,5 +184,29 @@ public final class TallyNode implements Tally {
     var in = new In(body);
     Route route = Route.read(in);
     shards.get(route.from()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
+  }
+
+  private final class Here implements Lookout.Here {
+    @Override
+    public Health health() {
+      return TallyNode.this.health();
+    }
+
+    @Override
+    public void twin(int shard, Consumer<TwinView> reply) {
+      shards
+          .get(shard)
+          .hand(
+              twin -> {
+                TwinView view = twin.view();
+                host.clock().after(0, () -> reply.accept(view));
+              });
+    }
+
+    @Override
+    public View.Output output(long program) {
+      return new View.Output(
+          answers.count(program), answers.progress(program), answers.suspended(program));
+    }
   }
 }

@@ -35,6 +35,10 @@ import org.rocksdb.util.Environment;
  */
 record Image(Path directory) {
   private static final String AOT_CACHE = "classes.aot";
+
+  /** Not called a jar, and so not on the class path: only a tally node opens it, when asked. */
+  private static final String CONSOLE = "console.zip";
+
   private static final int REHEARSAL_SECONDS = 90;
   private static final Pattern UNUSED =
       Pattern.compile(
@@ -81,6 +85,7 @@ record Image(Path directory) {
   /** The options that make a JVM run from this image. */
   List<String> options() throws IOException {
     var options = new ArrayList<>(locations());
+    options.add("-Dtallymark.console=" + directory.resolve(CONSOLE));
     if (Files.exists(directory.resolve(AOT_CACHE))) {
       options.add("-XX:AOTCache=" + directory.resolve(AOT_CACHE));
       // At the address that it was made for, its pages are shared and not patched by each process.
@@ -106,6 +111,8 @@ record Image(Path directory) {
     for (Path jar : jars) {
       if (name(jar).startsWith("rocksdbjni")) {
         split(jar, draft);
+      } else if (name(jar).startsWith("tallymark-console")) {
+        Files.copy(jar, draft.resolve(CONSOLE));
       } else {
         Files.copy(jar, draft.resolve(name(jar)));
       }

@@ -48,6 +48,8 @@ public final class Api {
     routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
     routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
+    routes.add(
+        "GET", "/v1/schema", gate.forAnyone(call -> call.reply(200, SchemaJson.of(genesis))));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
     Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, SEAL)
@@ -98,6 +100,17 @@ public final class Api {
     routes.add("GET", "/v1/tallies", gate.forAnalysts(placement::list));
     routes.add("PUT", "/v1/tallies/:name", gate.forAdmin(placement::addTally));
     routes.add("PUT", "/v1/shards/:number", gate.forAdmin(placement::place));
+    JsonNode schema = SchemaJson.of(genesis);
+    routes.add("GET", "/v1/schema", gate.forAnyone(call -> call.reply(200, schema)));
+    var fleet = new FleetCalls(genesis, supervisor);
+    routes.add("GET", "/v1/fleet", gate.forAnalysts(fleet::fleet));
+    routes.add("GET", "/v1/fleet/programs", gate.forAnalysts(fleet::programs));
+    var drafts = new DraftCalls(genesis, bodies);
+    routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
+    routes.add("POST", "/v1/drafts/trial", gate.forAnalysts(drafts::trial));
+    var console = new ConsolePages();
+    routes.add("GET", "/", console::page);
+    routes.add("GET", "/assets/:file", console::asset);
 
     Consumer<Exchange> elsewhere = gate.forAnyDepot(misdirected("a tally node", "the depot"));
     routes.add("POST", FACTS, elsewhere);

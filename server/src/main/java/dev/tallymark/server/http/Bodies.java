@@ -49,7 +49,7 @@ public final class Bodies {
     new Upload(exchange, limit, piece, end).start();
   }
 
-  private static JsonNode parseObject(byte[] bytes) {
+  static JsonNode parseObject(byte[] bytes) {
     try {
       if (Json.MAPPER.readTree(bytes) instanceof ObjectNode object) {
         return object;

@@ -52,7 +52,7 @@ final class Events {
     json.writeEndArray().writeEndObject();
   }
 
-  private static void need(JsonGenerator json, Schema schema, Need.Part part) {
+  static void need(JsonGenerator json, Schema schema, Need.Part part) {
     json.writeStartObject()
         .writeStringProperty("stream", schema.streams().get(part.stream()).name())
         .writeNumberProperty("through", part.through())

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.wire.Loop;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
@@ -141,6 +143,22 @@ public final class Exchange {
   public void reply(int status, JsonNode body) {
     response().setStatusCode(status).putHeader("Content-Type", "application/json").end(body + "\n");
     finish();
+  }
+
+  /** Replies with 200 when another thread has made the body, or with the problem that it met. */
+  void reply(String contentType, Future<Buffer> body) {
+    body.onComplete(
+        made ->
+            later(
+                () -> {
+                  if (made.failed()) {
+                    throw made.cause() instanceof Problem problem
+                        ? problem
+                        : new IllegalStateException(made.cause());
+                  }
+                  response().putHeader("Content-Type", contentType).end(made.result());
+                  finish();
+                }));
   }
 
   /** Starts a reply of unknown length. */

@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Adding, listing and removing programs, all by way of the catalog. */
 final class ProgramCalls {
-  private static final int MAX_SOURCE_BYTES = 256 << 10;
+  static final int MAX_SOURCE_BYTES = 256 << 10;
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
 
@@ -284,7 +284,7 @@ final class ProgramCalls {
     return Integer.parseInt(text);
   }
 
-  private static String decode(byte[] bytes) {
+  static String decode(byte[] bytes) {
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException _) {

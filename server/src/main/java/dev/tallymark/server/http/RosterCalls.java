@@ -79,7 +79,7 @@ final class RosterCalls {
     return new Change.AddSite(depot, nodes, hash);
   }
 
-  private static JsonNode json(Site site) {
+  static ObjectNode json(Site site) {
     ObjectNode json =
         Json.object()
             .put("depot", site.depot())

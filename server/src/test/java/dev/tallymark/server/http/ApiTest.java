@@ -30,6 +30,7 @@ import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Loop;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.view.View;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -131,6 +132,9 @@ class ApiTest {
     public void usage(Deployment program, Consumer<Usage> done) {
       done.accept(new Usage(0, List.of(), Optional.empty()));
     }
+
+    @Override
+    public void look(Consumer<View> done) {}
 
     @Override
     public Optional<String> suspended(Deployment program) {

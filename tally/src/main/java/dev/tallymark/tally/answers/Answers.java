@@ -16,6 +16,7 @@ import dev.tallymark.node.link.Suspended;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Inbox;
@@ -162,6 +163,10 @@ public final class Answers {
 
   public long count(long program) {
     return logs.get(program) instanceof AnswerLog log ? log.length() : 0;
+  }
+
+  public long progress(long program) {
+    return logs.get(program) instanceof AnswerLog log ? log.progress() : Time.NEVER;
   }
 
   /** A shard of which no twin has caught up with this version of the catalog, if there is one. */

@@ -30,6 +30,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
+import dev.tallymark.tally.view.TwinView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -235,6 +236,21 @@ final class Frontier {
     return sources.values().stream().allMatch(source -> source.heard || source.hasLeft());
   }
 
+  List<TwinView.Depot> view() {
+    long now = host.clock().steadyMillis();
+    return sources.values().stream()
+        .map(
+            source ->
+                source.stillness.describe(
+                    source.depot,
+                    source.coverage,
+                    programs.size(),
+                    backfills.at(source.depot).size(),
+                    source.link().silentMillis(),
+                    now))
+        .toList();
+  }
+
   boolean isPaced() {
     return terms.length > 0;
   }
@@ -319,6 +335,7 @@ final class Frontier {
 
   private final class Source implements Inlink.Receiver {
     final String depot;
+    final Stillness stillness = new Stillness(streams, host.clock().steadyMillis());
     Coverage coverage = Coverage.nothing();
     Saved saved = Saved.NOTHING;
     boolean current;
@@ -394,6 +411,7 @@ final class Frontier {
       refusals.remove(depot);
       current |= claim.current();
       backfills.claimed(depot, claim, host.clock().steadyMillis());
+      stillness.heard(coverage.usual(), host.clock().steadyMillis());
       undefined = claim.undefined();
       holding = claim.holding();
       suspensions += claim.suspended().size() - suspended.size();

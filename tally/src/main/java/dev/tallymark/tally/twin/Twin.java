@@ -26,6 +26,7 @@ import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Trail;
+import dev.tallymark.tally.view.TwinView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -221,6 +222,14 @@ public final class Twin {
     return program > evaluations.version()
         ? Optional.empty()
         : Optional.of(evaluations.meters(program).plus(frontier.meters(program)));
+  }
+
+  public TwinView view() {
+    List<TwinView.Cost> costs =
+        evaluations.all().stream()
+            .map(one -> new TwinView.Cost(one.program().id(), one.leash().bill()))
+            .toList();
+    return new TwinView(caughtUp, evaluations.backlog(), frontier.view(), costs);
   }
 
   /** The program has been suspended elsewhere, so here it could only pile up what it is sent. */

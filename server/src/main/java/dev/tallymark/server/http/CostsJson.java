@@ -1,0 +1,71 @@
+package dev.tallymark.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Leash;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.view.TwinView;
+import dev.tallymark.tally.view.View;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongBinaryOperator;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A {@link View} of the programs: how far each has come, and its cost against its quotas. */
+final class CostsJson {
+  private CostsJson() {}
+
+  static ObjectNode of(View view, Quotas quotas, long now) {
+    Map<Long, Leash.Bill> bills = bills(view);
+    ObjectNode json = Json.object().put("now", now);
+    ArrayNode list = json.putArray("programs");
+    for (Deployment program : view.fleet().programs().values()) {
+      View.Output output = requireNonNull(view.outputs().get(program.id()));
+      ObjectNode one =
+          list.addObject()
+              .put("name", program.name())
+              .put("id", program.id())
+              .put("author", program.author())
+              .put("since", program.since())
+              .put("through", FleetJson.time(output.progress()))
+              .put("answers", output.answers());
+      output.suspended().ifPresent(reason -> one.put("suspended", reason));
+      if (bills.get(program.id()) instanceof Leash.Bill bill) {
+        one.putObject("cost")
+            .put("work", bill.work())
+            .put("state_bytes", bill.stateBytes())
+            .put("work_owed", bill.workOwed())
+            .put("work_quota", quotas.work() * program.quotas())
+            .put("output_owed", bill.outputOwed())
+            .put("output_quota", quotas.outputBytes() * program.quotas());
+      }
+    }
+    return json;
+  }
+
+  /** Twins repeat each other's work, and shards divide it. */
+  private static Map<Long, Leash.Bill> bills(View view) {
+    var all = new HashMap<Long, Leash.Bill>();
+    for (Map<String, TwinView> twins : view.shards()) {
+      var shard = new HashMap<Long, Leash.Bill>();
+      twins.values().stream()
+          .flatMap(twin -> twin.costs().stream())
+          .forEach(
+              cost -> shard.merge(cost.program(), cost.bill(), (a, b) -> join(a, b, Math::max)));
+      shard.forEach((program, bill) -> all.merge(program, bill, (a, b) -> join(a, b, Long::sum)));
+    }
+    return all;
+  }
+
+  // A quota holds at each twin by itself, so the largest debt counts.
+  private static Leash.Bill join(Leash.Bill a, Leash.Bill b, LongBinaryOperator total) {
+    return new Leash.Bill(
+        total.applyAsLong(a.work(), b.work()),
+        total.applyAsLong(a.stateBytes(), b.stateBytes()),
+        Math.max(a.workOwed(), b.workOwed()),
+        Math.max(a.outputOwed(), b.outputOwed()));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Invariant;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * Analyses and trials of drafts. Each kind has one thread, so that analysts at their keyboards take
+ * two cores at most, and never keep a deployment waiting.
+ */
+final class DraftCalls {
+  private static final int MAX_TRIAL_BYTES = 1 << 20;
+  private static final long STACK_BYTES = 2 << 20;
+
+  private final Drafts drafts;
+  private final Bodies bodies;
+  private final Executor analyses = thread("analyses", 32);
+  private final Executor trials = thread("trials", 4);
+
+  DraftCalls(Genesis genesis, Bodies bodies) {
+    drafts = new Drafts(genesis);
+    this.bodies = bodies;
+  }
+
+  void analysis(Exchange exchange) {
+    bodies.whole(
+        exchange,
+        ProgramCalls.MAX_SOURCE_BYTES,
+        bytes ->
+            run(exchange, analyses, () -> drafts.analysis(ProgramCalls.decode(bytes)).toString()));
+  }
+
+  void trial(Exchange exchange) {
+    bodies.whole(
+        exchange,
+        MAX_TRIAL_BYTES,
+        bytes -> run(exchange, trials, () -> drafts.trial(Bodies.parseObject(bytes))));
+  }
+
+  private static void run(Exchange exchange, Executor thread, Supplier<String> json) {
+    // An editor drops a request as soon as there is a newer text.
+    var dropped = new AtomicBoolean();
+    exchange.whenFinished(() -> dropped.set(true));
+    Promise<Buffer> reply = Promise.promise();
+    try {
+      thread.execute(
+          () -> {
+            try {
+              reply.complete(Buffer.buffer(dropped.get() ? "" : json.get() + "\n"));
+            } catch (RuntimeException | StackOverflowError | Invariant.Broken failure) {
+              reply.fail(failure);
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      throw Problem.overloaded();
+    }
+    exchange.reply("application/json", reply.future());
+  }
+
+  private static Executor thread(String name, int maxWaiting) {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(maxWaiting),
+        Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).factory());
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.CompilingExaminer;
+import dev.tallymark.server.Json;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What can be said of a program without deploying it. This is slow, so it is for any thread. */
+final class Drafts {
+  private static final List<String> MEMBERS = List.of("source", "facts", "since", "through");
+
+  private final Genesis genesis;
+  private final Schema schema;
+  private final Layout layout;
+
+  Drafts(Genesis genesis) {
+    this.genesis = genesis;
+    schema = genesis.schema();
+    layout = new Layout.Fleet(genesis.fleet().shards().size());
+  }
+
+  ObjectNode analysis(String text) {
+    var source = new Source("draft.dl", text);
+    Result<Examiner.Accepted> result = CompilingExaminer.compile(schema, source, layout);
+    ObjectNode json = Json.object().put("accepted", result.value().isPresent());
+    json.set("diagnostics", CompilingExaminer.json(result.diagnostics()));
+    if (result.value().isPresent()) {
+      json.setAll(result.value().get().analysis());
+      json.set("relations", relations(Language.check(schema, source).orElseThrow()));
+    }
+    return json;
+  }
+
+  /** Those that have rules, with what the rules read. */
+  private static ArrayNode relations(Program program) {
+    var reads = new LinkedHashMap<String, Set<String>>();
+    program.outputs().forEach(output -> reads.put(output, new LinkedHashSet<>()));
+    for (Rule rule : program.rules()) {
+      Set<String> read = reads.computeIfAbsent(rule.head().relation(), _ -> new LinkedHashSet<>());
+      Literals.atoms(rule.body()).forEach(atom -> read.add(atom.relation()));
+    }
+    ArrayNode json = Json.MAPPER.createArrayNode();
+    reads.forEach(
+        (name, read) ->
+            json.add(SchemaJson.relation(program.relation(name)).set("reads", Json.tree(read))));
+    return json;
+  }
+
+  String trial(JsonNode request) {
+    if (!request.path("source").isString() || !MEMBERS.containsAll(request.propertyNames())) {
+      throw new Problem(
+          400, "A trial takes `source`, and may have `facts`, `since` and `through`.");
+    }
+    long since = time(request, "since", 0);
+    long through = time(request, "through", Time.FOR_EVER);
+    List<Trial.Fact> facts = facts(request.path("facts"));
+    Plan plan = plan(new Source("draft.dl", request.get("source").stringValue()));
+    if (plan.ticks() && through == Time.FOR_EVER) {
+      throw new Problem(
+          400,
+          "The program uses `tick`, which never ends. Say how far the depots have closed, with `through`.");
+    }
+    return text(Trial.run(plan, genesis.statics(), facts, since, through));
+  }
+
+  /** A trial refuses what the fleet would. */
+  private Plan plan(Source source) {
+    Result<Plan> plan =
+        CompilingExaminer.compile(schema, source, layout)
+            .then(_ -> Compiler.compile(schema, source, new Layout.OneProcess()));
+    return plan.value()
+        .orElseThrow(
+            () ->
+                new Problem(422, Diagnostics.render(plan.diagnostics()))
+                    .with("diagnostics", CompilingExaminer.json(plan.diagnostics())));
+  }
+
+  private static long time(JsonNode request, String member, long usual) {
+    OptionalLong time =
+        request.has(member) ? Times.of(request.get(member)) : OptionalLong.of(usual);
+    if (time.isEmpty() || (time.getAsLong() != usual && !Times.isClock(time.getAsLong()))) {
+      throw new Problem(
+          400, "`" + member + "` must be " + Times.FORMS + ", within 2^53 ms of 1970.");
+    }
+    return time.getAsLong();
+  }
+
+  private List<Trial.Fact> facts(JsonNode byStream) {
+    if (!byStream.isMissingNode() && !byStream.isObject()) {
+      throw new Problem(400, "`facts` is an object, with a list of facts for each stream.");
+    }
+    var facts = new ArrayList<Trial.Fact>();
+    for (var entry : byStream.properties()) {
+      int number = schema.streamNumber(entry.getKey());
+      if (number < 0 || !entry.getValue().isArray()) {
+        throw new Problem(
+            400,
+            "Each member of `facts` is a stream's name with a list of facts. GET /v1/schema names them.");
+      }
+      for (int line = 0; line < entry.getValue().size(); line++) {
+        facts.add(
+            new Trial.Fact(
+                number, parse(schema.streams().get(number), entry.getValue().get(line), line)));
+      }
+    }
+    return facts;
+  }
+
+  /** As its own depot would. */
+  private static byte[] parse(Relation stream, JsonNode fact, int line) {
+    JsonNode owner = fact.path(stream.columns().get(stream.indexOf(Column.Role.OWNER)).name());
+    try {
+      return new FactParser(stream, owner.isString() ? owner.stringValue() : "")
+          .parse(CharBuffer.wrap(fact.toString().toCharArray()), line);
+    } catch (Problem problem) {
+      throw new Problem(400, "In `" + stream.name() + "`: " + problem.getMessage())
+          .with("stream", stream.name())
+          .with("line", line);
+    }
+  }
+
+  private String text(Trial.Outcome outcome) {
+    var text = new JsonText();
+    JsonGenerator json = text.json().writeStartObject().writeArrayPropertyStart("answers");
+    for (Trial.Answer answer : outcome.answers()) {
+      json.writeStartObject()
+          .writeStringProperty("relation", answer.relation().name())
+          .writeName("row");
+      text.row(answer.relation(), answer.tuple().values());
+      json.writeArrayPropertyStart("needs");
+      answer.tuple().need().parts().forEach(part -> Events.need(json, schema, part));
+      json.writeEndArray().writeEndObject();
+    }
+    json.writeEndArray().writeNumberProperty("undefined_results", outcome.undefinedResults());
+    outcome.stopped().ifPresent(reason -> json.writeStringProperty("stopped", reason));
+    json.writeEndObject();
+    return text.finish();
+  }
+}

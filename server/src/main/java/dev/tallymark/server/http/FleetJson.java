@@ -1,0 +1,146 @@
+package dev.tallymark.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.view.TwinView;
+import dev.tallymark.tally.view.View;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A {@link View} of the depots, the tally nodes and the twins. */
+final class FleetJson {
+  private final View view;
+  private final List<Relation> streams;
+  private final long now;
+
+  /** What each twin has of each depot. */
+  private final Map<String, List<TwinView.Depot>> heard = new HashMap<>();
+
+  /** For each stream, the furthest finite close of any depot. */
+  private final long[] leading;
+
+  FleetJson(View view, Schema schema, long now) {
+    this.view = view;
+    this.now = now;
+    streams = schema.streams();
+    leading = new long[streams.size()];
+    Arrays.fill(leading, Time.NEVER);
+    view.shards().stream()
+        .flatMap(twins -> twins.values().stream())
+        .flatMap(twin -> twin.depots().stream())
+        .forEach(this::hear);
+  }
+
+  private void hear(TwinView.Depot depot) {
+    heard.computeIfAbsent(depot.name(), _ -> new ArrayList<>()).add(depot);
+    for (int stream = 0; stream < leading.length; stream++) {
+      long through = depot.closes().get(stream).mark().through();
+      leading[stream] = Math.max(leading[stream], through == Time.FOR_EVER ? Time.NEVER : through);
+    }
+  }
+
+  ObjectNode json() {
+    ObjectNode json = Json.object().put("now", now);
+    ObjectNode leads = json.putObject("leading");
+    for (int stream = 0; stream < leading.length; stream++) {
+      leads.put(streams.get(stream).name(), time(leading[stream]));
+    }
+    ArrayNode depots = json.putArray("depots");
+    view.fleet().sites().values().forEach(site -> depots.add(depot(site)));
+    ArrayNode tallies = json.putArray("tallies");
+    view.fleet().tallies().forEach(node -> tally(tallies.addObject(), node));
+    ArrayNode twins = json.putArray("twins");
+    for (int shard = 0; shard < view.shards().size(); shard++) {
+      for (String node : view.fleet().shards().get(shard)) {
+        twin(
+            twins.addObject().put("shard", shard).put("node", node),
+            view.shards().get(shard).get(node));
+      }
+    }
+    return json;
+  }
+
+  /** Null for a close that has never been made. */
+  static @Nullable Long time(long through) {
+    return through == Time.NEVER ? null : through;
+  }
+
+  // One twin of each shard is enough for the answers, so the best that any has heard is told.
+  private ObjectNode depot(Site site) {
+    ObjectNode json = RosterCalls.json(site);
+    List<TwinView.Depot> all = heard.get(site.depot());
+    if (all == null) {
+      return json;
+    }
+    json.put("silent_ms", all.stream().mapToLong(TwinView.Depot::silentMillis).min().orElseThrow())
+        .put("backfilling", all.stream().mapToInt(TwinView.Depot::backfilling).max().orElseThrow());
+    ObjectNode closes = json.putObject("closes");
+    long late = 0;
+    @Nullable Long behind = 0L;
+    for (int stream = 0; stream < streams.size(); stream++) {
+      TwinView.Close close = newest(all, stream);
+      long through = close.mark().through();
+      closes
+          .putObject(streams.get(stream).name())
+          .put("through", time(through))
+          .put("count", close.mark().count())
+          .put("since", now - close.stillMillis());
+      late += SchemaJson.isLate(stream) ? close.mark().count() : 0;
+      if (behind != null && through < leading[stream]) {
+        behind = through == Time.NEVER ? null : Math.max(behind, leading[stream] - through);
+      }
+    }
+    return json.put("behind_ms", behind).put("late_facts", late);
+  }
+
+  private static TwinView.Close newest(List<TwinView.Depot> all, int stream) {
+    return all.stream()
+        .map(depot -> depot.closes().get(stream))
+        .max(
+            Comparator.<TwinView.Close>comparingLong(close -> close.mark().through())
+                .thenComparingLong(TwinView.Close::stillMillis))
+        .orElseThrow();
+  }
+
+  private void tally(ObjectNode json, String node) {
+    json.put("node", node);
+    switch (view.nodes().get(node)) {
+      case null -> json.put("state", "unreachable");
+      case Health.Serving _ -> json.put("state", "serving");
+      case Health.NotServing(var reason) -> json.put("state", "catching up").put("reason", reason);
+    }
+  }
+
+  private void twin(ObjectNode json, @Nullable TwinView twin) {
+    if (twin == null) {
+      json.put("state", "unreachable");
+      return;
+    }
+    json.put("state", twin.caughtUp() ? "current" : "catching up")
+        .put("programs", twin.costs().size())
+        .put("state_bytes", twin.costs().stream().mapToLong(cost -> cost.bill().stateBytes()).sum())
+        .put("backlog", twin.backlog())
+        .put("entries", twin.depots().stream().mapToLong(TwinView.Depot::entries).sum())
+        .put("entries_known", twin.depots().stream().mapToLong(this::entriesKnown).sum());
+  }
+
+  private long entriesKnown(TwinView.Depot depot) {
+    return requireNonNull(heard.get(depot.name())).stream()
+        .mapToLong(TwinView.Depot::entriesKnown)
+        .max()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.server.Json;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What programs may read. */
+final class SchemaJson {
+  private SchemaJson() {}
+
+  static ObjectNode of(Genesis genesis) {
+    Schema schema = genesis.schema();
+    ObjectNode json =
+        Json.object().put("clock", genesis.closeAllowanceMillis().isPresent() ? "wall" : "manual");
+    genesis.closeAllowanceMillis().ifPresent(millis -> json.put("close_allowance_ms", millis));
+    ArrayNode streams = json.putArray("streams");
+    for (int stream = 0; stream < schema.streams().size(); stream++) {
+      streams.add(relation(schema.streams().get(stream)).put("late", isLate(stream)));
+    }
+    ArrayNode statics = json.putArray("statics");
+    for (Relation one : schema.statics()) {
+      statics.add(
+          relation(one).put("rows", genesis.statics().getOrDefault(one.name(), List.of()).size()));
+    }
+    ObjectNode types = json.putObject("types");
+    new TreeMap<>(schema.types()).forEach((name, type) -> types.put(name, word(type)));
+    return json;
+  }
+
+  /** Each stream of a schema is followed by its companion. */
+  static boolean isLate(int stream) {
+    return stream % 2 == 1;
+  }
+
+  static ObjectNode relation(Relation relation) {
+    ObjectNode json = Json.object().put("name", relation.name());
+    ArrayNode columns = json.putArray("columns");
+    for (Column column : relation.columns()) {
+      columns
+          .addObject()
+          .put("name", column.name())
+          .put("type", word(column.type()))
+          .put("role", word(column.role()));
+    }
+    return json;
+  }
+
+  private static String word(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tallymark.tally.view;
+
+import dev.tallymark.node.Health;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every tally node and every twin how it is doing, for people to look at. It is idle until
+ * somebody looks, asks no depot, and reports what it has when some do not reply.
+ */
+public final class Lookout {
+  /** What this node knows without asking. */
+  public interface Here {
+    Health health();
+
+    /** Replies later, and only if this node has a twin of the shard. */
+    void twin(int shard, Consumer<TwinView> reply);
+
+    View.Output output(long program);
+  }
+
+  private enum Kind {
+    ASK_NODE,
+    ASK_TWIN,
+    NODE,
+    TWIN
+  }
+
+  private record Round(long name, View view, List<Consumer<View>> askers) {}
+
+  private static final long RETRY_MILLIS = 500;
+  private static final int TRIES = 3;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Here here;
+  private @Nullable Round open;
+
+  public Lookout(Host host, Catalog catalog, Here here) {
+    this.host = host;
+    this.catalog = catalog;
+    this.here = here;
+    host.network().listen(Topic.VIEW, this::receive);
+  }
+
+  /** Calls back once. Those who ask while a round is open share it. */
+  public void look(Consumer<View> done) {
+    if (open != null) {
+      open.askers.add(done);
+      return;
+    }
+    Fleet fleet = catalog.current();
+    var shards = new ArrayList<SortedMap<String, TwinView>>();
+    fleet.shards().forEach(_ -> shards.add(new TreeMap<>()));
+    var view = new View(fleet, new TreeMap<>(), shards, new HashMap<>());
+    open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
+    ask(open.name, TRIES);
+  }
+
+  private void ask(long name, int tries) {
+    Round round = open;
+    if (round == null || round.name != name) {
+      return;
+    }
+    if (tries == 0) {
+      finish(round);
+      return;
+    }
+    View view = round.view;
+    for (String node : view.fleet().tallies()) {
+      if (!view.nodes().containsKey(node)) {
+        send(node, message(name, Kind.ASK_NODE));
+      }
+    }
+    for (int shard = 0; shard < view.shards().size(); shard++) {
+      for (String node : view.fleet().shards().get(shard)) {
+        if (!view.shards().get(shard).containsKey(node)) {
+          send(node, message(name, Kind.ASK_TWIN).natural(shard));
+        }
+      }
+    }
+    host.clock().after(RETRY_MILLIS, () -> ask(name, tries - 1));
+  }
+
+  private void receive(String from, byte[] body) {
+    if (!catalog.current().tallies().contains(from)) {
+      return;
+    }
+    var in = new In(body);
+    long name = in.fixed();
+    switch (Kind.values()[below(Kind.values().length, in)]) {
+      case ASK_NODE -> {
+        String trouble = here.health() instanceof Health.NotServing(var reason) ? reason : "";
+        send(from, message(name, Kind.NODE).text(trouble));
+      }
+      case ASK_TWIN -> {
+        int shard = below(catalog.current().shards().size(), in);
+        here.twin(
+            shard,
+            twin -> {
+              Out reply = message(name, Kind.TWIN).natural(shard);
+              twin.write(reply);
+              send(from, reply);
+            });
+      }
+      case NODE -> {
+        String trouble = in.text();
+        Health health = trouble.isEmpty() ? new Health.Serving() : new Health.NotServing(trouble);
+        note(name, view -> view.nodes().put(from, health));
+      }
+      case TWIN -> {
+        int shard = below(catalog.current().shards().size(), in);
+        note(name, view -> view.shards().get(shard).put(from, TwinView.read(in)));
+      }
+    }
+  }
+
+  private void note(long name, Consumer<View> news) {
+    Round round = open;
+    if (round != null && round.name == name) {
+      news.accept(round.view);
+      if (isWhole(round.view)) {
+        finish(round);
+      }
+    }
+  }
+
+  private static boolean isWhole(View view) {
+    List<List<String>> placed = view.fleet().shards();
+    return view.nodes().keySet().containsAll(view.fleet().tallies())
+        && IntStream.range(0, placed.size())
+            .allMatch(shard -> view.shards().get(shard).keySet().containsAll(placed.get(shard)));
+  }
+
+  private void finish(Round round) {
+    open = null;
+    for (Deployment program : round.view.fleet().programs().values()) {
+      round.view.outputs().put(program.id(), here.output(program.id()));
+    }
+    round.askers.forEach(asker -> asker.accept(round.view));
+  }
+
+  private static int below(int limit, In in) {
+    int number = in.index();
+    if (number >= limit) {
+      throw new In.Malformed("a number is out of range");
+    }
+    return number;
+  }
+
+  private static Out message(long name, Kind kind) {
+    return new Out().fixed(name).natural(kind.ordinal());
+  }
+
+  private void send(String node, Out message) {
+    host.network().send(node, Topic.VIEW, message.toBytes());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tallymark.tally.view;
+
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * The fleet as one tally node sees it. Whoever did not reply in time is left out.
+ *
+ * @param shards for each, its twins by node
+ * @param outputs what this node holds of each program, by id
+ */
+public record View(
+    Fleet fleet,
+    SortedMap<String, Health> nodes,
+    List<SortedMap<String, TwinView>> shards,
+    Map<Long, Output> outputs) {
+
+  public record Output(long answers, long progress, Optional<String> suspended) {}
+}
