@@ -65,9 +65,7 @@ final class FleetJson {
     ArrayNode twins = json.putArray("twins");
     for (int shard = 0; shard < view.shards().size(); shard++) {
       for (String node : view.fleet().shards().get(shard)) {
-        twin(
-            twins.addObject().put("shard", shard).put("node", node),
-            view.shards().get(shard).get(node));
+        twin(twins.addObject(), shard, node);
       }
     }
     return json;
@@ -124,9 +122,12 @@ final class FleetJson {
     }
   }
 
-  private void twin(ObjectNode json, @Nullable TwinView twin) {
+  private void twin(ObjectNode json, int shard, String node) {
+    json.put("shard", shard).put("node", node);
+    TwinView twin = view.shards().get(shard).get(node);
     if (twin == null) {
-      json.put("state", "unreachable");
+      // Its node may be copying it or reading its checkpoint, or it is very busy.
+      json.put("state", view.nodes().containsKey(node) ? "not ready" : "unreachable");
       return;
     }
     json.put("state", twin.caughtUp() ? "current" : "catching up")
