@@ -10,6 +10,7 @@
   <description>Distributed Datalog whose answers are final.</description>
 
   <modules>
+    <module>console</module>
     <module>language</module>
     <module>analyzer</module>
     <module>seal</module>

@@ -35,6 +35,9 @@ public final class DemoCommand implements Callable<Integer> {
       description = "How long a day lasts (default: 10).")
   private int daySeconds = 10;
 
+  @Option(names = "--stay", description = "Leaves the fleet and its console up at the end, until Ctrl-C.")
+  private boolean stay;
+
   @Override
   public Integer call() throws InterruptedException {
     Path northgate = Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
@@ -62,7 +65,10 @@ public final class DemoCommand implements Callable<Integer> {
                   "--proxy",
                   "--depot-heap=128m",
                   "--tally-heap=512m"));
-      var clients = new Clients(Cluster.read(cluster), Patience.DEFAULT);
+      Cluster fleet = Cluster.read(cluster);
+      String console = fleet.tallies().getFirst().url() + "/#token=" + fleet.analystToken();
+      narrator.say("%nFollow it in the console%s:%n  %s", stay ? "" : " (--stay keeps it up afterwards)", console);
+      var clients = new Clients(fleet, Patience.DEFAULT);
       var oneMachine =
           new OneMachine(schema, traffic.geography(), scratch.directory("one-machine"));
       boolean right =
@@ -71,6 +77,10 @@ public final class DemoCommand implements Callable<Integer> {
               .run();
       if (!right) {
         scratch.keep();
+      }
+      if (stay) {
+        narrator.say("The fleet stays up until Ctrl-C. Its nodes and tokens are in %s, and its console at%n  %s", cluster, console);
+        Thread.currentThread().join();
       }
       return right ? ExitCode.OK : ExitCode.SOFTWARE;
     } catch (IOException e) {

@@ -1,0 +1,42 @@
+import { signOut, token } from "./session";
+
+const PATIENCE_MS = 20_000;
+
+/** A node's refusal. With status 0, there was no reply. */
+export class Problem extends Error {
+  constructor(
+    readonly status: number,
+    detail: string,
+  ) {
+    super(detail);
+  }
+
+  get passes() {
+    return this.status === 0 || this.status === 429 || this.status >= 500;
+  }
+}
+
+export async function request(path: string, init: RequestInit): Promise<Response> {
+  const used = token();
+  const headers = { ...init.headers, Authorization: `Bearer ${used}` };
+  const response = await fetch(`/v1/${path}`, { ...init, headers, cache: "no-store" }).catch(() => {
+    throw new Problem(0, "This tally node does not reply. Any other one serves the same console.");
+  });
+  if (response.ok) return response;
+  const body = await response.json().catch(() => ({}));
+  if (response.status === 401 && used === token()) {
+    signOut("The fleet does not accept that token. It may have expired, or been revoked.");
+  }
+  throw new Problem(response.status, body.detail ?? `The node replied ${response.status}.`);
+}
+
+export async function text(path: string, init: RequestInit = {}): Promise<string> {
+  const limit = AbortSignal.timeout(PATIENCE_MS);
+  const signal = init.signal ? AbortSignal.any([init.signal, limit]) : limit;
+  return (await request(path, { ...init, signal })).text();
+}
+
+export const json = async <T>(path: string, init?: RequestInit): Promise<T> =>
+  JSON.parse(await text(path, init));
+
+export const programPath = (name: string) => `programs/${encodeURIComponent(name)}`;

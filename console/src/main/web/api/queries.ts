@@ -1,0 +1,85 @@
+import { keepPreviousData, QueryClient, useQuery } from "@tanstack/react-query";
+import { json, Problem, programPath } from "./http";
+import { onSessionChange, signOut } from "./session";
+import type { Analysis, Fleet, Mark, Me, Program, ProgramDetail, Schema, Waiting } from "./types";
+
+// A tab that is hidden does not poll.
+const POLL_MS = 3_000;
+
+export const cache = new QueryClient({
+  defaultOptions: {
+    queries: {
+      networkMode: "always",
+      retry: (failures, error) => failures < 2 && (!(error instanceof Problem) || error.passes),
+      retryDelay: 700,
+    },
+    mutations: { networkMode: "always" },
+  },
+});
+onSessionChange(() => cache.clear());
+
+const get = <T>(path: string) => ({
+  queryKey: [path],
+  queryFn: ({ signal }: { signal: AbortSignal }) => json<T>(path, { signal }),
+});
+
+export const useMe = () =>
+  useQuery({
+    queryKey: ["me"],
+    staleTime: Infinity,
+    queryFn: async () => {
+      const me = await json<Me>("me");
+      if (me.role !== "analyst" && me.role !== "admin")
+        signOut(`That is a ${me.role}'s token. The console takes an analyst's or an admin's.`);
+      return me;
+    },
+  });
+
+export const useSchema = () => useQuery({ ...get<Schema>("schema"), staleTime: Infinity });
+
+export const useFleet = () =>
+  useQuery({ ...get<Fleet>("fleet"), refetchInterval: POLL_MS, staleTime: 1_000 });
+
+export const usePrograms = () =>
+  useQuery({
+    ...get<{ programs: Program[] }>("fleet/programs"),
+    select: (reply) => reply.programs,
+    refetchInterval: POLL_MS,
+    staleTime: 1_000,
+  });
+
+export const refreshPrograms = () => cache.refetchQueries({ queryKey: ["fleet/programs"] });
+
+/** By id too, since a name may be used again. */
+export const useProgram = ({ name, id }: Program, poll = false) =>
+  useQuery({
+    ...get<ProgramDetail>(programPath(name)),
+    queryKey: ["program", id],
+    refetchInterval: poll && 10_000,
+  });
+
+export const useWaiting = (name: string, enabled = true, pollMs = POLL_MS) =>
+  useQuery({
+    ...get<{ depots: Waiting[] }>(`${programPath(name)}/waiting`),
+    select: (reply) => reply.depots,
+    refetchInterval: pollMs,
+    staleTime: pollMs,
+    enabled,
+  });
+
+export const useSeal = (id: string) =>
+  useQuery({ ...get<{ marks: Mark[] }>(`seals/${encodeURIComponent(id)}`), staleTime: Infinity });
+
+/** While a newer text is being analysed, this has the last one, and says which it is of. */
+export const useAnalysis = (source: string | undefined) =>
+  useQuery({
+    queryKey: ["analysis", source],
+    queryFn: async ({ signal }) => ({
+      source: source!,
+      analysis: await json<Analysis>("drafts/analysis", { method: "POST", body: source, signal }),
+    }),
+    enabled: source !== undefined,
+    placeholderData: keepPreviousData,
+    staleTime: Infinity,
+    gcTime: 30_000,
+  });

@@ -1,0 +1,127 @@
+// The shapes of docs/api.md. A close that was never made is null.
+
+export type Column = { name: string; type: string; role: "plain" | "owner" | "clock" | "private" };
+export type Relation = { name: string; columns: Column[] };
+export type Schema = {
+  clock: "wall" | "manual";
+  close_allowance_ms?: number;
+  streams: (Relation & { late: boolean })[];
+  statics: (Relation & { rows: number })[];
+  types: Record<string, string>;
+};
+export type Me = { name: string; role: string };
+
+export type Diagnostic = {
+  severity: "error" | "warning";
+  code: string;
+  message: string;
+  line?: number;
+  start?: number;
+  end?: number;
+  labels: { text: string; line: number }[];
+  notes: string[];
+  help?: string;
+};
+export type RuleNeed = { stream: string; depots: string; through: string; because: string };
+export type Point = {
+  text: string;
+  verdict: "static" | "streams" | "waits";
+  why: string;
+  needs: RuleNeed[];
+};
+export type Rule = {
+  relation: string;
+  line: number;
+  text: string;
+  points: Point[];
+  runs: string[];
+};
+export type Coordination = "none" | "depot" | "group" | "fleet";
+export type Accepted = {
+  accepted: true;
+  diagnostics: Diagnostic[];
+  outputs: Record<string, { coordination: Coordination; needs: RuleNeed[] }>;
+  rules: Rule[];
+  leaves: { relation: string; columns: string[]; to: string }[];
+  state: { relation: string; columns: string[]; where: string; until: string; forEver: boolean }[];
+  relations: (Relation & { reads: string[] })[];
+};
+export type Analysis = Accepted | { accepted: false; diagnostics: Diagnostic[] };
+
+export type Value = string | number | bigint;
+export type Row = Record<string, Value>;
+export type Need = { stream: string; through: number | bigint; depots: "all" | string[] };
+export type Answer = { relation: string; row: Row; seal: { id: string | null; needs: Need[] } };
+export type Mark = { depot: string; stream: string; through: number; count: number };
+export type Trial = {
+  answers: { relation: string; row: Row; needs: Need[] }[];
+  undefined_results: number;
+  stopped?: string;
+};
+
+export type Close = { through: number | null; count: number; since: number };
+export type Depot = {
+  depot: string;
+  epoch: number;
+  owner: string;
+  replica: string;
+  spares: string[];
+  admitted: boolean;
+  closes?: Record<string, Close>;
+  behind_ms?: number | null;
+  silent_ms?: number;
+  late_facts?: number;
+  backfilling?: number;
+};
+export type TallyNode = {
+  node: string;
+  state: "serving" | "catching up" | "unreachable";
+  reason?: string;
+};
+export type Twin = { shard: number; node: string } & (
+  | { state: "unreachable" | "not ready" }
+  | {
+      state: "current" | "catching up";
+      programs: number;
+      state_bytes: number;
+      backlog: number;
+      entries: number;
+      entries_known: number;
+    }
+);
+export type Fleet = {
+  now: number;
+  leading: Record<string, number | null>;
+  depots: Depot[];
+  tallies: TallyNode[];
+  twins: Twin[];
+};
+
+export type Cost = {
+  work: number;
+  state_bytes: number;
+  work_owed: number;
+  work_quota: number;
+  output_owed: number;
+  output_quota: number;
+};
+export type Program = {
+  name: string;
+  id: number;
+  author: string;
+  since: number;
+  through: number | null;
+  answers: number;
+  suspended?: string;
+  cost?: Cost;
+};
+export type ProgramDetail = {
+  source: string;
+  stopped_twins: { shard: number; node: string; reason: string }[];
+  meters: {
+    bytes_from_depots?: number;
+    undefined_results?: number;
+    backfill?: { depots_behind: number; through: number };
+  };
+};
+export type Waiting = { depot: string; stream: string; through: number; needed: number };

@@ -1,0 +1,72 @@
+import { useMutation } from "@tanstack/react-query";
+import { Trash2 } from "lucide-react";
+import { useState } from "react";
+import { useLocation } from "wouter";
+import { programPath, text } from "../api/http";
+import { refreshPrograms, useMe } from "../api/queries";
+import type { Program } from "../api/types";
+import { some } from "../format";
+import { Dialog } from "../ui/Bits";
+import { Notice } from "../ui/States";
+
+function useMayChange(program: Program) {
+  const me = useMe().data;
+  return me?.role === "admin" || me?.name === program.author;
+}
+
+export function Remove({ program }: { program: Program }) {
+  const [asking, setAsking] = useState(false);
+  const [, go] = useLocation();
+  const remove = useMutation({
+    mutationFn: () => text(programPath(program.name), { method: "DELETE" }),
+    onSuccess: () => refreshPrograms().then(() => go("/watch")),
+  });
+  if (!useMayChange(program)) return null;
+  return (
+    <>
+      <button onClick={() => setAsking(true)}>
+        <Trash2 /> Delete
+      </button>
+      {asking && (
+        <Dialog
+          title={`Delete ${program.name}?`}
+          onClose={() => setAsking(false)}
+          onSubmit={remove.mutate}
+        >
+          <p>
+            Its {some(program.answers, "answer")} and their evidence go with it, and its
+            subscriptions end. This cannot be undone.
+          </p>
+          {remove.error && <Notice tone="bad">{remove.error.message}</Notice>}
+          <footer>
+            <button type="button" onClick={() => setAsking(false)}>
+              Keep it
+            </button>
+            <button className="danger" disabled={remove.isPending}>
+              Delete
+            </button>
+          </footer>
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+export function Suspension({ program }: { program: Program }) {
+  const mayChange = useMayChange(program);
+  const resume = useMutation({
+    mutationFn: () => text(`${programPath(program.name)}/resume`, { method: "POST" }),
+    onSuccess: refreshPrograms,
+  });
+  if (!program.suspended) return null;
+  return (
+    <Notice tone="bad">
+      <b>Suspended:</b> {program.suspended}. The answers so far stay right. {resume.error?.message}{" "}
+      {mayChange && (
+        <button disabled={resume.isPending} onClick={() => resume.mutate()}>
+          Resume
+        </button>
+      )}
+    </Notice>
+  );
+}

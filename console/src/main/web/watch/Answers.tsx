@@ -1,0 +1,150 @@
+import { Download, Hourglass, Pause, Play, Stamp, Zap } from "lucide-react";
+import { useDeferredValue, useEffect, useMemo, useState } from "react";
+import { Link } from "wouter";
+import { programPath, request } from "../api/http";
+import type { Accepted, Relation } from "../api/types";
+import { cell, count, need, some, time } from "../format";
+import { Badge, Filter, matcher, Tabs } from "../ui/Bits";
+import { rowColumns } from "../ui/rowColumns";
+import { Empty, Loading, Notice } from "../ui/States";
+import { NoMatch, Table, type TableColumn } from "../ui/Table";
+import { HeldBackNotice } from "../why/Holders";
+import { csv, download } from "./csv";
+import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
+import { Seal } from "./Seal";
+
+const LINKS = {
+  connecting: <Badge tone="plain">connecting</Badge>,
+  live: <Badge tone="good">live</Badge>,
+  lost: <Badge tone="warn">reconnecting</Badge>,
+  refused: <Badge tone="bad">stopped</Badge>,
+};
+
+const SEAL: TableColumn<Kept> = {
+  title: "Final because",
+  width: 390,
+  cell: ({ seal }) =>
+    seal.id ? (
+      <span className="muted">
+        <Stamp className="sealed" /> {seal.needs.map(need).join("; ")}
+      </span>
+    ) : (
+      <span className="muted">
+        <Zap className="streams" /> no later fact can undo it
+      </span>
+    ),
+};
+
+function useFeed(name: string): Snapshot {
+  const [snapshot, setSnapshot] = useState(NOTHING);
+  useEffect(() => {
+    const feed = new Feed((init) => request(`${programPath(name)}/answers`, init), setSnapshot);
+    return () => feed.stop();
+  }, [name]);
+  return snapshot;
+}
+
+function filtered(answers: Kept[], relation: Relation, filter: string) {
+  const own = answers.filter((answer) => answer.relation === relation.name);
+  const matches = matcher(filter);
+  const text = ({ row }: Kept) =>
+    relation.columns.map(({ name, type }) => `${name}=${cell(row[name], type)}`).join(" ");
+  return filter.trim() ? own.filter((answer) => matches(text(answer))) : own;
+}
+
+export function Answers({ name, analysis }: { name: string; analysis: Accepted }) {
+  const outputs = Object.keys(analysis.outputs);
+  const [output, setOutput] = useState(outputs[0] ?? "");
+  const relation = analysis.relations.find((one) => one.name === output);
+  if (!relation) return <Empty icon={Hourglass} title="This program has no output" />;
+  return (
+    <>
+      {outputs.length > 1 && <Tabs tabs={outputs} chosen={output} onChoose={setOutput} />}
+      <Output name={name} relation={relation} />
+    </>
+  );
+}
+
+function Output({ name, relation }: { name: string; relation: Relation }) {
+  const live = useFeed(name);
+  const [paused, setPaused] = useState<Snapshot>();
+  const { answers, through, dropped } = paused ?? live;
+  const [filter, setFilter] = useState("");
+  const [open, setOpen] = useState<Kept>();
+  const wanted = useDeferredValue(filter);
+  const rows = useMemo(() => filtered(answers, relation, wanted), [answers, relation, wanted]);
+  const own = useMemo(() => rowColumns(relation, rows), [relation, rows]);
+  const sealed = open?.relation === relation.name ? open : undefined;
+  const unseen = live.answers.length + live.dropped - answers.length - dropped;
+  const nothing =
+    live.link === "connecting" ? (
+      <Loading />
+    ) : wanted.trim() ? (
+      <NoMatch />
+    ) : (
+      <NoAnswers name={name} />
+    );
+  return (
+    <>
+      {live.link === "refused" && <Notice tone="bad">{live.trouble}</Notice>}
+      {dropped > 0 && (
+        <Notice tone="info">
+          This page keeps the newest {count(answers.length)} answers, so the filter and the export
+          leave out {count(dropped)} older ones. The HTTP interface has them all.
+        </Notice>
+      )}
+      {live.expired !== undefined && (
+        <Notice tone="info">
+          Answers up to {time(live.expired)} have expired, and may be missing here.
+        </Notice>
+      )}
+      <HeldBackNotice name={name} />
+      <div className="toolbar">
+        <Filter label="Filter, as in depot=d007" value={filter} onChange={setFilter} />
+        {paused ? <Badge tone="plain">paused, {count(unseen)} new</Badge> : LINKS[live.link]}
+        <span className="muted grow">
+          {some(rows.length, "answer")}
+          {through !== null && ` · complete through ${time(through)}`}
+        </span>
+        <button onClick={() => setPaused(paused ? undefined : live)}>
+          {paused ? (
+            <>
+              <Play /> Go on
+            </>
+          ) : (
+            <>
+              <Pause /> Pause
+            </>
+          )}
+        </button>
+        <button
+          disabled={rows.length === 0}
+          onClick={() => download(`${relation.name}.csv`, csv(relation, rows))}
+        >
+          <Download /> Export CSV
+        </button>
+      </div>
+      <div className="beside">
+        <Table
+          label="Answers"
+          rows={rows}
+          columns={sealed ? own : [...own, SEAL]}
+          keyOf={(one) => one.key}
+          onOpen={setOpen}
+          isOpen={(one) => one.key === open?.key}
+          empty={nothing}
+        />
+        {sealed && <Seal answer={sealed} relation={relation} onClose={() => setOpen(undefined)} />}
+      </div>
+    </>
+  );
+}
+
+const NoAnswers = ({ name }: { name: string }) => (
+  <Empty icon={Hourglass} title="No answer is final yet">
+    <p>Each appears here as soon as no depot can send a fact that would undo it.</p>
+    <Link className="button" href={`/why/${name}`}>
+      See what it waits for
+    </Link>
+  </Empty>
+);

@@ -1,0 +1,110 @@
+import { Stamp, X } from "lucide-react";
+import { Fragment, useState } from "react";
+import { useSeal } from "../api/queries";
+import type { Answer, Mark, Relation } from "../api/types";
+import { cell, count, need, some, time } from "../format";
+import { Badge, Filter, matcher } from "../ui/Bits";
+import { Loaded } from "../ui/States";
+import { NoMatch, Table, type TableColumn } from "../ui/Table";
+
+const COLUMNS: TableColumn<Mark>[] = [
+  { title: "Depot", width: 75, cell: (mark) => mark.depot, sortBy: (mark) => mark.depot },
+  { title: "Stream", width: 85, cell: (mark) => mark.stream, sortBy: (mark) => mark.stream },
+  {
+    title: "Closed through",
+    width: 190,
+    cell: (mark) => time(mark.through),
+    sortBy: (mark) => mark.through,
+  },
+  {
+    title: "Facts",
+    width: 95,
+    numeric: true,
+    cell: (mark) => count(mark.count),
+    sortBy: (mark) => mark.count,
+  },
+];
+
+export function Seal({
+  answer,
+  relation,
+  onClose,
+}: {
+  answer: Answer;
+  relation: Relation;
+  onClose: () => void;
+}) {
+  const { id, needs } = answer.seal;
+  return (
+    <aside className="pane seal" aria-label="Seal">
+      <div className="toolbar">
+        <Stamp className="sealed" />
+        <h2>Seal</h2>
+        <span className="grow">
+          <Badge tone="good">final</Badge>
+        </span>
+        <button className="quiet" aria-label="Close the seal" onClick={onClose}>
+          <X />
+        </button>
+      </div>
+      <dl>
+        {relation.columns.map(({ name, type }) => (
+          <Fragment key={name}>
+            <dt>{name}</dt>
+            <dd>{cell(answer.row[name], type)}</dd>
+          </Fragment>
+        ))}
+      </dl>
+      <dl>
+        <dt>Waited for</dt>
+        <dd>
+          {id
+            ? needs.map((one, i) => <div key={i}>{need(one)}</div>)
+            : "Nothing: no later fact can undo this answer."}
+        </dd>
+        {id && (
+          <>
+            <dt>Id</dt>
+            <dd>
+              <code>{id}</code>
+            </dd>
+          </>
+        )}
+      </dl>
+      {id && <Evidence id={id} />}
+    </aside>
+  );
+}
+
+function Evidence({ id }: { id: string }) {
+  const [filter, setFilter] = useState("");
+  const matches = matcher(filter);
+  return (
+    <Loaded query={useSeal(id)}>
+      {({ marks }) => (
+        <>
+          <div className="toolbar">
+            <span className="grow">
+              {some(new Set(marks.map((mark) => mark.depot)).size, "depot")},{" "}
+              {some(
+                marks.reduce((sum, mark) => sum + mark.count, 0),
+                "fact",
+              )}
+            </span>
+            <Filter label="Find a depot" value={filter} onChange={setFilter} />
+          </div>
+          <Table
+            label="Evidence"
+            rows={marks.filter((mark) => matches(`${mark.depot} ${mark.stream}`))}
+            columns={COLUMNS}
+            empty={<NoMatch />}
+          />
+          <p className="muted foot">
+            Each depot has promised to take no more facts up to its close, and held exactly this
+            many. An audit on site can confirm the count.
+          </p>
+        </>
+      )}
+    </Loaded>
+  );
+}

@@ -1,0 +1,117 @@
+import { Eye, Hourglass, PenLine, SearchX } from "lucide-react";
+import { useMemo, useState } from "react";
+import { Link, Redirect, useLocation } from "wouter";
+import { useAnalysis, useProgram, usePrograms } from "../api/queries";
+import type { Program } from "../api/types";
+import { roughly, time } from "../format";
+import { Badge, Filter, matcher } from "../ui/Bits";
+import { Empty, Loaded } from "../ui/States";
+import { NoMatch, Table, type TableColumn } from "../ui/Table";
+import { Remove, Suspension } from "./Actions";
+import { Answers } from "./Answers";
+
+const COLUMNS: TableColumn<Program>[] = [
+  { title: "Program", width: 170, cell: (one) => one.name, sortBy: (one) => one.name },
+  {
+    title: "Answers",
+    width: 100,
+    numeric: true,
+    cell: (one) => (one.suspended ? <Badge tone="bad">suspended</Badge> : roughly(one.answers)),
+    sortBy: (one) => one.answers,
+  },
+];
+
+export function Watch({ name }: { name?: string }) {
+  return (
+    <Loaded query={usePrograms()}>
+      {(programs) => {
+        const program = programs.find((one) => one.name === name);
+        if (programs.length === 0) return <NoPrograms />;
+        if (!name) return <Redirect to={`/watch/${programs[0]!.name}`} replace />;
+        return (
+          <div className="watch">
+            <ProgramList programs={programs} name={name} />
+            {program ? (
+              <Watched key={program.id} program={program} />
+            ) : (
+              <NoSuchProgram name={name} />
+            )}
+          </div>
+        );
+      }}
+    </Loaded>
+  );
+}
+
+export const NoPrograms = () => (
+  <Empty icon={Eye} title="No program runs yet">
+    <p>Deploy one, and its answers appear here as they become final.</p>
+    <Link className="button primary" href="/write">
+      Write a program
+    </Link>
+  </Empty>
+);
+
+export const NoSuchProgram = ({ name }: { name: string }) => (
+  <Empty icon={SearchX} title={`There is no program “${name}”`}>
+    <p>It may have been deleted.</p>
+  </Empty>
+);
+
+function ProgramList({ programs, name }: { programs: Program[]; name: string }) {
+  const [filter, setFilter] = useState("");
+  const [, go] = useLocation();
+  const rows = useMemo(() => {
+    const matches = matcher(filter);
+    return programs.filter((one) => matches(`${one.name} ${one.author}`));
+  }, [programs, filter]);
+  return (
+    <aside className="pane list">
+      <div className="toolbar">
+        <Filter label="Program or author" value={filter} onChange={setFilter} />
+      </div>
+      <Table
+        label="Programs"
+        rows={rows}
+        columns={COLUMNS}
+        keyOf={(one) => one.id}
+        onOpen={(one) => go(`/watch/${one.name}`)}
+        isOpen={(one) => one.name === name}
+        empty={<NoMatch />}
+      />
+    </aside>
+  );
+}
+
+function Watched({ program }: { program: Program }) {
+  const detail = useProgram(program);
+  // The analysis has the columns' types.
+  const analysis = useAnalysis(detail.data?.source);
+  return (
+    <section className="pane">
+      <div className="toolbar title">
+        <h1>{program.name}</h1>
+        <span className="muted grow">
+          by {program.author}, on facts since {time(program.since)}
+        </span>
+        <Link className="button" href={`/why/${program.name}`}>
+          <Hourglass /> Why not yet?
+        </Link>
+        <Link className="button" href={`/write/${program.name}`}>
+          <PenLine /> Open a copy
+        </Link>
+        <Remove program={program} />
+      </div>
+      <Suspension program={program} />
+      <Loaded query={detail}>
+        {() => (
+          <Loaded query={analysis}>
+            {({ analysis }) =>
+              analysis.accepted && <Answers name={program.name} analysis={analysis} />
+            }
+          </Loaded>
+        )}
+      </Loaded>
+    </section>
+  );
+}

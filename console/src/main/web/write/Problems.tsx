@@ -1,0 +1,52 @@
+import { CircleAlert, TriangleAlert } from "lucide-react";
+import type { Diagnostic } from "../api/types";
+
+/** The compiler puts code between backticks. */
+const Prose = ({ text }: { text: string }) =>
+  text.split("`").map((part, i) => (i % 2 ? <code key={i}>{part}</code> : part));
+
+export function Problems({
+  diagnostics,
+  onOpen,
+}: {
+  diagnostics: Diagnostic[];
+  onOpen: (one: Diagnostic) => void;
+}) {
+  if (diagnostics.length === 0) return null;
+  return (
+    <ul className="problems" aria-label="Problems">
+      {diagnostics.map((one, i) => (
+        <li key={i} className={one.severity}>
+          {one.severity === "error" ? <CircleAlert /> : <TriangleAlert />}
+          <div>
+            <b>
+              <Prose text={one.message} />
+            </b>{" "}
+            <button className="link" onClick={() => onOpen(one)}>
+              line {one.line ?? 1}
+            </button>
+            {one.labels.map(
+              ({ text, line }, i) =>
+                text && (
+                  <p key={i} className="muted">
+                    {line !== one.line && `Line ${line}: `}
+                    <Prose text={text} />
+                  </p>
+                ),
+            )}
+            {one.notes.map((note, i) => (
+              <p key={i} className="muted">
+                <Prose text={note} />
+              </p>
+            ))}
+            {one.help && (
+              <p>
+                <span className="help">Help</span> <Prose text={one.help} />
+              </p>
+            )}
+          </div>
+        </li>
+      ))}
+    </ul>
+  );
+}

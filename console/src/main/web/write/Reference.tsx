@@ -1,0 +1,95 @@
+import type { Accepted, Relation, Schema } from "../api/types";
+import { some } from "../format";
+import { Badge } from "../ui/Bits";
+import { rulesOf, verdictOf } from "./verdicts";
+
+const ROLES = {
+  owner: "the depot that holds the fact",
+  clock: "the time that depots close",
+  private: "never leaves its depot",
+};
+
+export function RulesPanel({ analysis }: { analysis: Accepted }) {
+  return (
+    <div className="scroll reference of-plan">
+      {rulesOf(analysis).map((rule, i) => {
+        const { waits, text } = verdictOf(rule, analysis);
+        return (
+          <article key={i} className="card">
+            <h4>
+              <code>{rule.relation}</code> <span className="muted grow">line {rule.line}</span>{" "}
+              <Badge tone={waits ? "warn" : "good"}>{waits ? "waits" : "streams"}</Badge>
+            </h4>
+            <p>It {text}.</p>
+            {rule.points.map((point, i) => (
+              <p key={i} className="muted">
+                <code>{point.text}</code>: {point.why}.
+              </p>
+            ))}
+            <p className="muted">
+              {rule.runs.length > 0
+                ? `It runs ${rule.runs.join(", then ")}.`
+                : "No output needs it, so it does not run."}
+            </p>
+          </article>
+        );
+      })}
+      {analysis.state.length > 0 && (
+        <article className="card">
+          <h4>What is kept</h4>
+          {analysis.state.map((kept, i) => (
+            <p key={i}>
+              <code>
+                {kept.relation}({kept.columns.join(", ")})
+              </code>
+              <br />
+              <span className={kept.forEver ? "late" : "muted"}>
+                {kept.where}, {kept.until}
+              </span>
+            </p>
+          ))}
+        </article>
+      )}
+    </div>
+  );
+}
+
+export function SchemaPanel({ schema }: { schema: Schema }) {
+  return (
+    <div className="scroll reference">
+      {schema.streams
+        .filter((stream) => !stream.late)
+        .map((stream) => (
+          <Declared key={stream.name} relation={stream} kind="stream" />
+        ))}
+      {schema.statics.map((one) => (
+        <Declared key={one.name} relation={one} kind={`static, ${some(one.rows, "row")}`} />
+      ))}
+      <p className="muted">
+        Each stream has a companion whose name ends in <code>_late</code>, with the facts that came
+        after their time was closed. Its clock is one more column, <code>recorded</code>.
+      </p>
+    </div>
+  );
+}
+
+function Declared({ relation, kind }: { relation: Relation; kind: string }) {
+  return (
+    <article className="card">
+      <h4>
+        <code className="grow">{relation.name}</code> <Badge tone="plain">{kind}</Badge>
+      </h4>
+      {relation.columns.map(({ name, type, role }) => (
+        <div key={name} className="column">
+          <code>{name}</code>
+          <span className="muted">{type}</span>
+          {role !== "plain" && (
+            <span className="muted">
+              <Badge tone={role === "private" ? "bad" : "info"}>{role}</Badge> {ROLES[role]}
+            </span>
+          )}
+        </div>
+      ))}
+    </article>
+  );
+}

@@ -1,0 +1,156 @@
+import { CircleAlert, Rocket, Workflow } from "lucide-react";
+import { useEffect, useMemo, useRef, useState } from "react";
+import { useLocation } from "wouter";
+import { json, programPath } from "../api/http";
+import { useAnalysis, useSchema } from "../api/queries";
+import type { Accepted, Analysis, ProgramDetail, Schema } from "../api/types";
+import { some } from "../format";
+import { Badge, Tabs, useSettled } from "../ui/Bits";
+import { Empty, Loaded, Loading, Notice } from "../ui/States";
+import { Deploy } from "./Deploy";
+import { Editor, type EditorHandle } from "./Editor";
+import { examplesFor } from "./examples";
+import { Plan } from "./Plan";
+import { Problems } from "./Problems";
+import { RulesPanel, SchemaPanel } from "./Reference";
+import { TrialPanel } from "./TrialPanel";
+
+const DRAFT = "tallymark.draft";
+const TYPING_MS = 300;
+const TABS = ["Plan", "Rules", "Trial", "Schema"] as const;
+
+export default function Write({ from }: { from?: string }) {
+  return <Loaded query={useSchema()}>{(schema) => <Desk schema={schema} from={from} />}</Loaded>;
+}
+
+function Desk({ schema, from }: { schema: Schema; from?: string }) {
+  const examples = useMemo(() => examplesFor(schema), [schema]);
+  const [source, setSource] = useState(
+    () => localStorage.getItem(DRAFT) ?? examples[0]?.source ?? "",
+  );
+  const [tab, setTab] = useState<(typeof TABS)[number]>("Plan");
+  const [deploying, setDeploying] = useState(false);
+  const [trouble, setTrouble] = useState("");
+  const [, go] = useLocation();
+  const editor = useRef<EditorHandle>(null);
+  const query = useAnalysis(useSettled(source, TYPING_MS));
+  const current = query.data?.source === source ? query.data.analysis : undefined;
+  const latest = query.data?.analysis;
+
+  // The last plan that there was stays in sight while an error is being mended.
+  const [accepted, setAccepted] = useState<Accepted>();
+  if (latest?.accepted && latest !== accepted) setAccepted(latest);
+  const ready = current?.accepted && Object.keys(current.outputs).length > 0 ? current : undefined;
+  const refused = latest?.accepted === false;
+
+  useEffect(() => localStorage.setItem(DRAFT, source), [source]);
+  useEffect(() => {
+    if (!from) return;
+    json<ProgramDetail>(programPath(from)).then(
+      (program) => {
+        if (!editor.current) return;
+        editor.current.replace(program.source);
+        go("/write", { replace: true });
+      },
+      (error: Error) => setTrouble(error.message),
+    );
+  }, [from, go]);
+
+  const nothing = refused ? (
+    <Empty icon={CircleAlert} title="There is no plan yet">
+      <p>It appears when the errors are mended.</p>
+    </Empty>
+  ) : accepted || query.error ? (
+    <Empty icon={Workflow} title="There is no plan yet">
+      <p>
+        Declare a relation, give it a rule, and mark it <code>.output</code>.
+      </p>
+    </Empty>
+  ) : (
+    <Loading />
+  );
+  const shown = accepted && Object.keys(accepted.outputs).length > 0 ? accepted : undefined;
+
+  return (
+    <div className={`write ${refused ? "refused" : ""}`}>
+      <section className="pane">
+        <div className="toolbar">
+          <select
+            aria-label="Examples"
+            value=""
+            title="Undo brings your draft back"
+            onChange={(event) =>
+              editor.current?.replace(examples[Number(event.target.value)]!.source)
+            }
+          >
+            <option value="" disabled>
+              Start from an example…
+            </option>
+            {examples.map(({ name }, i) => (
+              <option key={name} value={i}>
+                {name}
+              </option>
+            ))}
+          </select>
+          <span className="grow" role="status">
+            <Standing analysis={current} failed={query.isError} />
+          </span>
+          <button className="primary" disabled={!ready} onClick={() => setDeploying(true)}>
+            <Rocket /> Deploy…
+          </button>
+        </div>
+        {trouble && <Notice tone="bad">{trouble}</Notice>}
+        {query.error && (
+          <Notice tone="warn">
+            The draft could not be checked. {query.error.message}{" "}
+            <button onClick={() => query.refetch()}>Try again</button>
+          </Notice>
+        )}
+        <Editor
+          ref={editor}
+          schema={schema}
+          initial={source}
+          onChange={setSource}
+          analysis={current}
+        />
+        <Problems
+          diagnostics={latest?.diagnostics ?? []}
+          onOpen={({ start = 0, end = 0 }) => editor.current?.select(start, end)}
+        />
+      </section>
+      <section className="pane side">
+        <Tabs tabs={TABS} chosen={tab} onChoose={setTab} />
+        {tab === "Plan" && (shown ? <Plan analysis={shown} schema={schema} /> : nothing)}
+        {tab === "Rules" && (shown ? <RulesPanel analysis={shown} /> : nothing)}
+        {tab === "Schema" && <SchemaPanel schema={schema} />}
+        <div className="pane" hidden={tab !== "Trial"}>
+          {shown ? (
+            <TrialPanel source={source} analysis={shown} schema={schema} ready={!!ready} />
+          ) : (
+            nothing
+          )}
+        </div>
+      </section>
+      {deploying && ready && (
+        <Deploy
+          source={source}
+          analysis={ready}
+          schema={schema}
+          onClose={() => setDeploying(false)}
+        />
+      )}
+    </div>
+  );
+}
+
+function Standing({ analysis, failed }: { analysis?: Analysis; failed: boolean }) {
+  if (!analysis) return <Badge tone="plain">{failed ? "not checked" : "checking…"}</Badge>;
+  const errors = analysis.diagnostics.filter((one) => one.severity === "error").length;
+  const warnings = analysis.diagnostics.length - errors;
+  if (errors > 0) return <Badge tone="bad">{some(errors, "error")}</Badge>;
+  return warnings > 0 ? (
+    <Badge tone="warn">{some(warnings, "warning")}</Badge>
+  ) : (
+    <Badge tone="good">no problems</Badge>
+  );
+}

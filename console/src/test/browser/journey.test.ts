@@ -1,0 +1,163 @@
+import { readFileSync } from "node:fs";
+import type { Page } from "playwright-core";
+import { afterEach, beforeAll, describe, expect, test } from "vitest";
+import { call, cluster, node, openPage, rows, shoot } from "./rig";
+
+const MARKUP = `<img src=x onerror="window.ran=1;alert(1)"><script>window.ran=1</script>`;
+const DEPOTS = ["d000", "d001", "d002"];
+
+const scan = (depot: string, parcel: string, at: string, query = "") =>
+  call(
+    "POST",
+    `${node(`${depot}-a`).url}/v1/facts/scan${query}`,
+    JSON.stringify({ parcel, depot, at, route: "R1", status: "arrive", due: 0, signer: "" }),
+  );
+const closeAll = (through: string) =>
+  Promise.all(
+    DEPOTS.map((depot) =>
+      call("POST", `${node(`${depot}-a`).url}/v1/close`, JSON.stringify({ through })),
+    ),
+  );
+const faults = (faults: object) => call("PUT", `${cluster.proxy}/faults`, JSON.stringify(faults));
+
+describe("an analyst, with a real fleet", () => {
+  const troubles: string[] = [];
+  let page: Page;
+  const see = (text: string | RegExp) => page.getByText(text).first().waitFor();
+  const click = (role: "button" | "link" | "tab", name: string) =>
+    page.getByRole(role, { name, exact: true }).click();
+
+  beforeAll(async () => void (page = await openPage(troubles)));
+  afterEach(() => expect(troubles).toEqual([]));
+
+  test("signs in with a token that is good for it", async () => {
+    await page.goto(node("t0").url);
+    for (const [token, reply] of [
+      ["wrong", "does not accept that token"],
+      [node("d000-a").token!, "That is a depot's token"],
+      [cluster.analyst_token, "No program runs yet"],
+    ] as const) {
+      await page.getByLabel("Token").fill(token);
+      await click("button", "Sign in");
+      await see(reply);
+      await shoot(page, token === cluster.analyst_token ? "empty" : "sign-in");
+    }
+  });
+
+  test("writes a program, and mends an error", async () => {
+    await click("link", "Write a program");
+    await page.getByLabel("Program").press("ControlOrMeta+a");
+    await page.keyboard.press("Delete");
+    await page.keyboard.type(
+      ".decl missing(parcel: symbol, depot: symbol, last_seen: time)\n.output missing\n",
+    );
+    await page.keyboard.type("missing(p, d, t) :- scan{pa");
+    await page.getByRole("option", { name: /^parcel/ }).click();
+    await page.keyboard.type("p, depot: d, at: t}, !{ scan{parcel: p, at: u}, t < u }.");
+    await see("1 error");
+    await page
+      .getByRole("list", { name: "Problems" })
+      .getByText(/could never be final/)
+      .first()
+      .waitFor();
+    expect(await page.getByRole("button", { name: "Deploy…" }).isDisabled()).toBe(true);
+    await shoot(page, "error");
+
+    for (const _ of " }.") await page.keyboard.press("ArrowLeft");
+    await page.keyboard.type(", u <= t + 24h");
+    await see("waits for scan from every depot until t + 24h");
+    expect(await page.getByRole("figure", { name: "Plan" }).innerText()).toMatch(
+      /signer never leaves[^]*Seal: scan[^]*Leaves the depots/,
+    );
+  });
+
+  test("tries it, and deploys it", async () => {
+    await click("tab", "Trial");
+    await click("button", "Run trial");
+    await rows(page, "Answers of the trial").getByText("P2").waitFor();
+    await shoot(page, "trial");
+    await click("button", "Deploy…");
+    await shoot(page, "deploy");
+    await click("button", "Deploy");
+    await see("No answer is final yet");
+    await shoot(page, "no-answers");
+  });
+
+  test("sees a final alert, and opens its seal", async () => {
+    await scan("d000", "P1", "2026-03-02T08:00:00Z");
+    await scan("d000", MARKUP, "2026-03-02T08:30:00Z");
+    await scan("d001", "P2", "2026-03-03T10:00:00Z");
+    await closeAll("2026-03-03T09:00:00Z");
+    await rows(page, "Answers").getByText("P1", { exact: true }).click();
+    await rows(page, "Evidence").first().waitFor();
+    expect(
+      (await rows(page, "Evidence").allInnerTexts()).map((row) => row.replaceAll("\n", " ")),
+    ).toEqual([
+      "d000 scan 2026-03-03 09:00:00 2",
+      "d001 scan 2026-03-03 09:00:00 0",
+      "d002 scan 2026-03-03 09:00:00 0",
+    ]);
+    await shoot(page, "seal");
+  });
+
+  test("sees markup in a fact as text, which does not run", async () => {
+    await rows(page, "Answers").getByText(MARKUP).click();
+    await page.getByRole("complementary", { name: "Seal" }).getByText(MARKUP).waitFor();
+    expect(await page.locator("main img, main script").count()).toBe(0);
+    expect(await page.evaluate("window.ran")).toBeUndefined();
+
+    // Had the console made that mistake, its policy would have stopped it.
+    const blocked: string[] = [];
+    const careless = await openPage(blocked);
+    await careless.goto(node("t0").url);
+    await expect(
+      careless.evaluate((markup) => (document.body.innerHTML = markup), MARKUP),
+    ).rejects.toThrow("TrustedHTML");
+    await careless.close();
+  });
+
+  test("filters the answers, and exports them", async () => {
+    await page.getByLabel(/^Filter/).fill("parcel=P1");
+    await see("1 answer ·");
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      click("button", "Export CSV"),
+    ]);
+    expect(readFileSync(await download.path(), "utf8")).toMatch(
+      /^parcel,depot,last_seen,seal\r\nP1,d000,2026-03-02T08:00:00.000Z,[\w-]+\r\n$/,
+    );
+  });
+
+  test("finds a depot that is cut off named", async () => {
+    await click("link", "Why not yet?");
+    await see("It only waits for time to pass");
+    await shoot(page, "on-time");
+    await faults({ cut: ["d002"] });
+    await scan("d000", "too late", "2026-03-01T00:00:00Z", "?late=keep");
+    await closeAll("2026-03-04T12:00:00Z");
+    await page.getByRole("heading", { name: "Held back by d002", exact: true }).waitFor();
+    await see(/It has not moved since/);
+    await page.getByRole("button", { name: /^d002: silent/ }).waitFor();
+    await shoot(page, "held-back");
+
+    await click("link", "Operate");
+    await see("silent: d002");
+    await page.locator(".stat", { hasText: "Late facts kept" }).getByText("at 1 depot").waitFor();
+    await shoot(page, "operate");
+  });
+
+  test("gets the answer that was held back when the depot is heard again, at another node too", async () => {
+    await page.goto(`${node("t1").url}/#token=${cluster.analyst_token}`);
+    await see("Answers are held back by d002");
+    expect(page.url()).not.toContain(cluster.analyst_token);
+    await see("2 answers ·");
+    await faults({});
+    await rows(page, "Answers").getByText("P2", { exact: true }).waitFor();
+  });
+
+  test("deletes the program", async () => {
+    await click("button", "Delete");
+    await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+    await see("No program runs yet");
+  });
+});
