@@ -24,3 +24,23 @@ test("a depot is not blamed for a time that none has closed", () => {
 test("but under a wall clock it is, once that time has passed", () => {
   expect(holdersOf(waiting, fleet, wall).map(({ depot }) => depot)).toEqual(["behind", "first"]);
 });
+
+test("a silent depot stands still, even for a program that has never heard from it", () => {
+  const closes = { scan: { through: HOUR, count: 0, since: 2 * HOUR } };
+  const depot = {
+    depot: "behind",
+    epoch: 0,
+    owner: "",
+    replica: "",
+    spares: [],
+    admitted: true,
+    closes,
+  };
+  const stillSince = (silent_ms: number) =>
+    holdersOf(
+      [{ ...waiting[0]!, through: -1 }],
+      { ...fleet, depots: [{ ...depot, silent_ms }] },
+      manual,
+    )[0]!.stillSince;
+  expect([stillSince(HOUR), stillSince(0)]).toEqual([2 * HOUR, undefined]);
+});

@@ -2,12 +2,12 @@ import { Eye, X } from "lucide-react";
 import { Link } from "wouter";
 import { useProgram, useWaiting } from "../api/queries";
 import type { Cost, Fleet, Program, Schema, Waiting } from "../api/types";
-import { bytes, count, duration, moment, roughly, some, time } from "../format";
+import { bytes, count, duration, listed, moment, roughly, some, time } from "../format";
 import { Badge, Bar } from "../ui/Bits";
 import { Loaded, Notice } from "../ui/States";
 import { Suspension } from "../watch/Actions";
 import { namesOf } from "./Holders";
-import { dueOf, type Holder, holdersOf, outputUsed, quotaTone, workUsed } from "./lag";
+import { dueOf, type Holder, holdersOf, isSilent, outputUsed, quotaTone, workUsed } from "./lag";
 
 const MOST_SHOWN = 20;
 
@@ -59,6 +59,13 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
 function Verdict({ waiting, fleet, schema }: { waiting: Waiting[]; fleet: Fleet; schema: Schema }) {
   const holders = holdersOf(waiting, fleet, schema);
   const next = waiting.toSorted((a, b) => a.needed - b.needed)[0];
+  const silent = fleet.depots.filter(isSilent).map(({ depot }) => depot);
+  const unheard = silent.length > 0 && (
+    <p className="late">
+      Nothing is heard from {listed(silent, 3)}. Answers that follow from new facts there will come
+      when that ends.
+    </p>
+  );
   if (holders.length > 0) {
     return (
       <div className="verdict">
@@ -78,6 +85,7 @@ function Verdict({ waiting, fleet, schema }: { waiting: Waiting[]; fleet: Fleet;
     return (
       <div className="verdict">
         <h3>No answer is pending</h3>
+        {unheard}
         <p className="muted">
           If you expect one, the facts that it follows from have not reached the tally nodes, or the
           rules do not derive it. A trial on sample facts tells which.
@@ -96,6 +104,7 @@ function Verdict({ waiting, fleet, schema }: { waiting: Waiting[]; fleet: Fleet;
           ? `, which is due ${left > 1000 ? `in ${duration(left)}` : "now"}.`
           : ". No depot has closed that far yet."}
       </p>
+      {unheard}
     </div>
   );
 }
@@ -106,7 +115,7 @@ function HolderLine({ holder, now }: { holder: Holder; now: number }) {
       <b>{holder.depot}</b> {holder.silent && <Badge tone="bad">silent</Badge>}{" "}
       {holder.through === -1 ? (
         <>
-          has never closed <code>{holder.stream}</code>
+          has sent no close of <code>{holder.stream}</code> for this program
         </>
       ) : (
         <>

@@ -69,13 +69,14 @@ export function holdersOf(waiting: Waiting[], fleet: Fleet, schema: Schema): Hol
     .map((one) => {
       const depot = depots.get(one.depot);
       const close = depot?.closes?.[one.stream];
-      // A depot that has closed further than this program has heard is not standing still.
-      const stands = close && (close.through ?? -1) <= one.through;
-      const stillSince =
-        stands && fleet.now - close.since >= graceOf(schema) ? close.since : undefined;
+      const silent = !!depot && isSilent(depot);
+      // One that has closed further than this program has heard is reading its log for it.
+      const stands =
+        close && (close.through ?? -1) <= one.through && fleet.now - close.since >= graceOf(schema);
+      const stillSince = silent || stands ? close?.since : undefined;
       const since =
         schema.clock === "wall" ? one.needed + (schema.close_allowance_ms ?? 0) : stillSince;
-      return { ...one, stillSince, since, silent: !!depot && isSilent(depot) };
+      return { ...one, stillSince, since, silent };
     });
 }
 

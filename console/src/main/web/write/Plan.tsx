@@ -6,6 +6,9 @@ import { Badge } from "../ui/Bits";
 import { AT_DEPOTS, type Box, type Graph, graphOf } from "./graph";
 import { COORDINATION } from "./verdicts";
 
+const LEAST_ZOOM = 0.7;
+const SCROLL_BAR = 16;
+
 type Point = { x: number; y: number };
 type Layout = { graph: Graph; width: number; height: number; corners: Point[]; paths: string[] };
 
@@ -45,16 +48,24 @@ function curve(points: Point[]): string {
 export function Plan({ analysis, schema }: { analysis: Accepted; schema: Schema }) {
   const graph = useMemo(() => graphOf(analysis, schema), [analysis, schema]);
   const canvas = useRef<HTMLDivElement>(null);
+  const [room, setRoom] = useState(Infinity);
   const [laid, setLaid] = useState<Layout>();
   // The boxes are measured as the browser has drawn them, and placed before it paints.
   useLayoutEffect(
     () => setLaid(lay(graph, [...canvas.current!.querySelectorAll<HTMLElement>(".box")])),
     [graph],
   );
+  useLayoutEffect(() => {
+    const frame = canvas.current!.parentElement!;
+    const observer = new ResizeObserver(() => setRoom(frame.offsetWidth - SCROLL_BAR));
+    observer.observe(frame);
+    return () => observer.disconnect();
+  }, []);
   const layout = laid?.graph === graph ? laid : undefined;
+  const zoom = layout ? Math.max(LEAST_ZOOM, Math.min(1, room / layout.width)) : 1;
   return (
     <figure className="plan scroll of-plan" aria-label="Plan">
-      <div ref={canvas} style={{ width: layout?.width, height: layout?.height }}>
+      <div ref={canvas} style={{ width: layout?.width, height: layout?.height, zoom }}>
         <svg className="arrows" width={layout?.width} height={layout?.height} aria-hidden>
           <marker
             id="tip"
@@ -106,6 +117,11 @@ function Contents({ box }: { box: Box }) {
                 ))}
             </p>
           ))}
+          {box.tasks.length + box.streams.length === 0 && (
+            <p className="muted">
+              {box.id === AT_DEPOTS ? "nothing runs here" : "passes tuples on, each once"}
+            </p>
+          )}
           {box.tasks.map(({ relation, line, seals }, i) => (
             <div key={i}>
               <p>
