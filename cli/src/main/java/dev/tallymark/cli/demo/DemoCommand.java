@@ -35,7 +35,9 @@ public final class DemoCommand implements Callable<Integer> {
       description = "How long a day lasts (default: 10).")
   private int daySeconds = 10;
 
-  @Option(names = "--stay", description = "Leaves the fleet and its console up at the end, until Ctrl-C.")
+  @Option(
+      names = "--stay",
+      description = "Leaves the fleet and its console up at the end, until Ctrl-C.")
   private boolean stay;
 
   @Override
@@ -67,7 +69,9 @@ public final class DemoCommand implements Callable<Integer> {
                   "--tally-heap=512m"));
       Cluster fleet = Cluster.read(cluster);
       String console = fleet.tallies().getFirst().url() + "/#token=" + fleet.analystToken();
-      narrator.say("%nFollow it in the console%s:%n  %s", stay ? "" : " (--stay keeps it up afterwards)", console);
+      narrator.say(
+          "%nFollow it in the console%s:%n  %s",
+          stay ? "" : " (--stay keeps it up afterwards)", console);
       var clients = new Clients(fleet, Patience.DEFAULT);
       var oneMachine =
           new OneMachine(schema, traffic.geography(), scratch.directory("one-machine"));
@@ -79,7 +83,9 @@ public final class DemoCommand implements Callable<Integer> {
         scratch.keep();
       }
       if (stay) {
-        narrator.say("The fleet stays up until Ctrl-C. Its nodes and tokens are in %s, and its console at%n  %s", cluster, console);
+        narrator.say(
+            "The fleet stays up until Ctrl-C. Its nodes and tokens are in %s, and its console at%n  %s",
+            cluster, console);
         Thread.currentThread().join();
       }
       return right ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -1,15 +1,15 @@
 package dev.tallymark.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A real browser against a real fleet. The steps are in {@code console/src/test/browser}. */
@@ -22,7 +22,8 @@ class ConsoleIT {
     if (!Files.exists(CONSOLE.resolve("node_modules/playwright-core"))) {
       lacking("Node.js 20.19 or later, and npm");
     }
-    try (var cluster = Cluster.up(temp, "--depots", 3, "--tallies", 2, "--clock", "manual", "--proxy")) {
+    try (var cluster =
+        Cluster.up(temp, "--depots", 3, "--tallies", 2, "--clock", "manual", "--proxy")) {
       Shell.succeed(
           Shell.run(
               "env",

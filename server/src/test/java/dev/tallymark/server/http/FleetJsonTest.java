@@ -1,27 +1,27 @@
 package dev.tallymark.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.node.fleet.Retention;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Fleet;
+
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Leash;
-import java.util.List;
-import java.util.Map;
-import dev.tallymark.seal.Mark;
-import java.util.Optional;
-import java.util.OptionalLong;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.node.fleet.Retention;
-import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.language.core.Source;
-import org.junit.jupiter.api.Test;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
-import java.util.TreeMap;
-import dev.tallymark.language.Language;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Two shards. Of the first, t0 is current and t1 recovers; of the second, only t0 has replied. */
@@ -29,14 +29,18 @@ class FleetJsonTest {
   private static final long NOW = 1_000_000;
 
   private final Schema schema =
-      Language.schema(new Source("", ".stream scan(depot: symbol owner, at: time clock)")).orElseThrow();
+      Language.schema(new Source("", ".stream scan(depot: symbol owner, at: time clock)"))
+          .orElseThrow();
   private final View view = view();
 
   @Test
   void aDepotIsAsFarAsAnyTwinHasHeard() {
     JsonNode json = new FleetJson(view, schema, NOW).json();
     assertThat(json.at("/leading/scan").asLong()).isEqualTo(900);
-    assertThat(json.get("depots").valueStream().map(depot -> depot.get("depot").asString() + " " + depot.get("behind_ms")))
+    assertThat(
+            json.get("depots")
+                .valueStream()
+                .map(depot -> depot.get("depot").asString() + " " + depot.get("behind_ms")))
         .containsExactly("first 0", "gone 0", "never null", "slow 400", "unheard null");
     assertThat(json.at("/depots/3/closes/scan/since").asLong()).isEqualTo(NOW - 500);
     assertThat(json.at("/depots/3/late_facts").asLong()).isEqualTo(2);
@@ -54,7 +58,8 @@ class FleetJsonTest {
 
   @Test
   void costsAddUpOverShardsButNotOverTwins() {
-    assertThat(CostsJson.of(view, new Quotas(1_000, 2_000, 40), NOW).at("/programs/0/cost").toString())
+    assertThat(
+            CostsJson.of(view, new Quotas(1_000, 2_000, 40), NOW).at("/programs/0/cost").toString())
         .isEqualTo(
             "{\"work\":130,\"state_bytes\":13,\"work_owed\":7,\"work_quota\":1000,\"output_owed\":0,\"output_quota\":2000}");
   }
@@ -62,7 +67,10 @@ class FleetJsonTest {
   private static View view() {
     var sites = new TreeMap<String, Site>();
     for (String depot : List.of("first", "gone", "never", "slow", "unheard")) {
-      sites.put(depot, new Site(depot, 0, "a", "b", List.of(), OptionalLong.empty(), OptionalLong.of(Time.NEVER)));
+      sites.put(
+          depot,
+          new Site(
+              depot, 0, "a", "b", List.of(), OptionalLong.empty(), OptionalLong.of(Time.NEVER)));
     }
     var fleet =
         new Fleet(
@@ -73,18 +81,32 @@ class FleetJsonTest {
             new TreeMap<>(Map.of("p", new Deployment(1, "p", "", 0))),
             new TreeMap<>(),
             Retention.FOR_EVER);
-    var all = List.of(depot("first", 900), depot("gone", Time.FOR_EVER), depot("never", Time.NEVER), depot("slow", 500));
+    var all =
+        List.of(
+            depot("first", 900),
+            depot("gone", Time.FOR_EVER),
+            depot("never", Time.NEVER),
+            depot("slow", 500));
     return new View(
         fleet,
         new TreeMap<>(Map.of("t0", new Health.Serving(), "t1", new Health.NotServing("behind"))),
         List.of(
-            new TreeMap<>(Map.of("t0", twin(true, all, 100, 5), "t1", twin(false, List.of(depot("slow", 100)), 20, 0))),
+            new TreeMap<>(
+                Map.of(
+                    "t0",
+                    twin(true, all, 100, 5),
+                    "t1",
+                    twin(false, List.of(depot("slow", 100)), 20, 0))),
             new TreeMap<>(Map.of("t0", twin(true, all, 30, 7)))),
         Map.of(1L, new View.Output(0, Time.NEVER, Optional.empty())));
   }
 
   private static TwinView twin(boolean current, List<TwinView.Depot> depots, long work, long owed) {
-    return new TwinView(current, 0, depots, List.of(new TwinView.Cost(1, new Leash.Bill(work, work / 10, owed, 0))));
+    return new TwinView(
+        current,
+        0,
+        depots,
+        List.of(new TwinView.Cost(1, new Leash.Bill(work, work / 10, owed, 0))));
   }
 
   /** Its other numbers follow from how far it has closed. */
@@ -96,6 +118,8 @@ class FleetJsonTest {
         number / 10,
         number / 10,
         0,
-        List.of(new TwinView.Close(new Mark(through, 40), number), new TwinView.Close(new Mark(through, 2), number)));
+        List.of(
+            new TwinView.Close(new Mark(through, 40), number),
+            new TwinView.Close(new Mark(through, 2), number)));
   }
 }
