@@ -96,14 +96,19 @@ class ApiTest {
   }
 
   private final class EndlessTally implements Tally, Tally.Subscription {
+    private Runnable wake = () -> {};
+
     @Override
     public Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake) {
+      this.wake = wake;
       return this;
     }
 
     @Override
     public List<Event> poll(int max) {
       produced.addAndGet(max);
+      // There is always more.
+      wake.run();
       return Collections.nCopies(
           max, new Answer(FactLinesTest.READING, ROW, Need.NOTHING, Optional.empty(), "c"));
     }
