@@ -82,6 +82,14 @@ final class Derivations {
     return gapTo == position ? Derivation.decode(next.getFirst().value()) : Derivation.NOTHING;
   }
 
+  /** The first position, from this one on, that has something so far. */
+  long next(long position, Fuel fuel) {
+    if (position >= quietFrom) {
+      return Long.MAX_VALUE;
+    }
+    return at(position, fuel).byShard().isEmpty() ? gapTo : position;
+  }
+
   private byte[] originKey() {
     return StatefulPart.keyOf(program).octet(2).toBytes();
   }

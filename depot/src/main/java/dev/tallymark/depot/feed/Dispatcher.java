@@ -21,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the log once for all the stateful parts that are asleep, and wakes those that an entry
  * concerns. Each gets one slice of time before the entry counts as passed. A part that needs more
- * is left behind, and reads the log for itself until it has caught up.
+ * is left behind, and reads the log for itself until it has caught up. So are all that a close has
+ * waited for too long.
  */
 final class Dispatcher {
   private static final long WORK_AN_ENTRY = 20;
+
+  /** About 10 ms. Those that it leaves behind cost a second seal, so it is not less. */
+  private static final long WORK_BEFORE_A_SEAL = 100_000;
 
   private final Works works;
   private final CommittedLog log;
@@ -44,6 +48,12 @@ final class Dispatcher {
   private long passed;
   private boolean withinEntry;
   private long changes;
+  private long lastClose = Long.MAX_VALUE;
+  private long closeBeforeLast = Long.MAX_VALUE;
+
+  /** What the parts may yet take while a close waits behind them. Null if none does. */
+  private @Nullable Fuel patience;
+
   private @Nullable List<DepotClaim.Holding> holding;
 
   Dispatcher(Works works, Runnable again) {
@@ -91,8 +101,14 @@ final class Dispatcher {
     return holding;
   }
 
-  boolean hasEvaluated(StatefulPart part, long position) {
-    return position < (behind.contains(part) ? part.position() : passed);
+  /** The part has evaluated the entries before this one. */
+  long evaluated(StatefulPart part) {
+    return behind.contains(part) ? part.position() : passed;
+  }
+
+  /** Its position, or {@code Long.MAX_VALUE} until two closes have gone by. */
+  long closeBeforeLast() {
+    return closeBeforeLast;
   }
 
   /** Those that have derived something at this position or after it. */
@@ -152,6 +168,9 @@ final class Dispatcher {
 
   /** Says whether there is more to do. {@code complete} if every program's part has been added. */
   boolean work(Fuel live, Supplier<Fuel> forOld, boolean complete) {
+    if (patience == null && isCloseWaiting()) {
+      patience = new Fuel(WORK_BEFORE_A_SEAL, works.host().clock());
+    }
     while (live.isLeft() && (withinEntry || passed < log.length())) {
       if (!withinEntry) {
         dispatch(live);
@@ -159,9 +178,17 @@ final class Dispatcher {
       } else if (woken.isEmpty()) {
         withinEntry = false;
         passed++;
-      } else {
+      } else if (patience == null) {
         run(woken.removeFirst(), passed + 1, live);
+      } else if (patience.isLeft()) {
+        patience.spend(run(woken.removeFirst(), passed + 1, live));
+      } else {
+        behind.addAll(woken);
+        woken.clear();
       }
+    }
+    if (patience != null && !isCloseWaiting()) {
+      patience = null;
     }
     Fuel old = forOld.get();
     // In the middle of an entry a part must not fall asleep, for it has not been shown that entry.
@@ -174,19 +201,24 @@ final class Dispatcher {
         || behind.stream().anyMatch(part -> part.position() < passed);
   }
 
+  private boolean isCloseWaiting() {
+    return !all.isEmpty()
+        && passed < log.length()
+        && !log.prefix(passed).marks().equals(log.prefix(log.length()).marks());
+  }
+
   private Savings.Idle savedThrough() {
     var through = new TreeMap<Long, Long>();
     for (StatefulPart part : all) {
-      through.put(
-          part.program(), part.savedThrough(behind.contains(part) ? part.position() : passed));
+      through.put(part.program(), part.savedThrough(evaluated(part)));
     }
     return new Savings.Idle(passed, through);
   }
 
   private void dispatch(Fuel fuel) {
     fuel.spend(WORK_AN_ENTRY);
-    switch (all.isEmpty() ? null : log.read(passed)) {
-      case Entry.Facts(int stream, var facts) -> {
+    switch (log.read(passed)) {
+      case Entry.Facts(int stream, var facts) when !all.isEmpty() -> {
         fuel.spend(facts.size());
         for (byte[] fact : facts) {
           index.find(
@@ -207,9 +239,11 @@ final class Dispatcher {
           }
         }
         savings.closed();
+        closeBeforeLast = lastClose;
+        lastClose = passed;
         holding = null;
       }
-      case null, default -> {}
+      default -> {}
     }
   }
 
@@ -222,13 +256,15 @@ final class Dispatcher {
     return true;
   }
 
-  private void run(StatefulPart part, long end, Fuel fuel) {
+  /** Gives what it has spent. */
+  private long run(StatefulPart part, long end, Fuel fuel) {
     long quietFrom = part.derivations().quietFrom();
-    part.work(end, fuel);
+    long spent = part.work(end, fuel);
     if (part.position() < end || !part.maySleep()) {
       behind.add(part);
     }
     note(part, quietFrom);
+    return spent;
   }
 
   private void note(StatefulPart part, long wasQuietFrom) {

@@ -71,6 +71,11 @@ final class Extracts {
     }
   }
 
+  /** Changes whenever an extract gains a reader. */
+  long generation() {
+    return generation;
+  }
+
   Collection<SharedExtract> withUndefined() {
     return withUndefined;
   }

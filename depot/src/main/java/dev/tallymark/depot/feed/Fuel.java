@@ -48,6 +48,10 @@ final class Fuel {
     return left > 0;
   }
 
+  long left() {
+    return left;
+  }
+
   void spend(long units) {
     left -= units;
     if (whole != null) {

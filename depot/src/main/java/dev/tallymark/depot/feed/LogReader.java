@@ -38,6 +38,9 @@ final class LogReader implements Outlink.Cursor {
   /** Programs further than this behind the log are a backfill, which gives way to the others. */
   private static final int BACKFILL_ENTRIES = 64;
 
+  /** A hub writes many times that between two closes, and is live if it is within two. */
+  private static final int BUSIEST = 32;
+
   /** So many that start together share their tuples, rather than each start at its own since. */
   private static final int CROWD = 32;
 
@@ -48,12 +51,14 @@ final class LogReader implements Outlink.Cursor {
   private final LongConsumer again;
   private final Pack pack;
   private final Sealer sealer;
+  private final Trail trail;
   private @Nullable Harvest begun;
   private Pace pace = Pace.FREE;
   private byte[] terms = Pace.FREE.encode();
   private @Nullable Ration ration;
   private long sentBytes;
   private boolean mustered;
+  private long starts;
   private Fuel fuel;
 
   /** {@code again} asks for another turn within so many milliseconds. */
@@ -65,6 +70,7 @@ final class LogReader implements Outlink.Cursor {
     dispatcher = parts.dispatcher();
     fuel = parts.fuel(0);
     pack = new Pack(order);
+    trail = new Trail(parts.extracts());
     sealer = new Sealer(log, parts, pack, again);
   }
 
@@ -81,6 +87,11 @@ final class LogReader implements Outlink.Cursor {
     if (!Arrays.equals(terms, flow.terms())) {
       terms = flow.terms();
       pace = Pace.decode(terms);
+      pack.stir();
+    }
+    if (starts != parts.starts()) {
+      starts = parts.starts();
+      pack.stir();
     }
     if (ration == null) {
       ration = new Ration(flow.name().receiverHalf(), now);
@@ -105,7 +116,7 @@ final class LogReader implements Outlink.Cursor {
       more |= !waiting && regroup(0);
     }
     packer.flush();
-    sealer.look(flow, now, log.length() - BACKFILL_ENTRIES, ration);
+    sealer.look(flow, now, recent(), ration);
     if (more) {
       again.accept(0);
     }
@@ -125,7 +136,8 @@ final class LogReader implements Outlink.Cursor {
     long most = Math.max(least, pack.size());
     Long where = null;
     for (var group : pack.strays().entrySet()) {
-      long fit = group.getValue().size() > most ? countFit(group.getValue(), least) : 0;
+      boolean hopeful = group.getValue().size() > most && !pack.isStuck(group.getKey());
+      long fit = hopeful ? countFit(group.getValue(), least) : 0;
       if (fit > most) {
         most = fit;
         where = group.getKey();
@@ -186,7 +198,8 @@ final class LogReader implements Outlink.Cursor {
         }
       }
     }
-    sealer.passed(entry, isBackfill(position));
+    trail.walked(position);
+    sealer.packPassed(entry, isBackfill(position));
     return true;
   }
 
@@ -199,10 +212,13 @@ final class LogReader implements Outlink.Cursor {
     begun = null;
     for (SharedExtract heavy : harvest.heavy()) {
       heavy.readers().forEach(reader -> pack.expel(reader.id()));
+      trail.withhold(heavy, position);
     }
     for (Harvest.Sheaf sheaf : harvest.toShard(shard)) {
       if (isRead(sheaf.extract())) {
         sheaf.share(shard, packer);
+      } else {
+        trail.withhold(sheaf.extract(), position);
       }
     }
     return true;
@@ -241,7 +257,7 @@ final class LogReader implements Outlink.Cursor {
         pack.admit(stray -> stray.placed && isFit(stray));
       }
       long[] furthest = {at};
-      if (hasRoom(flow, at)) {
+      if (!pack.isStuck(at) && hasRoom(flow, at)) {
         pack.visit(
             at,
             stray -> {
@@ -250,6 +266,7 @@ final class LogReader implements Outlink.Cursor {
                 furthest[0] = Math.max(furthest[0], stray.position);
               }
             });
+        pack.stickIfAll(at, this::isBarred);
       }
       position = strays.lowerKey(furthest[0] > at ? Math.min(furthest[0] + 1, end) : at);
     }
@@ -275,11 +292,14 @@ final class LogReader implements Outlink.Cursor {
       fuel.spend(Fuel.A_SEARCH);
       stray.position = Math.max(position, Math.min(program.first(), dispatcher.passed()));
       if (stray.position > position) {
-        sealer.skipped(isBackfill(stray.position));
+        sealer.strayPassed(true);
         return;
       }
     }
     if (!hasEvaluated(program, position)) {
+      return;
+    }
+    if (trail.hasAll(program, position) && leap(stray, program)) {
       return;
     }
     Entry entry = read(position);
@@ -295,12 +315,38 @@ final class LogReader implements Outlink.Cursor {
     }
     stray.sent = 0;
     stray.position++;
-    sealer.passed(entry, isBackfill(position));
+    sealer.strayPassed(!(entry instanceof Entry.Facts));
+  }
+
+  /** Moves a stray along the trail, as far as its stateful part has nothing to send. */
+  private boolean leap(Stray stray, Program program) {
+    long from = stray.position;
+    long to = trail.end();
+    if (program.stateful() instanceof StatefulPart part) {
+      to = Math.min(to, dispatcher.evaluated(part));
+      to = Math.min(to, part.derivations().next(from, fuel));
+    }
+    if (to == from) {
+      return false;
+    }
+    fuel.spend(WORK_A_STEP);
+    stray.position = to;
+    stray.sent = 0;
+    stray.begun = null;
+    CommittedLog.Prefix before = log.prefix(from);
+    CommittedLog.Prefix after = log.prefix(to);
+    sealer.strayPassed(
+        !after.marks().equals(before.marks()) || !after.joins().equals(before.joins()));
+    return true;
   }
 
   /** Sends a stray the tuples of the next of its extracts, if they can be had now. */
   private boolean sendAlone(Stray stray, Program program, Entry.Facts facts, Packer packer) {
     Program.Read read = program.reads().get(stray.sent);
+    if (trail.has(read.extract, stray.position)) {
+      stray.begun = null;
+      return true;
+    }
     Harvest harvest = parts.extracts().harvest(stray.position, read.extract, stray.begun);
     stray.begun = harvest;
     if (!parts.extracts().gather(harvest, stray.position, facts, read.extract, fuel)) {
@@ -333,9 +379,14 @@ final class LogReader implements Outlink.Cursor {
         && (stray.position >= dispatcher.passed() || hasEvaluated(program, stray.position));
   }
 
+  /** Whether only new terms or a new program could let it move. */
+  private boolean isBarred(Stray stray) {
+    return parts.running(stray.program) == null || !allows(stray.program, stray.position);
+  }
+
   private boolean hasEvaluated(Program program, long position) {
     return !(program.stateful() instanceof StatefulPart part)
-        || dispatcher.hasEvaluated(part, position);
+        || position < dispatcher.evaluated(part);
   }
 
   private boolean allows(long program, long position) {
@@ -371,6 +422,13 @@ final class LogReader implements Outlink.Cursor {
   }
 
   private boolean isBackfill(long position) {
-    return log.length() - position > BACKFILL_ENTRIES;
+    return position < recent();
+  }
+
+  private long recent() {
+    return Math.clamp(
+        dispatcher.closeBeforeLast(),
+        log.length() - (long) BUSIEST * BACKFILL_ENTRIES,
+        log.length() - BACKFILL_ENTRIES);
   }
 }

@@ -4,9 +4,11 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -43,6 +45,10 @@ final class Pack {
 
   private final Map<Long, Stray> strays = new HashMap<>();
   private final TreeMap<Long, List<Stray>> straysAt = new TreeMap<>();
+
+  /** The positions where no stray can move, and which are not worth a visit. */
+  private final Set<Long> stuck = new HashSet<>();
+
   private long position;
 
   Pack(Order order) {
@@ -130,12 +136,28 @@ final class Pack {
     }
   }
 
+  boolean isStuck(long at) {
+    return stuck.contains(at);
+  }
+
+  /** Until another stray comes there, or {@link #stir}. */
+  void stickIfAll(long at, Predicate<Stray> barred) {
+    if (straysAt.get(at) instanceof List<Stray> here && here.stream().allMatch(barred)) {
+      stuck.add(at);
+    }
+  }
+
+  void stir() {
+    stuck.clear();
+  }
+
   private void place(Stray stray) {
     strays.put(stray.program, stray);
     file(stray);
   }
 
   private void file(Stray stray) {
+    stuck.remove(stray.position);
     straysAt.computeIfAbsent(stray.position, _ -> new ArrayList<>()).add(stray);
   }
 }

@@ -55,6 +55,7 @@ final class Parts {
   private boolean swept;
   private boolean ready;
   private long turns;
+  private long starts;
 
   /** {@code again} asks for another turn. {@code lost} is told of programs that stop running. */
   Parts(Works works, Runnable again, LongConsumer lost) {
@@ -84,6 +85,11 @@ final class Parts {
   /** The log's start has moved. False if they must all be made anew, from what is on disk. */
   boolean outlastExpiry() {
     return !carries.acknowledge() && dispatcher.outlastExpiry();
+  }
+
+  /** How many programs it has started. */
+  long starts() {
+    return starts;
   }
 
   Extracts extracts() {
@@ -204,6 +210,7 @@ final class Parts {
         deployment.outline().orElseGet(() -> Planned.of(deployment, works.genesis()).outline());
     var program = new Program(deployment, outline, works, this);
     running.put(program.id(), program);
+    starts++;
     if (program.stateful() instanceof StatefulPart part) {
       if (!dispatcher.add(part, program::first)) {
         suspended.put(program.id(), new Suspended(program.id(), HOLE));

@@ -28,6 +28,9 @@ final class Sealer {
 
   private static final long MAX_HOLDING_MILLIS = 5_000;
 
+  /** Strays pass a close one after another, and share a seal. */
+  private static final long STRAY_MILLIS = 100;
+
   private final CommittedLog log;
   private final Parts parts;
   private final Pack pack;
@@ -36,6 +39,7 @@ final class Sealer {
   private long sealedAt;
   private boolean moved;
   private boolean passedPromise;
+  private boolean strayPassedPromise;
   private boolean pressing;
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
@@ -47,18 +51,18 @@ final class Sealer {
     this.again = again;
   }
 
-  void passed(Entry entry, boolean old) {
+  void packPassed(Entry entry, boolean old) {
     moved = true;
     if (!(entry instanceof Entry.Facts)) {
-      skipped(old);
+      passedPromise = true;
+      pressing |= !old;
     }
   }
 
-  /** A program has passed what may be a close. */
-  void skipped(boolean old) {
+  /** {@code promise} if a close may be among what it has passed. */
+  void strayPassed(boolean promise) {
     moved = true;
-    passedPromise = true;
-    pressing |= !old;
+    strayPassedPromise |= promise;
   }
 
   /** Seals if there is news. Programs before {@code recent} are far behind. */
@@ -73,11 +77,13 @@ final class Sealer {
         now
             + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI
             + (backfilling.isEmpty() ? 0 : ration.sealMillis());
-    boolean current = awaitedBefore(log.length()).findAny().isEmpty();
+    boolean current =
+        (sealed != null && sealed.current()) || awaitedBefore(log.length()).findAny().isEmpty();
     List<Suspended> suspended =
         parts.suspended().stream().filter(one -> pack.isOrdered(one.program())).toList();
     if (sealed == null
         || passedPromise
+        || straysAreDue(now)
         || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
         || (current && !sealed.current())
         || !backfilling.equals(sealed.backfilling())
@@ -89,8 +95,17 @@ final class Sealer {
       sealedAt = now;
       moved = false;
       passedPromise = false;
+      strayPassedPromise = false;
       flow.seal(sealed.encode(), now);
     }
+  }
+
+  private boolean straysAreDue(long now) {
+    long wait = pack.strayCount() == 0 ? 0 : sealedAt + STRAY_MILLIS - now;
+    if (strayPassedPromise && wait > 0) {
+      again.accept(wait);
+    }
+    return strayPassedPromise && wait <= 0;
   }
 
   private boolean holdsOtherwise(DepotClaim last, long now) {

@@ -215,8 +215,8 @@ final class StatefulPart {
     offered.add(fact);
   }
 
-  /** Works for a while, on the entries before {@code end}. */
-  void work(long end, Fuel turn) {
+  /** Works for a while, on the entries before {@code end}, and gives what it has spent. */
+  long work(long end, Fuel turn) {
     var fuel = new Fuel(WORK_A_TURN, turn);
     while (position < end
         && fuel.isLeft()
@@ -224,11 +224,12 @@ final class StatefulPart {
       if (!withinEntry && !begin(fuel)) {
         position++;
       } else if (engine == null) {
-        return;
+        break;
       } else {
         run(engine, fuel);
       }
     }
+    return WORK_A_TURN - fuel.left();
   }
 
   /** Its checkpoint, or the lack of one, is as good for any position up to this. */

@@ -17,9 +17,11 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.Reigns;
+import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
@@ -38,18 +40,14 @@ class LogReaderTest {
   private static final Genesis GENESIS = SmallFleet.genesis(SCHEMA, 1, 0, 1, 1);
   private static final FlowName FLOW = new FlowName(1, 2);
   private static final int CLOSES = 200;
+  private static final String SEEN = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
+  private static final String LATER = SEEN.replace("seen(t)", "seen(t + 1h)");
 
   private final List<Forward> wire = new ArrayList<>();
   private final Outflow flow = new Outflow(FLOW, wire::add);
   private long now;
   private final Parts parts = parts();
-  private final LogReader reader =
-      new LogReader(
-          new Ticking(),
-          parts,
-          0,
-          new Order(List.of(1L, 2L), Reigns.NONE, Coverage.nothing()),
-          _ -> {});
+  private LogReader reader = reader(1L, 2L);
 
   @Test
   void aProgramThatIsHeldStaysBehindAndTheOthersAreSealed() {
@@ -80,6 +78,44 @@ class LogReaderTest {
         .isEqualTo(CLOSES);
   }
 
+  @Test
+  void aStrayIsNotSentAgainWhatThePackHasHad() {
+    fill(new Pace(List.of(2L), new TreeMap<>()));
+    assertThat(fill(Pace.FREE).coverage().of(2).horizon()).isEqualTo(CLOSES);
+    assertThat(privateTuples()).isZero();
+  }
+
+  @Test
+  void aStrayIsSentWhatNobodyInThePackReads() {
+    parts.follow(fleet(SEEN, SEEN, LATER));
+    reader = reader(1L, 3L);
+    fill(new Pace(List.of(3L), new TreeMap<>()));
+    assertThat(fill(Pace.FREE).coverage().of(3).horizon()).isEqualTo(CLOSES);
+    assertThat(privateTuples()).isEqualTo(CLOSES);
+  }
+
+  @Test
+  void aProgramThatTheDepotHearsOfLateIsSentItsOwnTuples() {
+    reader = reader(1L, 3L);
+    assertThat(fill(Pace.FREE).coverage().of(3).position()).isZero();
+    parts.follow(fleet(SEEN, SEEN, LATER));
+    assertThat(fill(Pace.FREE).coverage().of(3).horizon()).isEqualTo(CLOSES);
+    assertThat(privateTuples()).isEqualTo(CLOSES);
+  }
+
+  private long privateTuples() {
+    return wire.stream()
+        .filter(Forward.Data.class::isInstance)
+        .flatMap(data -> Item.readAll(Squeeze.unpack(((Forward.Data) data).body())).stream())
+        .filter(Item.Derived.class::isInstance)
+        .count();
+  }
+
+  private LogReader reader(Long... programs) {
+    var order = new Order(List.of(programs), Reigns.NONE, Coverage.nothing());
+    return new LogReader(new Ticking(), parts, 0, order, _ -> {});
+  }
+
   private DepotClaim fill(Pace pace) {
     flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, pace.encode()), 0);
     for (int turn = 0; turn < 20; turn++) {
@@ -89,16 +125,20 @@ class LogReaderTest {
     return DepotClaim.decode(((Forward.Seal) wire.getLast()).claim());
   }
 
-  private static Parts parts() {
-    String source = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
+  private static Fleet fleet(String... sources) {
     Fleet fleet = GENESIS.fleet();
-    for (String name : List.of("p1", "p2")) {
+    for (String source : sources) {
+      String name = "p" + fleet.programs().size();
       fleet = Transition.of(fleet, new Change.AddProgram(name, source, 0, true)).fleet();
     }
+    return fleet;
+  }
+
+  private static Parts parts() {
     Host host = new World(1).start("d", made -> made).node();
     var parts =
         new Parts(Works.of(host, GENESIS, "d000", new Ticking(), () -> 1), () -> {}, _ -> {});
-    parts.follow(fleet);
+    parts.follow(fleet(SEEN, SEEN));
     return parts;
   }
 
