@@ -17,6 +17,7 @@ import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -213,6 +214,48 @@ public final class Feed {
     return program.isPresent();
   }
 
+  /** Lets a reader that is late, and whose sibling is not, go on only at the depot's leisure. */
+  private final class Spare implements Outlink.Cursor {
+    private final TwinName twin;
+    private final LogReader reader;
+    private Leisure.@Nullable Outset outset;
+
+    Spare(TwinName twin, LogReader reader) {
+      this.twin = twin;
+      this.reader = reader;
+    }
+
+    @Override
+    public void fill(Outflow flow, long now) {
+      if (!reader.isLate() || !hasLiveSibling()) {
+        outset = null;
+        reader.fill(flow, now);
+        return;
+      }
+      if (outset == null) {
+        outset = new Leisure.Outset(reader.position(), log.length());
+      }
+      Leisure leisure = parts().leisure();
+      long wait = leisure.waitMillis(now, outset.isOnTime(reader.position(), log.length()));
+      if (wait > 0) {
+        turn.within(wait);
+      } else {
+        reader.fill(flow, now);
+        leisure.worked(now, host.clock().steadyMillis());
+      }
+    }
+
+    private boolean hasLiveSibling() {
+      return readers.entrySet().stream()
+          .anyMatch(
+              other ->
+                  other.getKey().shard() == twin.shard()
+                      && !other.getValue().isLate()
+                      && links.get(other.getKey()) instanceof Outlink link
+                      && !link.isUnheard());
+    }
+  }
+
   private final class Source implements Outlink.Sender {
     private final TwinName twin;
 
@@ -243,7 +286,7 @@ public final class Feed {
       var reader =
           new LogReader(log, parts(), twin.shard(), order.having(admission.have()), turn::within);
       readers.put(twin, reader);
-      return Optional.of(reader);
+      return Optional.of(new Spare(twin, reader));
     }
 
     @Override

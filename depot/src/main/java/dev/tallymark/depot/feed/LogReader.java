@@ -79,6 +79,16 @@ final class LogReader implements Outlink.Cursor {
     pack.expel(program);
   }
 
+  long position() {
+    return pack.position();
+  }
+
+  /** Whether most of its programs are more than two closes behind. */
+  boolean isLate() {
+    long close = dispatcher.closeBeforeLast();
+    return close != Long.MAX_VALUE && pack.position() < close;
+  }
+
   @Override
   public void fill(Outflow flow, long now) {
     if (!parts.isReady()) {

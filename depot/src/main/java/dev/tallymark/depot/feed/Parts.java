@@ -92,6 +92,10 @@ final class Parts {
     return starts;
   }
 
+  Leisure leisure() {
+    return works.leisure();
+  }
+
   Extracts extracts() {
     return extracts;
   }

@@ -20,7 +20,8 @@ record Works(
     CommittedLog log,
     Statics statics,
     Unclaimed unclaimed,
-    Repeats.Room room) {
+    Repeats.Room room,
+    Leisure leisure) {
   static Works of(Host host, Genesis genesis, String depot, CommittedLog log, IntSupplier twins) {
     return new Works(
         host,
@@ -29,7 +30,8 @@ record Works(
         log,
         new Statics(genesis.statics()),
         new Unclaimed(twins),
-        new Repeats.Room());
+        new Repeats.Room(),
+        new Leisure());
   }
 
   Fitting fit(Form form) {
