@@ -62,6 +62,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The real host: one thread, and one way in](one-thread-and-one-way-in.md): real sockets and disks, with no second path of recovery.
 - [Connections between nodes](connections-between-nodes.md): bounded queues, and noticing a dead peer cheaply.
 - [What a depot process costs](what-a-depot-process-costs.md): the memory and CPU of a nearly idle JVM.
+- [The console asks only when somebody looks](the-console-asks-only-when-somebody-looks.md): who is to blame for a wait, and what it costs to say.
 
 ## Testing
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.

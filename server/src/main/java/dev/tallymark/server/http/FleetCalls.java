@@ -1,14 +1,20 @@
 package dev.tallymark.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.View;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -61,14 +67,24 @@ final class FleetCalls {
   }
 
   private static void reply(Exchange exchange, Look look, Function<Look, JsonNode> json) {
-    exchange.reply(
-        "application/json",
+    boolean zipped =
+        exchange.header("Accept-Encoding").filter(it -> it.contains("gzip")).isPresent();
+    Future<Buffer> body =
         look.replies.computeIfAbsent(
-            exchange.route(),
-            _ ->
-                exchange
-                    .loop()
-                    .vertx()
-                    .executeBlocking(() -> Buffer.buffer(json.apply(look) + "\n"))));
+            exchange.route() + zipped,
+            _ -> exchange.loop().vertx().executeBlocking(() -> encode(json.apply(look), zipped)));
+    if (zipped) {
+      body.onSuccess(
+          _ -> exchange.step(() -> exchange.response().putHeader("Content-Encoding", "gzip")));
+    }
+    exchange.reply("application/json", body);
+  }
+
+  private static Buffer encode(JsonNode json, boolean zipped) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (OutputStream out = zipped ? new GZIPOutputStream(bytes) : bytes) {
+      out.write((json + "\n").getBytes(UTF_8));
+    }
+    return Buffer.buffer(bytes.toByteArray());
   }
 }
