@@ -56,5 +56,12 @@ public interface Depot {
    */
   void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done);
 
+  /**
+   * Counts a stream's facts up to a time from the log's entries, a bounded part at a time: start
+   * with no {@code from}, and give each result back until one is done. Empty if the member cannot
+   * be sure, or the log no longer has that place.
+   */
+  void recount(int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done);
+
   Health health();
 }

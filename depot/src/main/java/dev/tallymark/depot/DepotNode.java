@@ -87,6 +87,18 @@ public final class DepotNode implements Depot {
   }
 
   @Override
+  public void recount(
+      int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done) {
+    submit(
+        new Request.Count(stream, through, from),
+        response ->
+            done.accept(
+                response instanceof Response.Counted(Recount recount)
+                    ? Optional.of(recount)
+                    : Optional.empty()));
+  }
+
+  @Override
   public Health health() {
     return trouble().<Health>map(Health.NotServing::new).orElseGet(Health.Serving::new);
   }

@@ -92,6 +92,8 @@ final class Owner {
       case Request.Close(long through, List<Integer> closing) ->
           replyWhenCommitted(intake.close(through, closing), done);
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
+      case Request.Count count ->
+          lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.tallymark.depot.log.Entries;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 
 /** A client's call, in a form that can be forwarded. Carrying one out twice does no harm. */
 sealed interface Request {
@@ -13,6 +14,8 @@ sealed interface Request {
 
   /** {@code cursor} is empty for the first page. */
   record Audit(int stream, byte[] cursor) implements Request {}
+
+  record Count(int stream, long through, Optional<Recount> from) implements Request {}
 
   default long weight() {
     return this instanceof Append append ? Entries.weight(append.rows()) : 0;
@@ -26,6 +29,10 @@ sealed interface Request {
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
       case Audit(int stream, byte[] cursor) -> out.octet(2).natural(stream).bytes(cursor);
+      case Count(int stream, long through, Optional<Recount> from) -> {
+        out.octet(3).natural(stream).signed(through).flag(from.isPresent());
+        from.ifPresent(recount -> recount.write(out));
+      }
     }
     return out.toBytes();
   }
@@ -36,6 +43,11 @@ sealed interface Request {
       case 0 -> new Append(in.index(), in.list(In::bytes), in.flag());
       case 1 -> new Close(in.signed(), in.list(In::index));
       case 2 -> new Audit(in.index(), in.bytes());
+      case 3 ->
+          new Count(
+              in.index(),
+              in.signed(),
+              in.flag() ? Optional.of(Recount.read(in)) : Optional.empty());
       default -> throw new In.Malformed("not a request");
     };
   }

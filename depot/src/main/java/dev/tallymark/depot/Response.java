@@ -11,6 +11,8 @@ sealed interface Response {
 
   record Paged(Depot.Page page) implements Response {}
 
+  record Counted(Recount recount) implements Response {}
+
   default byte[] encode() {
     var out = new Out();
     switch (this) {
@@ -25,6 +27,7 @@ sealed interface Response {
       case Replied(Depot.Refused(String reason)) -> out.octet(3).text(reason);
       case Replied(Depot.Overloaded()) -> out.octet(4);
       case Replied(Depot.Unavailable(String reason)) -> out.octet(5).text(reason);
+      case Counted(Recount recount) -> recount.write(out.octet(8));
       case Paged(Depot.Page(List<byte[]> rows, Optional<byte[]> next)) -> {
         out.octet(6).list(rows, (row, o) -> o.bytes(row)).flag(next.isPresent());
         next.ifPresent(out::bytes);
@@ -47,6 +50,7 @@ sealed interface Response {
               new Depot.Page(
                   in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
       case 7 -> new Replied(new Depot.Expired(in.list(In::index), in.signed()));
+      case 8 -> new Counted(Recount.read(in));
       default -> throw new In.Malformed("not a response");
     };
   }

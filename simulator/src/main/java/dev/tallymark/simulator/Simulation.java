@@ -128,6 +128,9 @@ public final class Simulation {
     if (dice.percent(30)) {
       await("moves end, and what all have saved is dropped", 60_000, moves::leftOver);
     }
+    var auditor = new Auditor();
+    cluster.depots().values().forEach(auditor::ask);
+    await("every depot counts its facts again", 0, auditor::unanswered);
   }
 
   private void open(DepotRecord depot) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.Recount;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Disk;
@@ -72,6 +73,12 @@ class ApiTest {
   private Address address = new Address("", 0);
 
   private final class EndlessDepot implements Depot {
+    @Override
+    public void recount(
+        int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done) {
+      done.accept(Optional.empty());
+    }
+
     @Override
     public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
       appends.add(done);
