@@ -50,19 +50,19 @@ final class Nodes {
   }
 
   JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
-    return insist(
-        node -> {
-          HttpResponse<String> response =
-              http.send(
-                  request(node, path)
-                      .method(method, HttpRequest.BodyPublishers.ofString(body))
-                      .build(),
-                  HttpResponse.BodyHandlers.ofString());
-          if (response.statusCode() / 100 != 2) {
-            throw failure(response.statusCode(), response.body());
-          }
-          return JsonMapper.shared().readTree(response.body());
-        });
+    return insist(node -> once(node, method, path, body));
+  }
+
+  JsonNode once(URI node, String method, String path, String body)
+      throws IOException, InterruptedException {
+    HttpResponse<String> response =
+        http.send(
+            request(node, path).method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
+            HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() / 100 != 2) {
+      throw failure(response.statusCode(), response.body());
+    }
+    return JsonMapper.shared().readTree(response.body());
   }
 
   /** One attempt at a reply that is read line by line. */

@@ -1,0 +1,149 @@
+package dev.tallymark.cli.remote;
+
+import dev.tallymark.server.Json;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code tallymark programs}. */
+@Command(
+    name = "programs",
+    description = "Lists, shows, deletes and resumes programs.",
+    subcommands = {
+      ProgramsCommand.ListAll.class,
+      ProgramsCommand.Show.class,
+      ProgramsCommand.Delete.class,
+      ProgramsCommand.Resume.class
+    })
+public final class ProgramsCommand extends Family {
+  @Command(name = "list", description = "Lists the programs. This is the default.")
+  static final class ListAll extends RemoteCommand {
+    @Option(names = "--author", paramLabel = "NAME", description = "Only this person's.")
+    private @Nullable String author;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      ObjectNode reply = Json.object();
+      ArrayNode programs = reply.putArray("programs");
+      fleet
+          .asAnalyst()
+          .get("/v1/programs")
+          .path("programs")
+          .valueStream()
+          .filter(one -> author == null || one.path("author").asString().equals(author))
+          .forEach(programs::add);
+      var table = new Table("NAME", "AUTHOR", "SINCE", "STATE");
+      programs.forEach(
+          one ->
+              table.row(
+                  one.path("name").asString(),
+                  one.path("author").asString(),
+                  Times.show(one.path("since").asLong()),
+                  state(one)));
+      return show(
+          reply,
+          programs.isEmpty()
+              ? () -> note("No programs. `tallymark deploy` starts one.")
+              : () -> table.print(out()));
+    }
+  }
+
+  @Command(
+      name = "show",
+      description = "Shows what a program waits for, what it costs, and its source.")
+  static final class Show extends RemoteCommand {
+    @Parameters(paramLabel = "PROGRAM", description = "Its name.")
+    private String name;
+
+    @Option(names = "--source", description = "Prints the source alone, just as it was deployed.")
+    private boolean sourceOnly;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      JsonNode program = fleet.asAnalyst().get(program(name));
+      String source = program.path("source").asString();
+      if (sourceOnly) {
+        out().print(source);
+        return Exit.DONE;
+      }
+      var table =
+          new Table()
+              .row("name", name)
+              .row("author", program.path("author").asString())
+              .row("since", Times.show(program.path("since").asLong()))
+              .row("state", state(program));
+      program
+          .path("stopped_twins")
+          .forEach(
+              twin ->
+                  table.row(
+                      "stopped on",
+                      twin.path("node").asString() + ": " + twin.path("reason").asString()));
+      DeployCommand.outputs(program).forEach(output -> table.row("output", output));
+      program
+          .path("meters")
+          .forEachEntry(
+              (meter, value) -> {
+                if (value.isNumber()) {
+                  table.row(meter.replace('_', ' '), Table.number(value.asLong()));
+                }
+              });
+      return show(
+          program,
+          () -> {
+            table.print(out());
+            say("\n" + source);
+          });
+    }
+  }
+
+  @Command(name = "delete", description = "Removes a program, with its answers and their evidence.")
+  static final class Delete extends RemoteCommand {
+    @Parameters(paramLabel = "PROGRAM", description = "Its name.")
+    private String name;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      delete(fleet.asAnalyst(), program(name));
+      return show(Json.object().put("deleted", name), () -> say(name + " is deleted."));
+    }
+  }
+
+  @Command(
+      name = "resume",
+      description = "Starts a suspended program again. No answer comes twice.")
+  static final class Resume extends RemoteCommand {
+    @Parameters(paramLabel = "PROGRAM", description = "Its name.")
+    private String name;
+
+    @Option(
+        names = "--quotas",
+        paramLabel = "N",
+        description = "Multiplies its quotas. Only the admin may.")
+    private @Nullable Integer quotas;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      JsonNode reply =
+          quotas == null
+              ? fleet.asAnalyst().call("POST", program(name) + "/resume", "")
+              : fleet.asAdmin().call("POST", program(name) + "/resume?quotas=" + quotas, "");
+      return show(reply, () -> say(name + " is running."));
+    }
+  }
+
+  static String state(JsonNode program) {
+    JsonNode backfill = program.at("/meters/backfill");
+    if (program.has("suspended")) {
+      return "suspended: " + program.get("suspended").asString();
+    }
+    return backfill.isMissingNode()
+        ? "running"
+        : "catching up at " + Table.count(backfill.path("depots_behind").asLong(), "depot");
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tallymark.cli.remote;
+
+import dev.tallymark.client.Calls;
+import dev.tallymark.client.Patience;
+import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code tallymark status}. */
+@Command(
+    name = "status",
+    description = "Says whether every node serves and every program runs.",
+    footer = "%nIt exits with 1 if not, and with 3 if no tally node serves.")
+public final class StatusCommand extends RemoteCommand {
+  private static final Patience ONCE =
+      new Patience(Duration.ofSeconds(5), Duration.ZERO, Duration.ZERO);
+
+  @Option(names = "--all", description = "Lists the nodes that serve, too.")
+  private boolean all;
+
+  @Override
+  Exit run(Fleet fleet) throws IOException, InterruptedException {
+    List<JsonNode> listed =
+        fleet.urls().isEmpty()
+            ? fleet.nodes().toList()
+            : fleet.urls().stream()
+                .<JsonNode>map(
+                    url -> Json.object().put("name", url.getAuthority()).put("url", url.toString()))
+                .toList();
+    List<ObjectNode> nodes = Together.each(listed, node -> probe(fleet, node));
+    ObjectNode report = Json.object();
+    List<URI> tallies =
+        nodes.stream().filter(node -> !node.has("depot") && serves(node)).map(Fleet::url).toList();
+    var summary = new Table().row("tally nodes", share(nodes, node -> !node.has("depot")));
+    if (nodes.stream().anyMatch(node -> node.has("depot"))) {
+      summary.row("depots' nodes", share(nodes, node -> node.has("depot")));
+    }
+    report.putArray("nodes").addAll(nodes);
+    ArrayNode suspended = report.putArray("suspended");
+    if (!tallies.isEmpty()) {
+      Calls tally = fleet.at(tallies).asAnalyst();
+      JsonNode roster = tally.get("/v1/depots").path("depots");
+      JsonNode programs = tally.get("/v1/programs").path("programs");
+      programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
+      report.put("depots", roster.size()).put("programs", programs.size());
+      summary.row("depots", Table.number(roster.size()));
+      summary.row(
+          "programs",
+          Table.number(programs.size() - suspended.size())
+              + " running, "
+              + suspended.size()
+              + " suspended");
+    }
+    boolean well = suspended.isEmpty() && nodes.stream().allMatch(StatusCommand::serves);
+    show(
+        report.put("healthy", well),
+        () -> {
+          summary.print(out());
+          printNodes(nodes.stream().filter(node -> all || !serves(node)).toList());
+          suspended.forEach(
+              program ->
+                  say(
+                      "\n"
+                          + program.path("name").asString()
+                          + " is "
+                          + ProgramsCommand.state(program)));
+        });
+    return tallies.isEmpty() ? Exit.NO_REPLY : well ? Exit.DONE : Exit.NO;
+  }
+
+  private static ObjectNode probe(Fleet fleet, JsonNode node) throws InterruptedException {
+    ObjectNode json = node.asObject().deepCopy().retain("name", "depot", "url");
+    try {
+      new Calls(List.of(Fleet.url(node)), "none", ONCE, fleet.trust(), (_, _) -> {})
+          .get("/v1/health");
+      return json.put("serving", true);
+    } catch (IOException e) {
+      return json.put("serving", false)
+          .put("reason", Failure.why(Objects.requireNonNullElse(e.getCause(), e)));
+    }
+  }
+
+  private void printNodes(List<ObjectNode> nodes) {
+    if (!nodes.isEmpty()) {
+      var table = new Table("NODE", "URL", "STATE");
+      nodes.forEach(
+          node ->
+              table.row(
+                  node.get("name").asString(),
+                  node.get("url").asString(),
+                  node.path("reason").asString("serving")));
+      out().println();
+      table.print(out());
+    }
+  }
+
+  private static String share(List<ObjectNode> nodes, Predicate<JsonNode> which) {
+    return nodes.stream().filter(which).filter(StatusCommand::serves).count()
+        + " of "
+        + nodes.stream().filter(which).count()
+        + " serve";
+  }
+
+  private static boolean serves(JsonNode node) {
+    return node.path("serving").asBoolean();
+  }
+}

@@ -1,0 +1,172 @@
+package dev.tallymark.cli.remote;
+
+import dev.tallymark.client.Calls;
+import dev.tallymark.client.Event;
+import dev.tallymark.client.Refused;
+import dev.tallymark.client.Subscription;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.syntax.Statement;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code tallymark tail}. */
+@Command(
+    name = "tail",
+    description = "Prints a program's answers: all so far, and then each new one.",
+    footer = {
+      "%nEach answer is final, and comes once, even if a node is lost. With --json each is one line.",
+      "Example: tallymark tail missing --json --limit 1 | tallymark verify -"
+    })
+public final class TailCommand extends RemoteCommand {
+  private static final Duration LOOK = Duration.ofMillis(100);
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  @Parameters(paramLabel = "PROGRAM", description = "Its name.")
+  private String name;
+
+  @Option(
+      names = "--through",
+      paramLabel = "T",
+      converter = Times.TimeConverter.class,
+      description = "Ends once it has every answer that the closes up to this time decide.")
+  private long through = Time.FOR_EVER;
+
+  @Option(
+      names = {"-n", "--limit"},
+      paramLabel = "N",
+      description = "Ends after so many answers.")
+  private long limit = Long.MAX_VALUE;
+
+  @Option(names = "--relation", paramLabel = "NAME", description = "Only this output.")
+  private @Nullable String relation;
+
+  private final Set<String> timeColumns = new HashSet<>();
+  private volatile long printed;
+  private volatile long lastHeard = System.nanoTime();
+  private String lastNote = "";
+
+  @Override
+  Exit run(Fleet fleet) throws IOException, InterruptedException {
+    Calls tally = fleet.asAnalyst();
+    JsonNode program = tally.get(program(name));
+    if (relation != null && !program.path("outputs").has(relation)) {
+      throw Failure.usage(
+          "The outputs of "
+              + name
+              + " are "
+              + String.join(", ", program.path("outputs").propertyNames())
+              + ".");
+    }
+    findTimeColumns(program.path("source").asString());
+    try (Subscription answers = fleet.subscriber().subscribe(name, 2, this::take)) {
+      // An error in writing is a pipe that its reader has closed.
+      while (!answers.await(through, LOOK) && printed < limit && !out().checkError()) {
+        if (System.nanoTime() - lastHeard > STALL_NANOS) {
+          explainSilence(tally);
+          lastHeard = System.nanoTime();
+        }
+      }
+    }
+    return Exit.DONE;
+  }
+
+  private void take(Event event) {
+    lastHeard = System.nanoTime();
+    if (event instanceof Event.Expired(long time)) {
+      note("Answers up to " + Times.show(time) + " have expired, and are left out.");
+    } else if (event instanceof Event.Answer answer
+        && printed < limit
+        && (relation == null || relation.equals(answer.relation()))) {
+      out().println(json ? asJson(answer).toString() : Table.printable(asText(answer)));
+      printed++;
+    }
+  }
+
+  private void explainSilence(Calls tally) throws InterruptedException, Refused {
+    String why;
+    try {
+      JsonNode program = tally.get(program(name));
+      List<String> behind = WaitingCommand.depots(tally.get(program(name) + "/waiting"));
+      why =
+          program.has("suspended")
+              ? name + " is " + ProgramsCommand.state(program)
+              : behind.isEmpty()
+                  ? ""
+                  : "Answers wait for "
+                      + WaitingCommand.some(behind)
+                      + ". See `tallymark waiting "
+                      + name
+                      + "`.";
+    } catch (Refused e) {
+      throw e;
+    } catch (IOException _) {
+      why = "No tally node replies. No answer will be lost.";
+    }
+    if (!why.isEmpty() && !why.equals(lastNote)) {
+      note(why);
+    }
+    lastNote = why;
+  }
+
+  private void findTimeColumns(String source) {
+    Language.parse(new Source(name, source)).value().stream()
+        .flatMap(tree -> tree.all(Statement.Declaration.class).stream())
+        .forEach(
+            declared ->
+                declared.columns().stream()
+                    .filter(column -> column.type().text().equals("time"))
+                    .forEach(
+                        column ->
+                            timeColumns.add(declared.name().text() + "." + column.name().text())));
+  }
+
+  private String asText(Event.Answer answer) {
+    var line = new StringBuilder(answer.relation());
+    answer
+        .row()
+        .forEachEntry(
+            (column, value) -> {
+              boolean isTime = timeColumns.contains(answer.relation() + "." + column);
+              boolean plain = value.asString().matches("[^\\s\"]+");
+              line.append("  " + column + "=")
+                  .append(
+                      isTime
+                          ? Times.show(value.asLong())
+                          : plain ? value.asString() : value.toString());
+            });
+    answer.seal().ifPresent(id -> line.append("  (seal " + id + ")"));
+    return line.toString();
+  }
+
+  /** As the node sent it. */
+  private static JsonNode asJson(Event.Answer answer) {
+    ObjectNode json = Json.object().put("relation", answer.relation()).set("row", answer.row());
+    ArrayNode needs =
+        json.put("final", answer.isFinal())
+            .putObject("seal")
+            .put("id", answer.seal().orElse(null))
+            .putArray("needs");
+    for (Event.Need need : answer.needs()) {
+      needs
+          .addObject()
+          .put("stream", need.stream())
+          .put("through", need.through())
+          .set("depots", need.depots().<JsonNode>map(Json::tree).orElseGet(() -> Json.tree("all")));
+    }
+    return json;
+  }
+}

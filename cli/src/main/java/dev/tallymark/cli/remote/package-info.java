@@ -1,0 +1,2 @@
+/** The commands that call a running fleet. */
+package dev.tallymark.cli.remote;

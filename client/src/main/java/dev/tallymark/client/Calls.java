@@ -1,0 +1,46 @@
+package dev.tallymark.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.function.BiConsumer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Any call of the HTTP interface, with the usual retries. It is for those with no method of their
+ * own.
+ */
+public final class Calls {
+  private final Nodes nodes;
+  private final BiConsumer<URI, IOException> onFailure;
+
+  /** {@code onFailure} hears of each attempt that ends without a definite reply. */
+  public Calls(
+      List<URI> urls,
+      String token,
+      Patience patience,
+      Trust trust,
+      BiConsumer<URI, IOException> onFailure) {
+    nodes = new Nodes(urls, token, patience, trust);
+    this.onFailure = onFailure;
+  }
+
+  public JsonNode get(String path) throws IOException, InterruptedException {
+    return call("GET", path, "");
+  }
+
+  public JsonNode call(String method, String path, String body)
+      throws IOException, InterruptedException {
+    return nodes.insist(
+        node -> {
+          try {
+            return nodes.once(node, method, path, body);
+          } catch (Refused e) {
+            throw e;
+          } catch (IOException e) {
+            onFailure.accept(node, e);
+            throw e;
+          }
+        });
+  }
+}
