@@ -2,10 +2,9 @@ package dev.tallymark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.explain.ExplanationText;
-import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.cli.source.Sources;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Diagnostic;
@@ -77,7 +76,7 @@ final class ExplainCommand implements Callable<Integer> {
     Result<Schema> fleet =
         schema == null ? Result.of(Schema.EMPTY, List.of()) : read(schema).then(Language::schema);
     Result<Explanation> result =
-        fleet.then(checked -> read(program).then(source -> explain(checked, source)));
+        fleet.then(checked -> read(program).then(source -> Sources.explain(checked, source)));
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter err = spec.commandLine().getErr();
     err.print(Diagnostics.render(result.diagnostics()));
@@ -94,14 +93,6 @@ final class ExplainCommand implements Callable<Integer> {
     err.flush();
     out.flush();
     return result.value().isPresent() ? 0 : 1;
-  }
-
-  /** A program that reads files is for {@code eval}, so it is explained as that would run it. */
-  private static Result<Explanation> explain(Schema schema, Source source) {
-    Result<Explanation> onFleet = Compiler.explain(schema, source);
-    return onFleet.diagnostics().stream().anyMatch(d -> d.code().equals("input-in-fleet"))
-        ? Compiler.explain(schema, source, new Layout.OneProcess())
-        : onFleet;
   }
 
   private static Result<Source> read(Path file) {

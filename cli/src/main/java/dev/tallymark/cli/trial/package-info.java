@@ -1,0 +1,2 @@
+/** An analyst's own tests of a program. */
+package dev.tallymark.cli.trial;
