@@ -72,6 +72,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A witness reaches out of nested aggregates](a-witness-reaches-out-of-nested-aggregates.md): Soufflé's rule by experiment, and a mistake on each side.
 - [Seeded bugs test the tests](seeded-bugs-test-the-tests.md): a check that cannot fail looks like a system without bugs.
 - [Chaos keeps a record, and judges it afterwards](chaos-keeps-a-record-and-judges-it-afterwards.md): holding real processes to each promise.
+- [A seal is verified by counting again](a-seal-is-verified-by-counting-again.md): at the depot, from the entries, and what expiry leaves of that.
+- [An analyst's test says what is new](an-analysts-test-says-what-is-new.md): so that "not yet" can fail.
 
 ## Measuring
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.

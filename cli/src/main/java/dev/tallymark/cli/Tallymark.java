@@ -1,5 +1,7 @@
 package dev.tallymark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.cli.bench.BenchCommand;
 import dev.tallymark.cli.bench.ChaosCommand;
 import dev.tallymark.cli.bench.ContrastCommand;
@@ -14,8 +16,24 @@ import dev.tallymark.cli.fleet.MoveShardCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
 import dev.tallymark.cli.fleet.ProxyCommand;
 import dev.tallymark.cli.fleet.UpCommand;
+import dev.tallymark.cli.lsp.LspCommand;
+import dev.tallymark.cli.remote.DeployCommand;
+import dev.tallymark.cli.remote.DepotCommand;
+import dev.tallymark.cli.remote.IngestCommand;
+import dev.tallymark.cli.remote.ProgramsCommand;
+import dev.tallymark.cli.remote.SealCommand;
+import dev.tallymark.cli.remote.StatusCommand;
+import dev.tallymark.cli.remote.TailCommand;
+import dev.tallymark.cli.remote.TokenCommand;
+import dev.tallymark.cli.remote.VerifyCommand;
+import dev.tallymark.cli.remote.WaitingCommand;
+import dev.tallymark.cli.trial.TestCommand;
+import java.io.PrintWriter;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** The entry point: one program, with a command for each job. */
 @Command(
@@ -26,6 +44,19 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
+      CompletionCommand.class,
+      TestCommand.class,
+      LspCommand.class,
+      DeployCommand.class,
+      ProgramsCommand.class,
+      TailCommand.class,
+      WaitingCommand.class,
+      SealCommand.class,
+      VerifyCommand.class,
+      StatusCommand.class,
+      IngestCommand.class,
+      DepotCommand.class,
+      TokenCommand.class,
       EvalCommand.class,
       ExplainCommand.class,
       UpCommand.class,
@@ -47,6 +78,54 @@ public final class Tallymark {
   private Tallymark() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Tallymark()).execute(arguments));
+    // Facts are UTF-8 whatever the locale is, as under cron.
+    var out = new PrintWriter(System.out, true, UTF_8);
+    System.exit(commandLine(arguments).setOut(out).execute(arguments));
+  }
+
+  /** Ready to execute these arguments. */
+  public static CommandLine commandLine(String... arguments) {
+    CommandLine root =
+        withOnly(arguments.length == 0 ? "" : arguments[0])
+            .orElseGet(() -> new CommandLine(new Tallymark()));
+    root.getSubcommands()
+        .forEach(
+            (name, command) -> {
+              switch (name) {
+                case "depot" ->
+                    command.addSubcommand(
+                        "add", new CommandLine(AddDepotCommand.class).setCommandName("add"));
+                // `depot add` is the name to learn, and scripts know this one.
+                case "add-depot" -> command.getCommandSpec().usageMessage().hidden(true);
+                // A seal's id may begin with a dash.
+                case "seal", "verify" ->
+                    command
+                        .setUnmatchedOptionsArePositionalParams(true)
+                        .setPosixClusteredShortOptionsAllowed(false);
+                default -> {}
+              }
+            });
+    Help.install(root);
+    return root;
+  }
+
+  /** To read the options of every command takes longer than most commands do. */
+  private static Optional<CommandLine> withOnly(String name) {
+    Command whole = Tallymark.class.getAnnotation(Command.class);
+    return Stream.of(whole.subcommands())
+        .filter(
+            type ->
+                type != CompletionCommand.class
+                    && type.getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .map(
+            type -> {
+              var root =
+                  CommandSpec.create()
+                      .name(whole.name())
+                      .scopeType(whole.scope())
+                      .version(whole.version());
+              return new CommandLine(root.mixinStandardHelpOptions(true)).addSubcommand(type);
+            });
   }
 }
