@@ -42,7 +42,7 @@ record Image(Path directory) {
   private static final int REHEARSAL_SECONDS = 90;
   private static final Pattern UNUSED =
       Pattern.compile(
-          "(duckdb|picocli|org.eclipse.lsp4j|gson|jackson-dataformat-csv|"
+          "(duckdb|picocli|org.eclipse.lsp4j|gson|commons-(csv|io|codec)|"
               + "bc(pkix|prov|util)|tallymark-(bench|client|oracle|simulator|fakes)).*");
 
   static Image install(FleetDir dir) throws IOException, InterruptedException {

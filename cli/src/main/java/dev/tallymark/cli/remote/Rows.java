@@ -1,23 +1,24 @@
 package dev.tallymark.cli.remote;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.server.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.csv.CsvMapper;
-import tools.jackson.dataformat.csv.CsvSchema;
 
 /**
  * Turns a file into facts of one stream. Its messages name lines and columns, and never a value.
@@ -101,32 +102,24 @@ final class Rows {
       throws IOException, InterruptedException {
     long line = skipped + 1;
     List<String> header = null;
-    var format = CsvSchema.emptySchema().withColumnSeparator(delimiter);
-    try (JsonParser parser = CsvMapper.shared().reader(format).createParser(text)) {
-      while (parser.nextToken() == JsonToken.START_ARRAY) {
-        List<String> cells = cells(parser);
+    // This parser hands a row over without waiting for the next to begin, which a pipe needs.
+    try (CSVParser parser = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get().parse(text)) {
+      for (CSVRecord row : parser) {
+        List<String> cells = row.toList();
         if (header == null) {
           header = checked(cells, line);
         } else if (cells.size() > 1 || !String.join("", cells).isBlank()) {
           ObjectNode fact = fact(header, cells, line);
           sink.take(new Row(file, line, fact.get(owner).asString(), fact.toString()));
         }
-        line +=
-            1 + cells.stream().mapToLong(cell -> cell.chars().filter(c -> c == '\n').count()).sum();
+        line = skipped + parser.getCurrentLineNumber() + 1;
       }
-    } catch (JacksonIOException e) {
-      throw e.getCause();
-    } catch (JacksonException _) {
-      throw wrong(line, "has a quote that is not closed, or text after one");
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException) {
+        throw wrong(line, "has a quote that is not closed, or text after one");
+      }
+      throw requireNonNull(e.getCause());
     }
-  }
-
-  private static List<String> cells(JsonParser parser) {
-    var cells = new ArrayList<String>();
-    while (parser.nextToken() == JsonToken.VALUE_STRING) {
-      cells.add(parser.getString());
-    }
-    return cells;
   }
 
   private List<String> checked(List<String> cells, long line) {

@@ -31,7 +31,7 @@ class DailyCommandsIT {
       assertThat(run("depot").exits(0)).containsPattern("d001 +d001-a +d001-b");
       assertThat(Files.readString(cluster.dir().resolve("run/depot.options")))
           .contains("tallymark-server")
-          .doesNotContain("lsp4j", "gson", "dataformat-csv");
+          .doesNotContain("lsp4j", "gson", "commons-csv");
       deployAsAnn(cluster);
       ingestAcrossACrash(cluster);
 
