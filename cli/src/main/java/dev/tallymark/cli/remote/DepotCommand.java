@@ -116,10 +116,9 @@ public final class DepotCommand extends Family {
       String there =
           fleet.urls().isEmpty()
               ? depot
-              : fleet.asDepot(depot).get("/v1/streams").path("depot").asString();
+              : fleet.asDepot(depot).get("/v1/schema").path("depot").asString();
       if (!there.equals(depot)) {
-        throw Failure.usage(
-            "That URL leads to " + there + ", not to " + depot + ". Nothing was closed.");
+        throw Failure.usage("That URL is not a node of " + depot + ". Nothing was closed.");
       }
     }
     ObjectNode body = Json.object().put("through", through);

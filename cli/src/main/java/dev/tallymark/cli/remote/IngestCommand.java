@@ -123,16 +123,11 @@ public final class IngestCommand extends RemoteCommand {
 
   private JsonNode columns(Fleet fleet) throws IOException, InterruptedException {
     var names = new ArrayList<String>();
-    JsonNode streams;
-    try {
-      streams = fleet.atAnyDepot().get("/v1/streams").path("streams");
-    } catch (Refused e) {
-      if (e.status() == 404) {
-        throw Failure.usage(
-            "Facts go to a depot, so --url must name its nodes, and no tally node.");
-      }
-      throw e;
+    JsonNode schema = fleet.atAnyDepot().get("/v1/schema");
+    if (!schema.has("depot")) {
+      throw Failure.usage("Facts go to a depot, so --url must name its nodes, and no tally node.");
     }
+    JsonNode streams = schema.path("streams");
     // Each stream is followed by its companion for late facts, which only the depot writes.
     for (int i = 0; i < streams.size(); i += 2) {
       names.add(streams.get(i).path("name").asString());

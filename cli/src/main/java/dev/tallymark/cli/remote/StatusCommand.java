@@ -6,6 +6,7 @@ import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -48,11 +49,21 @@ public final class StatusCommand extends RemoteCommand {
     ArrayNode suspended = report.putArray("suspended");
     if (!tallies.isEmpty()) {
       Calls tally = fleet.at(tallies).asAnalyst();
-      JsonNode roster = tally.get("/v1/depots").path("depots");
+      JsonNode view = tally.get("/v1/fleet");
+      JsonNode roster = view.path("depots");
       JsonNode programs = tally.get("/v1/programs").path("programs");
       programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
       report.put("depots", roster.size()).put("programs", programs.size());
-      summary.row("depots", Table.number(roster.size()));
+      summary.row("depots", Table.number(roster.size()) + furthestBehind(roster));
+      report.set("twins", view.path("twins"));
+      for (JsonNode twin : view.path("twins")) {
+        String state = twin.path("state").asString();
+        if (!state.equals("current")) {
+          summary.row(
+              "shard " + twin.path("shard").asString(),
+              "its twin on " + twin.path("node").asString() + " is " + state);
+        }
+      }
       summary.row(
           "programs",
           Table.number(programs.size() - suspended.size())
@@ -75,6 +86,20 @@ public final class StatusCommand extends RemoteCommand {
                           + ProgramsCommand.state(program)));
         });
     return tallies.isEmpty() ? Exit.NO_REPLY : well ? Exit.DONE : Exit.NO;
+  }
+
+  private static String furthestBehind(JsonNode depots) {
+    return depots
+        .valueStream()
+        .filter(depot -> depot.path("behind_ms").asLong(0) > 0)
+        .max(Comparator.comparingLong(depot -> depot.get("behind_ms").asLong()))
+        .map(
+            depot ->
+                "; the slowest, %s, is %s behind"
+                    .formatted(
+                        depot.path("depot").asString(),
+                        Times.roughly(depot.get("behind_ms").asLong())))
+        .orElse("");
   }
 
   private static ObjectNode probe(Fleet fleet, JsonNode node) throws InterruptedException {

@@ -37,7 +37,9 @@ class DailyCommandsIT {
 
       // From here on, the first node that each command tries is gone.
       cluster.node("t0").kill();
-      assertThat(run("status").exits(1)).containsPattern("t0 .* nothing listens");
+      assertThat(run("status").exits(1))
+          .containsPattern("t0 .* nothing listens")
+          .contains("its twin on t0 is");
       run("depot", "close", "d000", "--through", "2d").exits(0);
       Shell.eventually(
           "d001 to be named alone",

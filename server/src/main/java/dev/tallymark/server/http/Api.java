@@ -47,12 +47,13 @@ public final class Api {
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
     routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
     routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
-    routes.add("GET", "/v1/streams", gate.forAnyone(calls::streams));
     routes.add(
         "GET", "/v1/counts/:stream", gate.forAnalysts(new CountCalls(calls, supervisor)::count));
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
     routes.add(
-        "GET", "/v1/schema", gate.forAnyone(call -> call.reply(200, SchemaJson.of(genesis))));
+        "GET",
+        "/v1/schema",
+        gate.forAnyone(call -> call.reply(200, SchemaJson.of(genesis).put("depot", depot))));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
     Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, SEAL)

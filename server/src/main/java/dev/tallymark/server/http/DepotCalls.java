@@ -1,19 +1,16 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import io.vertx.core.Future;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What scanners and auditors ask of a depot. */
@@ -132,23 +129,6 @@ final class DepotCalls {
         .distinct()
         .sorted()
         .toList();
-  }
-
-  /** What a writer must know: whose facts it takes, and in what shape. */
-  void streams(Exchange exchange) {
-    ObjectNode body = Json.object().put("depot", depot);
-    ArrayNode streams = body.putArray("streams");
-    for (Relation stream : schema.streams()) {
-      ArrayNode columns = streams.addObject().put("name", stream.name()).putArray("columns");
-      for (Column column : stream.columns()) {
-        columns
-            .addObject()
-            .put("name", column.name())
-            .put("type", column.type().name().toLowerCase(Locale.ROOT))
-            .put("role", column.role().name().toLowerCase(Locale.ROOT));
-      }
-    }
-    exchange.reply(200, body);
   }
 
   String depot() {
