@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Meters;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ final class Backfills {
    */
   private static final long BYTES_A_MILLI = 32_000;
 
+  private static final long LEAST_WEIGHT = 1_000;
+
   /** Where one depot is with one program. */
   private record Place(Reach reach, long entriesLeft) {}
 
@@ -37,6 +40,8 @@ final class Backfills {
 
   private final Map<String, List<Long>> byDepot = new HashMap<>();
   private final SortedMap<Long, Backfill> byProgram = new TreeMap<>();
+  private final Map<String, Long> weights = new HashMap<>();
+  private long allWeights;
 
   void claimed(String depot, DepotClaim claim, long now) {
     List<Long> before = at(depot);
@@ -59,6 +64,7 @@ final class Backfills {
     before.forEach(
         program ->
             byProgram.computeIfPresent(program, (_, one) -> one.byDepot.isEmpty() ? null : one));
+    weigh(depot, claim);
     byDepot.compute(depot, (_, _) -> claim.backfilling().isEmpty() ? null : claim.backfilling());
   }
 
@@ -70,9 +76,21 @@ final class Backfills {
     return byProgram.keySet();
   }
 
-  /** What each depot that backfills may send. */
-  long bytesAMilli() {
-    return Math.max(1, BYTES_A_MILLI / Math.max(1, byDepot.size()));
+  /** What a depot that backfills may send. They go in step, so even shares would starve a hub. */
+  long bytesAMilli(String depot) {
+    return Math.max(1, BYTES_A_MILLI * weights.getOrDefault(depot, 0L) / Math.max(1, allWeights));
+  }
+
+  /** By the facts that it has passed, which is all that the twin knows of its size. */
+  private void weigh(String depot, DepotClaim claim) {
+    long weight =
+        claim.backfilling().stream()
+            .map(claim.coverage()::of)
+            .mapToLong(reach -> LEAST_WEIGHT + reach.marks().stream().mapToLong(Mark::count).sum())
+            .max()
+            .orElse(0);
+    allWeights += weight - weights.getOrDefault(depot, 0L);
+    weights.put(depot, weight);
   }
 
   /** The earliest close that the program has reached, among those of its depots that count. */

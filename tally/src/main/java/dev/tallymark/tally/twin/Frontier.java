@@ -435,7 +435,7 @@ final class Frontier {
     @Override
     public byte[] terms() {
       restrained = terms.length > 0;
-      return backfills.at(depot).isEmpty() ? terms : pace.at(backfills.bytesAMilli()).encode();
+      return backfills.at(depot).isEmpty() ? terms : pace.at(backfills.bytesAMilli(depot)).encode();
     }
   }
 }
