@@ -65,6 +65,8 @@ class Scanner:
             t = min(through, max(after + 1, t - t % (h // 4) + r.choice((-1, 0, 0, 1))))
             era = t // (20 * h) - r.choice((0, 0, 1))
             parcel, box = f"P{era}é{r.randrange(self.run.density * 8)}", lambda: f"C{era}-{r.randrange(40)}"
+            if self.run.edges and r.random() < 0.3:  # Seen only at multiples of 12 hours, give or take 2 ms.
+                parcel = f"E{(t + 1) // (h // 4) % 48}é{r.randrange(4)}"
             status = "delivered" if r.random() < 0.06 else r.choice(("arrive", "depart", "out"))
             out["scan"].append((parcel if r.random() < 0.95 else box(), d, t, r.choice(("R0", "R1", "R2", "R2")), status,
                                 t + r.choice((-h, -1, 0, h)), "chief" if r.random() < 0.1 else f"{SECRET}{r.randrange(9)}"))
@@ -121,7 +123,7 @@ class Subscriber:
     def __init__(self, run, name, node=None, cursor=None):
         self.run, self.name, self.node, self.random = run, name, node, random.Random(f"{run.seed}{name}")
         self.progress, self.cursor, self.rows, self.stopped, self.events = -1, cursor, set(), False, []
-        self.moves = 0
+        self.moves, self.suspended = 0, False
         run.record["subscriptions"].append({"name": name, "node": node, "events": self.events})
         self.thread = spawn(run, self.work)
 
@@ -143,6 +145,7 @@ class Subscriber:
                 **({"Last-Event-ID": self.cursor} if self.cursor else {})})
             reply, fields = link.getresponse(), {}
             self.events.append(("open", now(), (node, reply.status)))
+            self.suspended &= reply.status != 200  # A new connection is told anew.
             while reply.status == 200 and time.time() < end and not self.stopped:
                 line = reply.readline()
                 if not line.endswith(b"\n"):
@@ -167,15 +170,17 @@ class Subscriber:
         if fields["event"] == "progress":
             self.moves *= data["through"] <= self.progress
             self.progress = max(self.progress, data["through"])
+        elif fields["event"] != "answer":
+            self.suspended = {"suspended": True, "resumed": False}.get(fields["event"], self.suspended)
         else:
             self.rows.add(tuple(data["row"].values()))
-            if data["seal"]["id"] and self.name in PROGRAMS:
+            if data["seal"]["id"] and self.name in self.run.standing:
                 self.run.seals.append(data["seal"])
 
 
-def change(run, method, path, body=None):
+def change(run, method, path, body=None, admin=False):
     while not run.over:
-        if not (reply := run.fleet.ask(random.choice(run.fleet.tallies), method, path, body)).unknown:
+        if not (reply := run.fleet.ask(random.choice(run.fleet.tallies), method, path, body, admin=admin)).unknown:
             return reply
         time.sleep(0.1)
     raise SystemExit
@@ -184,6 +189,9 @@ def change(run, method, path, body=None):
 def add_program(run, name, program, since):
     entry = run.record["programs"][name] = {"program": program, "since": since, "removed": None}
     reply = change(run, "PUT", f"/v1/programs/{name}?since={since}", source(program, run.hour))
+    if reply.status == 422 and "expired_through" in reply.json:
+        entry.update(removed=now(), refused=reply.json["expired_through"])
+        return entry
     run.probe("programs", reply.status in (200, 201) and reply.json.get("since") == since, f"PUT {name}: {reply.status} {reply.body[:300]}")
     return entry
 
@@ -213,7 +221,7 @@ def audit(run, node, stream):
     if reply.status == 200:
         facts = [tuple(f[c] for c in COLUMNS[stream]) for f in map(json.loads, reply.body.splitlines())]
         run.record["audits"].append({"depot": run.fleet.nodes[node]["depot"], "node": node, "stream": stream,
-                                     "sent": sent, "facts": facts})
+                                     "sent": sent, "got": now(), "facts": facts})
     return reply.status == 200
 
 
@@ -221,7 +229,7 @@ def look_up(run, node, seal):
     reply = run.fleet.ask(node, "GET", f"/v1/seals/{seal['id']}")
     run.record["evidence"].append({"node": node, "seal": seal, "got": now(), "status": reply.status,
                                    "marks": reply.json.get("marks")})
-    return reply.status == 200
+    return reply.status in (200, 410)  # The judge says whether it could have expired.
 
 
 def inspect(run):

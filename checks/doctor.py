@@ -2,6 +2,7 @@
 import pickle
 
 from judge import Judge
+from model import HOUR
 
 
 def events(record, name="missing"):
@@ -28,7 +29,7 @@ def late_post(record):
     return next(p for p in record["posts"] if p["status"] == 200 and p["reply"].get("late"))
 
 
-FORGERIES = [
+PLAIN = [
     ("durable", lambda r: last_audit(r).pop()),
     ("once", lambda r: last_audit(r).append(last_audit(r)[0])),
     ("once", lambda r: last_audit(r).append(("forged",) + last_audit(r)[0][1:])),
@@ -48,13 +49,54 @@ FORGERIES = [
 ]
 
 
-def unnoticed(record):
+def swap_in(record, sibling):
+    """What a mistake in sharing would look like: a program gets the stream of its sibling."""
+    events(record, TWIN)[:] = record["siblings"][sibling]["events"]
+
+
+def repeat_after_progress(record):
+    events(record, TWIN).extend([("open", 1e18, ("t0", 200)), next(e for e in events(record, TWIN) if e[0] == "answer")])
+
+
+def last_gap(record):
+    return next(e[2] for e in reversed(events(record)) if e[0] == "expired")
+
+
+TWIN = "lost.24.any.any"
+FORGERIES = {
+    "pairs": PLAIN,
+    "sharing": [
+        ("right", lambda r: swap_in(r, "lost.12.any.any")),
+        ("complete", lambda r: swap_in(r, "lost.36.any.any")),
+        ("complete", lambda r: swap_in(r, "lost.24.R1.any")),
+        ("right", lambda r: swap_in(r, "lost.24.any.R1")),
+        ("right", lambda r: swap_in(r, "lost.24.any.strict")),
+        ("right", lambda r: r["programs"][TWIN].update(since=10 * HOUR)),
+        ("resume", repeat_after_progress),
+        ("not-suspended", lambda r: events(r).append(("suspended", 1e18, {"reason": "too much work"}))),
+        ("expiry", lambda r: events(r).insert(1, ("expired", 1e18, {"through": 5}))),
+        ("evidence", lambda r: r["evidence"][0].update(status=410)),
+    ],
+    "retention": [
+        ("durable", lambda r: r.update(keep_facts=r["keep_facts"] + 24 * HOUR)),
+        ("durable", lambda r: r["audits"][-1].update(stream="scan", facts=[], got=r["posts"][-1]["got"])),
+        ("expiry", lambda r: last_gap(r).update(through=r["end"] - r["keep_answers"] + 1)),
+        ("expiry", lambda r: r["programs"].update(forged={"since": 2**60, "refused": 2**60, "removed": 1e18})),
+        ("expiry", lambda r: r["posts"][0].update(status=409, reply={"late": [0], "expired_through": 2**60})),
+        ("complete", lambda r: last_gap(r).update(through=0)),
+    ],
+}
+
+
+def unnoticed(scenario, record):
     """The forgeries that the judge lets pass."""
-    small = {**record, "subscriptions": [s for s in record["subscriptions"] if s["name"] == "missing"]}
+    shown = lambda s: s["name"] == "missing" or s["name"].startswith("lost.")
+    kept = {s["name"]: s for s in record["subscriptions"] if shown(s) and s["node"]}
+    small = {**record, "subscriptions": [s for name, s in kept.items() if name in ("missing", TWIN)], "siblings": kept}
     honest, frozen, passed = Judge(small).verdict().broken, pickle.dumps(small), []
-    for promise, forge in FORGERIES:
+    for number, (promise, forge) in enumerate(FORGERIES[scenario]):
         forged = pickle.loads(frozen)
         forge(forged)
         if len(Judge(forged).verdict().broken[promise]) <= len(honest[promise]):
-            passed.append(promise)
+            passed.append((number, promise))
     return passed

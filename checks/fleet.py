@@ -5,6 +5,7 @@ import os
 import resource
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 from collections import namedtuple
@@ -14,6 +15,7 @@ from urllib.parse import urlsplit
 from model import HOME, NORTHGATE, statics
 
 NO_REPLY = (OSError, http.client.HTTPException)
+TRUST = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # Checks names, and knows no authority but the fleet's.
 
 
 class Reply(namedtuple("Reply", "status headers body")):
@@ -30,6 +32,8 @@ class Reply(namedtuple("Reply", "status headers body")):
 
 
 def connect(url, timeout):
+    if url.startswith("https:"):
+        return http.client.HTTPSConnection(urlsplit(url).netloc, timeout=timeout, context=TRUST)
     return http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
 
 
@@ -77,15 +81,18 @@ class Fleet:
     def up(self, *options):
         tallymark("up", "--dir", self.dir, *options)
         self.config = json.loads((self.dir / "cluster.json").read_text())
+        if self.config.get("authority"):
+            TRUST.load_verify_locations(cadata=self.config["authority"])
         self.nodes = {n["name"]: n for n in self.config["nodes"]}
         self.tallies = [name for name, n in self.nodes.items() if n["role"] == "tally"]
 
     def site(self, depot):
         return [name for name, n in self.nodes.items() if n.get("depot") == depot]
 
-    def ask(self, name, method, path, body=None, timeout=8):
+    def ask(self, name, method, path, body=None, timeout=8, admin=False):
         node = self.nodes[name]
-        return call(node["url"], method, path, node.get("token") or self.config["analyst_token"], body, timeout)
+        token = self.config["token"] if admin else node.get("token") or self.config["analyst_token"]
+        return call(node["url"], method, path, token, body, timeout)
 
     def network(self, **faults):
         if self.config.get("proxy"):

@@ -42,12 +42,27 @@ class Judge:
         for subscription in self.r["subscriptions"]:
             self.subscription(subscription)
         self.evidence()
+        for name, entry in self.r["programs"].items():
+            if "refused" in entry:
+                limit = max(self.may_expire(depot, entry["removed"]) for depot in self.r["depots"])
+                self.hold("expiry", entry["since"] <= entry["refused"] <= limit, f"{name} was refused: {entry}; the limit is {limit}")
         return self
 
     def could_have_closed(self, depot, stream, when):
         times, throughs = self.closes[depot, stream]
         by_itself = when - self.r["allowance"] if self.r["wall"] else -1
         return max(throughs[bisect.bisect_right(times, when) - 1], by_itself, self.r["joined"].get(depot, -1))
+
+    def may_expire(self, depot, when):
+        """The latest clock that a fact of this depot can have had and be gone by then."""
+        keep = self.r["keep_facts"]
+        return min(self.could_have_closed(depot, s, when) for s in COLUMNS) - keep if keep else -FOREVER
+
+    def may_forget(self, when):
+        """The same for answers. Every program here reads scans or dispatches, so its progress is behind their closes."""
+        keep = self.r["keep_answers"]
+        return max(min(self.could_have_closed(d, s, when) for d in self.r["depots"])
+                   for s in ("scan", "dispatch")) - keep if keep else -FOREVER
 
     def spell_out(self, needs):
         """{(depot, stream): through}, without the depots that joined later than that."""
@@ -66,6 +81,11 @@ class Judge:
         for p in self.r["posts"]:
             depot, stream, late = p["depot"], p["stream"], p["reply"].get("late", [])
             where = f"{depot} {stream} got {p['status']} {p['reply']} for {p['facts'][:3]}"
+            if "expired_through" in p["reply"]:
+                through = p["reply"]["expired_through"]
+                self.hold("expiry", p["status"] == 409 and through <= self.may_expire(depot, p["got"]) and late and
+                          all(clock(stream, p["facts"][line]) <= through for line in late), where)
+                continue
             self.hold("replies", p["reply"].get("acked") == len(p["facts"]) if p["status"] == 200
                       else p["status"] == 409 and late and not p["keep"], where)
             closed, new = self.could_have_closed(depot, stream, p["got"]), [(stream, f) not in held for f in p["facts"]]
@@ -84,6 +104,8 @@ class Judge:
             before = acknowledged(p for p in self.r["posts"] if p["depot"] == a["depot"] and p["got"] < a["sent"]
                                   and stream.startswith(p["stream"]))[stream]
             lost, extra = before - set(found), set(found) - self.acked[stream]
+            expired = self.may_expire(a["depot"], a["got"])
+            lost = {f for f in lost if clock(stream.removesuffix("_late"), f) > expired}
             self.hold("durable", not lost, lambda: f"{where} lacks {len(lost)}, such as {min(lost)}")
             self.hold("once", len(found) == len(set(found)), f"{where} holds a fact twice")
             if self.r["end"]:
@@ -103,6 +125,7 @@ class Judge:
         due = sorted(((min(max([last] + [n[1] for n in needs]) for last, needs in ways), row)
                       for row, ways in model.items()), reverse=True)
         have, here, progress, node = set(), set(), -FOREVER, None
+        gone = covered = -FOREVER
         for kind, when, data in s["events"]:
             where = f"{s['name']} ({entry['program']} since {entry['since']}) at {node}, {(when - self.r['began']) / 1000:.1f} s"
             if kind == "open":
@@ -111,22 +134,30 @@ class Judge:
                           f"{where}: subscribing at {node} got {status}")
             elif kind == "progress":
                 self.hold("progress", data["through"] >= progress, f"{where}: {data} after {progress}")
-                progress = data["through"]
+                covered = progress = data["through"]
                 while due and due[-1][0] <= progress:
-                    row = due.pop()[1]
-                    self.hold("complete", row in have, f"{where}: progress {progress} came without {row}")
+                    time, row = due.pop()
+                    self.hold("complete", row in have or time <= gone, f"{where}: progress {progress} came without {row}")
+            elif kind == "expired":
+                gone = max(gone, data["through"])
+                self.hold("expiry", data["through"] <= self.may_forget(when), f"{where}: {data}; the limit is {self.may_forget(when)}")
+            elif kind in ("suspended", "resumed"):
+                self.hold("not-suspended", any(name in (None, s["name"]) and start <= when and reason in data.get("reason", reason)
+                                               for name, start, reason in self.r["suspensions"]), f"{where}: {kind} {data}")
             else:
                 row = tuple(data["row"].values())
                 self.hold("no-repeat", row not in here, f"{where}: {row} came twice")
+                if row in have and row in model and entry["program"].startswith("lost."):  # These have one need each.
+                    self.hold("resume", model[row][0][1][0][1] > covered, f"{where}: {row} came again after progress {covered}")
                 here.add(row)
                 have.add(row)
-                right = row in model and data["relation"] == RELATION.get(entry["program"], entry["program"])
+                right = row in model and data["relation"] == RELATION.get(entry["program"], entry["program"].split(".")[0])
                 if self.r["end"]:  # A run that was cut short does not know all of the facts.
                     self.hold("right", right, f"{where}: {row} is not in the model")
                 if right:
                     self.answer(f"{where}: {row}", when, data, model[row])
-        if self.r["end"] and not entry["removed"]:
-            lacking = [row for time, row in due if time <= self.r["end"] and row not in have]
+        if self.r["end"] and not entry["removed"] and not entry.get("stopped"):
+            lacking = [row for time, row in due if gone < time <= self.r["end"] and row not in have]
             self.hold("complete", not lacking, lambda: f"{s['name']} never got {len(lacking)}, such as {lacking[0]}")
 
     def answer(self, where, when, data, ways):
@@ -149,7 +180,8 @@ class Judge:
             times.sort()
         for e in self.r["evidence"]:
             where = f"{e['seal']} at {e['node']}"
-            self.hold("evidence", e["status"] in (0, 200, 503), f"{where} got {e['status']}")
+            self.hold("evidence", e["status"] in (0, 200, 503) or e["status"] == 410 and
+                      max(n["through"] for n in e["seal"]["needs"]) <= self.may_forget(e["got"]), f"{where} got {e['status']}")
             if e["status"] == 200:
                 marks = {(m["depot"], m["stream"]): m for m in e["marks"]}
                 need = self.spell_out((n["stream"], n["through"], n["depots"]) for n in e["seal"]["needs"])

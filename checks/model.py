@@ -7,6 +7,8 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
+import family
+
 HOME = Path(__file__).resolve().parent.parent
 NORTHGATE = HOME / "examples" / "northgate"
 HOUR, FOREVER, ALL = 3_600_000, 2**63 - 1, "all"
@@ -42,7 +44,7 @@ RELATION = {"page_once": "page", "missing_unless_contained": "missing"}
 
 def source(program, hour):
     """Under a wall clock an hour is shortened, so that windows close within the run."""
-    text = OWN.get(program) or (NORTHGATE / "programs" / f"{program}.dl").read_text()
+    text = family.source(program) if "." in program else OWN.get(program) or (NORTHGATE / "programs" / f"{program}.dl").read_text()
     if hour == HOUR:
         return text
     return re.sub(r"\b(\d+)([hd])\b", lambda m: f"{int(m[1]) * hour * (24 if m[2] == 'd' else 1)}ms", text)
@@ -82,7 +84,8 @@ class Model:
         self.static, self.h, self.since, self.horizon = statics(depots), hour, since, horizon
 
     def answers(self, program):
-        return group((row, (last, needs)) for row, last, needs in getattr(self, program)())
+        ways = family.derivations(self, program, closure) if "." in program else getattr(self, program)()
+        return group((row, (last, needs)) for row, last, needs in ways)
 
     def ticks(self, period):
         return range(-(-self.since // period) * period, self.horizon + 1, period)

@@ -16,6 +16,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import doctor
+import longlife
 import scenarios
 from clients import now
 from fleet import tallymark
@@ -23,7 +24,8 @@ from judge import Judge
 from model import HOME
 from trial import Trial
 
-LANES = [["pairs"], ["twins"], ["spares"], ["wall", "rot"], ["roster"], ["interface", "overlap"]]
+LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
+         ["sharing"], ["retention"], ["moves"], ["quotas"]]
 LIMIT = 320
 
 
@@ -43,7 +45,7 @@ def play(name, seed, keep, seconds):
             from interface import interface
             interface(trial)
         else:
-            getattr(scenarios, name)(trial)
+            (getattr(scenarios, name, None) or getattr(longlife, name))(trial)
     except TimeoutError as stuck:
         trial.probe("heals", False, str(stuck))
     except Exception:
@@ -72,13 +74,15 @@ def play(name, seed, keep, seconds):
 
 def report(name, record, notes):
     judge = Judge(record).verdict()
-    if name == "pairs" and record["end"]:
-        missed = doctor.unnoticed(record)
+    if name in doctor.FORGERIES and record["end"]:
+        missed = doctor.unnoticed(name, record)
         judge.hold("checker", not missed, f"forgeries passed: {missed}")
-        notes.append(f"{len(doctor.FORGERIES) - len(missed)} of {len(doctor.FORGERIES)} forgeries of this record were caught")
+        notes.append(f"{len(doctor.FORGERIES[name]) - len(missed)} of {len(doctor.FORGERIES[name])} forgeries of this record were caught")
     print(f"== {name}: {'BROKEN' if judge.broken else 'kept'}; {sum(map(len, judge.facts.values()))} facts, "
           f"{(now() - record['began']) / 1000:.0f} s, load {os.getloadavg()[0]:.0f}")
     print("   checked:", ", ".join(f"{promise} {count}" for promise, count in sorted(judge.checked.items())))
+    refused = sum("refused" in entry for entry in record["programs"].values())
+    print(f"   programs: {len(record['programs']) - refused} added, {refused} refused since their facts had expired")
     for what, at, seconds in record["faults"]:
         print(f"   at {at} s, recovered in {seconds} s from {what}")
     for note in notes:

@@ -6,7 +6,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from clients import SECRET, Scanner, Subscriber, add_program, audit, churn, inspect, look_up, now, spawn
+from clients import SECRET, Scanner, Subscriber, add_program, audit, change, churn, inspect, look_up, now, spawn
 from fleet import Fleet, tallymark, until
 from judge import acknowledged
 from model import ALL, COLUMNS, FOREVER, HOUR, PROGRAMS, Model
@@ -20,8 +20,10 @@ class Trial:
         self.root, self.seed, self.random, self.fleet = root, seed, random.Random(seed), None
         self.over = self.calm = False
         self.churning, self.seals, self.subscribers, self.scanners, self.notes = threading.Lock(), [], [], {}, []
-        self.record = {key: [] for key in ("posts", "closes", "subscriptions", "audits", "evidence", "probes", "one_disk", "faults")}
-        self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[])
+        self.record = {key: [] for key in ("posts", "closes", "subscriptions", "audits", "evidence", "probes", "one_disk", "faults",
+                                              "moves", "suspensions")}
+        self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None)
+        self.standing, self.edges = PROGRAMS, False
 
     def found(self, depots, *options, wall=False, joiners=0, density=16):
         self.named = [f"d{i:03}" for i in range(depots + joiners)]
@@ -31,13 +33,13 @@ class Trial:
                                                   *(["--allowance", "2s"] if wall else ["--clock", "manual"])])
         self.origin = int(now()) if wall else 0
 
-    def load(self):
-        for program in PROGRAMS:
+    def load(self, analysts=None):
+        for program in self.standing:
             add_program(self, program, program, self.origin)
             self.subscribers.append(Subscriber(self, program))
         self.started = time.time()
         self.scanners = {d: Scanner(self, d, self.clock()) for d in self.record["depots"]}
-        self.sidelines = [spawn(self, lambda: churn(self)), spawn(self, lambda: inspect(self))]
+        self.sidelines = [spawn(self, analysts or (lambda: churn(self))), spawn(self, lambda: inspect(self))]
         self.recover("the start")
 
     def clock(self):
@@ -76,12 +78,25 @@ class Trial:
         with self.fault(f"{what}: {' '.join(names)}") as fleet:
             fleet.kill(*names)
             spoil(*names)
+            if spoil in (fleet.empty, fleet.restore) and len(set(names) & set(fleet.tallies)) > 1:
+                self.may_suspend(None, "state is lost")
             time.sleep(self.random.uniform(0, 1))
             fleet.start(*names)
             for _ in range(2 * again):
                 time.sleep(self.random.uniform(0.4, 2))
                 fleet.kill(*names)
                 fleet.start(*names)
+
+    def may_suspend(self, name, reason=""):
+        """From now on that program, or with None any, may be suspended with that reason. It must still catch up in the end."""
+        self.record["suspensions"].append((name, now(), reason))
+
+    def placement(self):
+        return change(self, "GET", "/v1/tallies").json["shards"]
+
+    def stored(self, depot):
+        audit(self, self.fleet.site(depot)[0], "scan")
+        return next((a["facts"] for a in reversed(self.record["audits"]) if (a["depot"], a["stream"]) == (depot, "scan")), ())
 
     def damage(self, how):
         return lambda name: self.fleet.damage(name, how, self.random)
@@ -103,7 +118,7 @@ class Trial:
 
     def goes_on(self, promise, what):
         target = self.clock() + 1
-        main = [s for s in self.subscribers if s.name in PROGRAMS and s.node not in self.fleet.down]
+        main = [s for s in self.subscribers if s.name in self.standing and s.node not in self.fleet.down]
         self.probe(promise, until(lambda: all(s.progress >= target for s in main), 19), f"progress while {what}")
 
     def join(self, depot):
@@ -149,7 +164,7 @@ class Trial:
         model = Model(facts, self.named, self.hour, 0, max(t for t in closed.values() if t < FOREVER))
         met = lambda needs: all(closed.get(d, min(closed.values())) >= t for _, t, ds in needs for d in (closed if ds == ALL else ds))
         due = {s: {row for row, ways in model.answers(s.name).items() if any(met(n) for _, n in ways)}
-               for s in self.subscribers if s.name in PROGRAMS}
+               for s in self.subscribers if s.name in self.standing}
         until(lambda: all(rows <= s.rows for s, rows in due.items()), 25)
         for s, rows in due.items():
             lacking = sorted(rows - s.rows)
@@ -175,7 +190,8 @@ class Trial:
                 scanner.close(end)
         kept = sorted(name for name, entry in self.record["programs"].items() if not entry["removed"])
         self.subscribers += [Subscriber(self, name, node) for name in kept for node in fleet.tallies]
-        behind = lambda: [(s.name, s.node, s.progress) for s in self.subscribers if s.progress < end]
+        stopped = lambda s: s.suspended and self.record["programs"][s.name].get("stopped")
+        behind = lambda: [(s.name, s.node, s.progress) for s in self.subscribers if s.progress < end and not stopped(s)]
         self.probe("heals", until(lambda: not behind(), PATIENCE), f"in the end, behind {end}: {behind()[:5]}")
         for subscriber in self.subscribers:
             subscriber.stopped = True
