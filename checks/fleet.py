@@ -74,7 +74,8 @@ class Fleet:
         (root / "static").mkdir()
         for relation, rows in statics(named).items():
             (root / "static" / f"{relation}.facts").write_text("".join("\t".join(r) + "\n" for r in rows))
-        self.up("--schema", NORTHGATE / "schema.dl", "--static", root / "static", "--tally-heap", "2g", *options)
+        self.up("--schema", NORTHGATE / "schema.dl", "--static", root / "static", *options,
+                *(() if "--tally-heap" in options else ("--tally-heap", "2g")))
         self.tap = root / "tap"
         self.network()
 

@@ -165,9 +165,10 @@ def outages(t):
 
 def spill(t):
     """So little memory that state goes to disk, and so much state that a copy takes a while, and is broken off."""
-    t.found(2, "--proxy", "--memory-quota", 1, density=250)
+    t.found(2, "--proxy", "--memory-quota", 1, "--tally-heap", "768m", density=250)
     retain(t, 24 * HOUR, None)
-    t.edges, t.standing = True, ["missing", "reached", "moved_while_held", "lost.36.any.any", "lost.36.R1.here", "lost.12.R0.any", "busy.12.any"]
+    t.edges, t.standing = True, ["missing", "reached", "moved_while_held", "busy.12.any",
+                                 "lost.36.any.any", "lost.36.R1.here", "lost.12.R0.any", "lost.24.R1.any"]
     t.load(lambda: None)
     f = t.fleet
     spilled = lambda: max(f.ask(n, "GET", "/v1/stats", admin=True).json.get("scratch_bytes", 0) for n in f.tallies)
