@@ -2,6 +2,7 @@
 
 A name spells the program: `lost.24.R1.here` is the shape `lost`, with a bound of 24 hours, for scans on
 route R1, and where only a scan at the same depot counts as a sighting. The shape is also the output's name.
+`worst_depot.36` is that program of model.py with all of its durations stretched by 36/24.
 """
 from collections import defaultdict
 
@@ -10,6 +11,11 @@ NARROWINGS = ("any", "R0", "R1", "notR2", "d000", "d001", "north", "chief", "ove
 BOUNDS = (12, 24, 36)
 SHAPES = {
     "lost": [f"lost.{h}.{a}.{b}" for h in BOUNDS for a in NARROWINGS for b in ("any", "any", "any", "R1", "d001", "here", "north", "strict")],
+    "fresh": [f"fresh.{h}.{a}.{b}" for h in BOUNDS for a in NARROWINGS for b in ("any", "any", "R1", "here", "around")],
+    "sent": [f"sent.{h}.{a}" for h in BOUNDS for a in ("R0", "R1", "chief")],
+    "chain": [f"chain.{h}.{a}" for h in BOUNDS for a in ("d000", "d001")],
+    "stretched": [f"{program}.{h}" for h in BOUNDS for program in (
+        "missing_unless_contained", "missing_unless_contained", "worst_depot", "late_per_route", "cut_off", "unseen", "totals")],
     "busy": [f"busy.{h}.{a}" for h in (1, 2, 12) for a in NARROWINGS],
     "piled": [f"piled.{h}.{a}" for h in (1, 3) for a in ("any", "R0", "R1")],
     "paged": [f"paged.{h}.{a}" for h in (1, 2, 12) for a in NARROWINGS],
@@ -20,11 +26,12 @@ SHAPES = {
 STANDING = [f"lost.{h}.{pair}" for h in BOUNDS for pair in ("any.any", "R1.any", "d001.any", "any.R1", "any.here", "R0.north")] + [
     "lost.24.any.strict", "lost.24.chief.d001", "busy.1.any", "busy.2.any", "busy.2.R1", "busy.12.north", "busy.1.d000",
     "piled.1.any", "piled.3.R0", "paged.1.any", "paged.2.any", "paged.2.R1", "unmet.12.any", "unmet.36.R0",
-    "picked.0.R0", "trail.0.d000", "trail.0.nowhere"]
+    "picked.0.R0", "trail.0.d000", "trail.0.nowhere", "fresh.12.any.any", "fresh.36.R0.any", "sent.12.chief", "sent.24.chief",
+    "chain.12.d000", "chain.24.d000", "missing_unless_contained.12", "missing_unless_contained.36"]
 
 
 def draw(random):
-    return random.choice(SHAPES[random.choice(["lost"] * 6 + list(SHAPES))])
+    return random.choice(SHAPES[random.choice(["lost"] * 6 + ["fresh"] * 4 + list(SHAPES))])
 
 
 def scan(narrowing, p, d, t, more=""):
@@ -42,6 +49,11 @@ def source(name):
     columns, rules = {
         "lost": ("p: symbol, d: symbol, t: time", f"""lost(p, d, t) :- {scan(a, "p", "d", "t", ", status: s")}, s != "delivered",
             !{{ {scan(b, "p", "d" if b == "here" else "e", "u")}, t < u, u {"<" if b == "strict" else "<="} t + {h}h }}."""),
+        "fresh": ("p: symbol, d: symbol, t: time", f"""fresh(p, d, t) :- {scan(a, "p", "d", "t")},
+            !{{ {scan(b, "p", "d" if b == "here" else "e", "u")}, t - {h}h <= u, {f"u != t, u <= t + {h}h" if b == "around" else "u < t"} }}."""),
+        "sent": ("p: symbol, t: time, u: time", f"""sent(p, t, u) :- {scan(a, "p", "d", "t")}, dispatch{{parcel: p, at: u}}, t < u, u <= t + {h}h."""),
+        "chain": ("p: symbol, s: time, t: time", f"""chain(p, t, t) :- dispatch{{parcel: p, depot: "{a}", at: t}}.
+            chain(p, s, u) :- chain(p, s, t), dispatch{{parcel: p, at: u}}, t < u, u <= t + {h}h."""),
         "busy": ("w: time, n: number", f""".decl seen(p: symbol, w: time)
             seen(p, w) :- {scan(a, "p", "d", "t")}, w = bucket(t, {h}h).
             busy(w, n) :- seen(_, w), n = count : {{ seen(_, w) }}."""),
@@ -81,6 +93,23 @@ def derivations(model, name, closure):
         for p, d, t, _, status, _, _ in scans(a):
             if status != "delivered" and not any(t < x[2] <= t + reach and (b != "here" or x[1] == d) for x in seen[p]):
                 yield (p, d, t), t, [("scan", t + reach, [d] if b == "here" else depots(b))]
+    elif shape == "fresh":  # It looks back, so a scan from before its `since` that a sibling holds would hide an answer.
+        seen, reach = grouped(scans(b), lambda x: x[0]), span if b == "around" else -1
+        for p, d, t, *_ in scans(a):
+            if not any(t - span <= x[2] <= t + reach and x[2] != t and (b != "here" or x[1] == d) for x in seen[p]):
+                yield (p, d, t), t, [("scan", t + reach, [d] if b == "here" else ALL)]
+    elif shape == "sent":
+        sent = grouped(model.f["dispatch"], lambda x: x[0])
+        for p, _, t, *_ in scans(a):
+            yield from (((p, t, x[3]), x[3], []) for x in sent[p] if t < x[3] <= t + span)
+    elif shape == "chain":
+        for p, hops in grouped(model.f["dispatch"], lambda x: x[0]).items():
+            for start in {x[3] for x in hops if x[1] == a}:
+                last = start
+                for u in sorted({x[3] for x in hops}):
+                    if start <= u <= last + span:
+                        last = u
+                        yield (p, start, u), u, []
     elif shape == "busy":
         for w, facts in grouped(scans(a), lambda x: x[2] - x[2] % span).items():
             yield (w, len({x[0] for x in facts})), w, [("scan", w + span - 1, depots(a))]

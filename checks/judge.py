@@ -125,7 +125,7 @@ class Judge:
         due = sorted(((min(max([last] + [n[1] for n in needs]) for last, needs in ways), row)
                       for row, ways in model.items()), reverse=True)
         have, here, progress, node = set(), set(), -FOREVER, None
-        gone = covered = -FOREVER
+        gone, covered, shape = -FOREVER, -FOREVER, entry["program"].split(".")[0]
         for kind, when, data in s["events"]:
             where = f"{s['name']} ({entry['program']} since {entry['since']}) at {node}, {(when - self.r['began']) / 1000:.1f} s"
             if kind == "open":
@@ -147,11 +147,11 @@ class Judge:
             else:
                 row = tuple(data["row"].values())
                 self.hold("no-repeat", row not in here, f"{where}: {row} came twice")
-                if row in have and row in model and entry["program"].startswith("lost."):  # These have one need each.
+                if row in have and row in model and shape == "lost":  # These have one need each.
                     self.hold("resume", model[row][0][1][0][1] > covered, f"{where}: {row} came again after progress {covered}")
                 here.add(row)
                 have.add(row)
-                right = row in model and data["relation"] == RELATION.get(entry["program"], entry["program"].split(".")[0])
+                right = row in model and data["relation"] == RELATION.get(shape, shape)
                 if self.r["end"]:  # A run that was cut short does not know all of the facts.
                     self.hold("right", right, f"{where}: {row} is not in the model")
                 if right:

@@ -163,6 +163,29 @@ def outages(t):
     t.finish()
 
 
+def flood(t, rounds):
+    """In each round, 500 new parcels at each depot, all of which `reached` must keep."""
+    for scanner in t.scanners.values():
+        scanner.hold()
+    for number in range(rounds):
+        for depot, scanner in t.scanners.items():
+            at, parcels = scanner.sent + 1, [f"F{number}-{i}" for i in range(500)]
+            scanner.post("dispatch", [(p, depot, "d001", at) for p in parcels])
+            scanner.post("scan", [(p, depot, at, "R2", "delivered", 0, "") for p in parcels])
+    for scanner in t.scanners.values():
+        scanner.held = False
+
+
+def backlog(t):
+    """Twins come back to more input than their memory holds. The disk has room, so nothing may be suspended."""
+    t.found(2, "--tallies", 2, "--memory-quota", 1, "--tally-heap", "768m")
+    t.standing = ["missing", "reached", "busy.12.any"]
+    t.load(lambda: None)
+    time.sleep(6)
+    t.crash("a long backlog", t.fleet.tallies, lambda *_: flood(t, 100))
+    t.finish()
+
+
 def spill(t):
     """So little memory that state goes to disk, and so much state that a copy takes a while, and is broken off."""
     t.found(2, "--proxy", "--memory-quota", 1, "--tally-heap", "768m", density=250)
@@ -171,6 +194,7 @@ def spill(t):
                                  "lost.36.any.any", "lost.36.R1.here", "lost.12.R0.any", "lost.24.R1.any"]
     t.load(lambda: None)
     f = t.fleet
+    flood(t, 30)
     spilled = lambda: max(f.ask(n, "GET", "/v1/stats", admin=True).json.get("scratch_bytes", 0) for n in f.tallies)
     t.probe("spill", until(lambda: time.sleep(1) or spilled(), PATIENCE), "no state went to disk, so this proves nothing")
     f.back_up(*f.nodes)

@@ -42,8 +42,16 @@ PROGRAMS = sorted(OWN) + [
 RELATION = {"page_once": "page", "missing_unless_contained": "missing"}
 
 
+def stretched(program, hour=HOUR):
+    """For `worst_depot.36`, that program and the length of its hour."""
+    base, _, day = program.partition(".")
+    return day and base in PROGRAMS and (base, hour * int(day) // 24)
+
+
 def source(program, hour):
     """Under a wall clock an hour is shortened, so that windows close within the run."""
+    if stretched(program):
+        return source(*stretched(program, hour))
     text = family.source(program) if "." in program else OWN.get(program) or (NORTHGATE / "programs" / f"{program}.dl").read_text()
     if hour == HOUR:
         return text
@@ -82,8 +90,12 @@ class Model:
     def __init__(self, facts, depots, hour, since, horizon):
         self.f = {s: [x for x in facts.get(s, ()) if clock(s, x) >= since] for s in COLUMNS}
         self.static, self.h, self.since, self.horizon = statics(depots), hour, since, horizon
+        self.named = depots
 
     def answers(self, program):
+        if stretched(program):
+            base, hour = stretched(program, self.h)
+            return Model(self.f, self.named, hour, self.since, self.horizon).answers(base)
         ways = family.derivations(self, program, closure) if "." in program else getattr(self, program)()
         return group((row, (last, needs)) for row, last, needs in ways)
 

@@ -25,7 +25,7 @@ from model import HOME
 from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
-         ["sharing"], ["retention"], ["moves"], ["quotas"]]
+         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"]]
 LIMIT = 320
 
 
