@@ -76,7 +76,7 @@ public final class FakeDisk {
 
   /** Shows each batch as it is written. */
   public void observe(Consumer<Batch> observer) {
-    this.observer = observer;
+    this.observer = this.observer.andThen(observer);
   }
 
   /** Everything, synced or not. A view, to look at. */

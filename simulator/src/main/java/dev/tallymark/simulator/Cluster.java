@@ -32,12 +32,13 @@ final class Cluster {
   private final NavigableMap<Long, Fleet> fleets = new TreeMap<>();
   private final List<BiConsumer<Fleet, Fleet>> watchers = new ArrayList<>();
   private final Expiries expiries = new Expiries(this);
-  private boolean tallyDiskLost;
+  private final Copies copies = new Copies(this);
 
   Cluster(World world, Genesis genesis) {
     this.world = world;
     this.genesis = genesis;
     fleets.put(0L, genesis.fleet());
+    world.network().tap(copies::watch);
     genesis.fleet().tallies().forEach(this::addTally);
     genesis.fleet().sites().forEach((depot, site) -> addSite(depot, site.nodes()));
   }
@@ -51,6 +52,8 @@ final class Cluster {
               Catalog catalog = recorded(Catalogs.member(host, genesis));
               return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
             }));
+    tallies.getLast().disk().observe(Residency::checkWritten);
+    tallies.getLast().disk().observe(copies::watch);
     return tallies.getLast();
   }
 
@@ -119,17 +122,8 @@ final class Cluster {
     return genesis.fleet().retention().factsMillis().isPresent();
   }
 
-  void tallyDiskLost() {
-    tallyDiskLost = true;
-  }
-
-  boolean hasLostTallyDisk() {
-    return tallyDiskLost;
-  }
-
-  /** Whether some twin has had to start without the state that its shard had. */
-  boolean mayHaveLostState() {
-    return tallyDiskLost || fleets.values().stream().map(Fleet::shards).distinct().count() > 1;
+  Copies copies() {
+    return copies;
   }
 
   Fleet newestFleet() {

@@ -85,7 +85,7 @@ final class Expiries {
     }
     // A disk may be lost between a twin's word and the depot's deed.
     Violation.check(
-        copies >= (cluster.mayHaveLostState() ? 1 : 2),
+        copies >= (cluster.copies().areShort() ? 1 : 2),
         "facts expire only once their effects are durable on two nodes",
         depot,
         "shard " + shard,

@@ -85,12 +85,7 @@ final class Judge {
 
   void suspended(String reason) {
     if (Lacks.isLoss(reason)) {
-      Violation.check(
-          cluster.mayHaveLostState() || reason.contains("too busy"),
-          "no state is lost without a disk",
-          reason,
-          program);
-
+      cluster.copies().checkLoss(reason, program);
       return;
     }
     boolean maySuspend = cluster.world().now() >= maySuspendFrom && idleSince.isEmpty();
@@ -104,7 +99,10 @@ final class Judge {
 
   void expired(long through) {
     Violation.check(
-        seals.mayHaveExpired(through), "no answer expires before its time", through, program);
+        through < program.since() || seals.mayHaveExpired(through),
+        "no answer expires before its time",
+        through,
+        program);
     expiries++;
   }
 

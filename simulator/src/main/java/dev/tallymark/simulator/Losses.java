@@ -15,7 +15,7 @@ import java.util.function.Function;
 /**
  * Says when a disk may lose data, so that the last copy of something acknowledged never goes. A
  * site loses one disk at a time. So do the catalog's voters, unless all depot nodes have a current
- * copy.
+ * copy. So do all tally nodes, if facts expire.
  */
 final class Losses {
   private static final long LOOK_MILLIS = 200;
@@ -58,15 +58,15 @@ final class Losses {
         harm.run();
         awaitMending(depot.get(), machine);
       }
-    } else if (cluster.expiresFacts() && cluster.hasLostTallyDisk()) {
+    } else if (cluster.expiresFacts() && cluster.copies().areShort()) {
       return; // the other twin may have the only copy
     } else if (!voters.contains(machine.name())) {
-      cluster.tallyDiskLost();
+      cluster.copies().lose(machine.name());
       harm.run();
     } else if (voters.size() > 1
         && !isSalvaging()
         && behind.stream().allMatch(machine.name()::equals)) {
-      cluster.tallyDiskLost();
+      cluster.copies().lose(machine.name());
       harm.run();
       behind.add(machine.name());
     }
@@ -86,7 +86,7 @@ final class Losses {
     if (copied && !cluster.expiresFacts()) {
       salvaging = OptionalLong.of(version);
       totalLosses++;
-      cluster.tallyDiskLost();
+      cluster.tallies().forEach(machine -> cluster.copies().lose(machine.name()));
       harm.run();
       behind.addAll(voters.size() > 1 ? voters : List.of());
     }

@@ -45,12 +45,13 @@ final class Moves {
   }
 
   static boolean isPiece(Envelope message) {
-    if (message.topic() != Topic.COPY) {
-      return false;
-    }
+    return message.topic() == Topic.COPY && noteIn(message) instanceof Note.Piece;
+  }
+
+  static Note noteIn(Envelope message) {
     var in = new In(message.body());
     in.signed();
-    return Note.read(in) instanceof Note.Piece;
+    return Note.read(in);
   }
 
   Map<String, Long> counts() {
@@ -87,7 +88,7 @@ final class Moves {
         for (String twin : twins) {
           Disk disk = requireNonNull(cluster.world().machine(twin)).disk().durableView();
           Violation.check(
-              cluster.hasLostTallyDisk() || TwinStore.hasCheckpoint(disk, shard),
+              cluster.copies().wasLostAt(twin) || TwinStore.hasCheckpoint(disk, shard),
               "a move leaves two good copies",
               shard,
               twin);
@@ -102,7 +103,7 @@ final class Moves {
       if (now.id() == after.version()
           && before.programs().get(now.name()) instanceof Deployment was
           && was.quotas() == now.quotas()) {
-
+        cluster.copies().checkLoss("it is evaluated afresh", was);
         counts.merge(REBUILT, 1L, Long::sum);
       }
     }

@@ -38,22 +38,16 @@ final class Residency {
                     message.topic());
               }
             });
-    cluster
-        .tallies()
-        .forEach(
-            machine ->
-                machine
-                    .disk()
-                    .observe(
-                        batch -> {
-                          for (Batch.Edit edit : batch.edits()) {
-                            if (edit instanceof Batch.Put(byte[] key, byte[] value)) {
-                              Violation.check(
-                                  !hasSecret(key) && !hasSecret(value),
-                                  "no private value reaches a tally node's disk");
-                            }
-                          }
-                        }));
+  }
+
+  /** Of a tally node. */
+  static void checkWritten(Batch batch) {
+    for (Batch.Edit edit : batch.edits()) {
+      if (edit instanceof Batch.Put(byte[] key, byte[] value)) {
+        Violation.check(
+            !hasSecret(key) && !hasSecret(value), "no private value reaches a tally node's disk");
+      }
+    }
   }
 
   private static boolean hasSecret(byte[] bytes) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Checks that answers wait for their needs, and that their evidence is what the depots hold. */
 final class Seals {
@@ -64,12 +65,25 @@ final class Seals {
             });
   }
 
-  /** Whether the operator has asked, and some depot has closed so long after that time. */
+  /**
+   * Whether the operator has asked, and every founder has closed some stream so long after that
+   * time.
+   */
   boolean mayHaveExpired(long time) {
     long horizon =
         cluster.depots().values().stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
+    long closed =
+        cluster.genesis().fleet().sites().keySet().stream()
+            .map(cluster.depots()::get)
+            .mapToLong(
+                depot ->
+                    IntStream.range(0, Workload.SCHEMA.streams().size())
+                        .mapToLong(depot::closed)
+                        .max()
+                        .orElseThrow())
+            .reduce(horizon, Math::min);
     return cluster.genesis().fleet().retention().answersMillis().stream()
-        .anyMatch(kept -> horizon != Time.NEVER && time <= horizon - kept);
+        .anyMatch(kept -> closed != Time.NEVER && time <= closed - kept);
   }
 
   /** Whether every close that the need asks for had been committed by a step of the world. */

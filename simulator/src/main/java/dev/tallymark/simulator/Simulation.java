@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.ArrayList;
@@ -127,6 +128,7 @@ public final class Simulation {
     judge();
     if (dice.percent(30)) {
       await("moves end, and what all have saved is dropped", 60_000, moves::leftOver);
+      await("every tally node is a copy again", 0, cluster.copies()::notWhole);
     }
     var auditor = new Auditor();
     cluster.depots().values().forEach(auditor::ask);
@@ -303,6 +305,7 @@ public final class Simulation {
       for (Deployment program : cluster.newestFleet().programs().values()) {
         String asked = machine.name() + " asks who holds back " + program.name();
         open.add(asked);
+        machine.call(node -> node.tally().usage(program, usage -> checkStops(usage, program)));
         machine.call(
             node ->
                 node.tally()
@@ -336,6 +339,13 @@ public final class Simulation {
           "a close that is shown was made",
           shown);
     }
+  }
+
+  /** Subscribers hear nothing while the other twin goes on. */
+  private void checkStops(Tally.Usage usage, Deployment program) {
+    usage.stops().stream()
+        .filter(stop -> Lacks.isLoss(stop.reason()))
+        .forEach(stop -> cluster.copies().checkLoss(stop.toString(), program));
   }
 
   private void checkWaiting(Tally.Waiting waiting) {
@@ -467,6 +477,7 @@ public final class Simulation {
     seen.put("expiries told", judges.stream().mapToLong(Judge::expiries).sum());
     seen.put("tally nodes joined", (long) fleet.tallies().size() - shape.tallies());
     seen.putAll(moves.counts());
+    seen.put("tally disks lost in turn while facts expire", cluster.copies().lostInTurn());
     seen.putAll(cluster.expiries().counts());
     seen.put("depots joined", (long) fleet.sites().size() - shape.depots());
     seen.put("pairs changed", fleet.sites().values().stream().mapToLong(Site::epoch).sum());

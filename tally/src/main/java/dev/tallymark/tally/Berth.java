@@ -63,6 +63,7 @@ final class Berth {
   private boolean hasty;
 
   private long warnings;
+  private volatile boolean wasGood;
 
   Berth(
       Host host,
@@ -84,6 +85,11 @@ final class Berth {
 
   Optional<Twin> twin() {
     return Optional.ofNullable(twin);
+  }
+
+  /** As of a second ago at most. Any thread may ask. */
+  boolean wasGood() {
+    return wasGood;
   }
 
   void follow(Fleet newer) {
@@ -134,6 +140,7 @@ final class Berth {
     if (twin != null) {
       mend(twin);
     }
+    wasGood = isGood();
     greet();
     if (placed || !store.isEmpty()) {
       look.within(placed && twin == null ? EAGER_MILLIS : LOOK_MILLIS);
@@ -217,6 +224,7 @@ final class Berth {
     twin = null;
     fetch = null;
     hasty = false;
+    wasGood = false;
   }
 
   private void greet() {

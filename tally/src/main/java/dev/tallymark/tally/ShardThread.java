@@ -34,8 +34,9 @@ final class ShardThread {
   private final Alarm following;
   private final Function<Fleet, Berth> build;
 
+  private volatile @Nullable Berth berth;
+
   // Touched on that thread only.
-  private @Nullable Berth berth;
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
 
@@ -91,6 +92,11 @@ final class ShardThread {
                 LOG.warn("shard {} dropped a malformed message", shard, e);
               }
             });
+  }
+
+  /** Whether its twin counts as one of the shard's two copies. */
+  boolean isGood() {
+    return berth instanceof Berth place && place.wasGood();
   }
 
   private Optional<Twin> twin() {

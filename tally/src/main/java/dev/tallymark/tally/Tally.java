@@ -93,5 +93,11 @@ public interface Tally {
   /** Calls back once, with what could be learned in a second or two. */
   void look(Consumer<View> done);
 
+  /**
+   * Whether this node counts as a copy: of the answers, and of each shard that it runs. It may
+   * serve long before that. Another node's disk may be taken away only once it does (I8).
+   */
+  boolean isWhole();
+
   Health health();
 }

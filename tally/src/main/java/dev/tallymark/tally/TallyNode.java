@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 public final class TallyNode implements Tally {
   private final Host host;
 
+  private final Catalog catalog;
   private final Plans plans;
   private final List<ShardThread> shards;
   private final Answers answers;
@@ -49,6 +50,7 @@ public final class TallyNode implements Tally {
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog, long heapBytes) {
     this.host = host;
+    this.catalog = catalog;
 
     plans = new Plans(host, genesis);
     var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch());
@@ -112,6 +114,15 @@ public final class TallyNode implements Tally {
   @Override
   public void look(Consumer<View> done) {
     lookout.look(done);
+  }
+
+  @Override
+  public boolean isWhole() {
+    List<List<String>> twins = catalog.current().shards();
+    return answers.areWhole()
+        && IntStream.range(0, shards.size())
+            .allMatch(
+                shard -> !twins.get(shard).contains(host.name()) || shards.get(shard).isGood());
   }
 
   @Override

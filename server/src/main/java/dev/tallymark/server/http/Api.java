@@ -12,6 +12,7 @@ import dev.tallymark.tally.Tally;
 import io.vertx.core.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -43,7 +44,7 @@ public final class Api {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, genesis.fleet(), access);
     var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies());
-    routes.add("GET", "/v1/health", health(name, supervisor, Depot::health));
+    routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, _ -> true));
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
     routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
     routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
@@ -78,7 +79,7 @@ public final class Api {
     var programs = new ProgramCalls(wallClock, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis.schema(), supervisor);
-    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health));
+    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Tally::isWhole));
     routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
     routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
     routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
@@ -140,15 +141,18 @@ public final class Api {
   }
 
   private static <R> Consumer<Exchange> health(
-      String name, Supervisor<R> supervisor, Function<R, Health> health) {
+      String name, Supervisor<R> supervisor, Function<R, Health> health, Predicate<R> isWhole) {
     return exchange -> {
-      new Session<>(exchange, supervisor).requireServing(health);
+      var session = new Session<>(exchange, supervisor);
+      session.requireServing(health);
+      boolean whole = session.ask(it -> isWhole.test(it.role()));
       exchange.reply(
           200,
           Json.object()
               .put("status", "serving")
               .put("name", name)
-              .put("checked", supervisor.isChecked()));
+              .put("checked", supervisor.isChecked())
+              .put("whole", whole));
     };
   }
 

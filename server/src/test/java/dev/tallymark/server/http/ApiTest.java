@@ -106,6 +106,11 @@ class ApiTest {
     private Runnable wake = () -> {};
 
     @Override
+    public boolean isWhole() {
+      return true;
+    }
+
+    @Override
     public Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake) {
       this.wake = wake;
       return this;

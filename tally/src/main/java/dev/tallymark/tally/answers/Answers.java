@@ -74,6 +74,8 @@ public final class Answers {
   private final AnswerLoan loan;
   private boolean placesMoved;
   private Trails saved = new Trails();
+  private boolean wholeAtPlaces;
+  private boolean savedWhole;
 
   /** Answers of the programs with ids up to this may be missing here, for good. */
   private long lostThrough;
@@ -176,6 +178,11 @@ public final class Answers {
         .findFirst();
   }
 
+  /** Whether it has caught up with every shard since it started, and that is durable. */
+  public boolean areWhole() {
+    return savedWhole && !inbox.isRefused();
+  }
+
   public long silentMillis(int shard, String node) {
     return inbox.silentMillis(shard, node);
   }
@@ -229,6 +236,8 @@ public final class Answers {
 
   /** After the answers that they describe, and confirmed to the twins only once durable (I4). */
   private void savePlaces() {
+    boolean whole = inbox.hasHeardEveryShard() && !inbox.isRefused();
+    placesMoved |= whole && !savedWhole;
     inbox.confirm(saved);
     if (!placesMoved) {
       saveLater();
@@ -238,12 +247,19 @@ public final class Answers {
     var out = new Out();
     inbox.write(out);
     byte[] places = out.natural(lostThrough).toBytes();
+    wholeAtPlaces = whole;
     clerk.whenWritten(() -> save(places));
   }
 
   private void save(byte[] places) {
     host.disk().write(new Batch().put(PLACES, places));
-    host.disk().sync(() -> saved = Trails.read(new In(places)));
+    boolean whole = wholeAtPlaces;
+    host.disk()
+        .sync(
+            () -> {
+              saved = Trails.read(new In(places));
+              savedWhole |= whole;
+            });
     saveLater();
   }
 

@@ -1,0 +1,153 @@
+package dev.tallymark.simulator;
+
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.seal.In;
+import dev.tallymark.tally.copy.Holdings;
+import dev.tallymark.tally.copy.Note;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Knows whether the tally nodes' state is held twice, as an operator would: a lost disk counts
+ * until its node, and two twins of every shard, have said since that they are whole.
+ */
+final class Copies {
+  private static final long LOOK_MILLIS = 500;
+
+  /** The last question of a search of ten seconds may come a second before its end. */
+  private static final long SEARCH_MILLIS = 9_000;
+
+  private record Twin(int shard, String node) {}
+
+  private final Cluster cluster;
+  private final Set<String> everLost = new HashSet<>();
+  private final Set<String> unmended = new TreeSet<>();
+  private final Set<Twin> whole = new HashSet<>();
+  private final Map<Long, Long> searches = new HashMap<>();
+  private final Set<Long> leftOut = new HashSet<>();
+  private boolean searchedInVain;
+  private boolean areShort;
+  private boolean mayAllBeLost;
+  private long lostInTurn;
+
+  Copies(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void lose(String node) {
+    mayAllBeLost |= areShort || cluster.genesis().fleet().tallies().size() == 1;
+    lostInTurn += cluster.expiresFacts() && !everLost.isEmpty() ? 1 : 0;
+    everLost.add(node);
+    unmended.add(node);
+    whole.clear();
+    if (!areShort) {
+      areShort = true;
+      cluster.world().after(LOOK_MILLIS, this::look);
+    }
+  }
+
+  /** Whether something may be on one disk only. */
+  boolean areShort() {
+    return areShort;
+  }
+
+  boolean wasLostAt(String node) {
+    return everLost.contains(node);
+  }
+
+  long lostInTurn() {
+    return lostInTurn;
+  }
+
+  Stream<String> notWhole() {
+    return cluster.tallies().stream().filter(machine -> !isWhole(machine)).map(Machine::name);
+  }
+
+  /** Some node has given a program's state up. */
+  void checkLoss(String reason, Deployment program) {
+    Violation.check(
+        !cluster.expiresFacts()
+            && (mayAllBeLost || wasLeftOut(program) || (searchedInVain && someTwinStartedAnew())),
+        "state is lost only with both its copies",
+        reason,
+        program);
+  }
+
+  /** While the depots have every fact, nobody waits long for a copy on a silent node. */
+  void watch(Envelope message) {
+    if (message.topic() == Topic.COPY && Moves.noteIn(message) instanceof Note.Ask(long name)) {
+      long now = cluster.world().now();
+      searchedInVain |= now - searches.computeIfAbsent(name, _ -> now) >= SEARCH_MILLIS;
+    }
+  }
+
+  /** Nor does a checkpoint then wait long for a program that is never at rest. */
+  void watch(Batch batch) {
+    byte[] holdings = Space.COPY.key().toBytes();
+    for (Batch.Edit edit : batch.edits()) {
+      if (edit instanceof Batch.Put(byte[] key, byte[] value)
+          && key[0] == holdings[0]
+          && value.length > 0) {
+        Set<Long> saved = Holdings.decode(value).programs();
+        ProgramSet.read(new In(value)).stream()
+            .filter(id -> !saved.contains(id))
+            .forEach(leftOut::add);
+      }
+    }
+  }
+
+  /** Under any of the ids that it has had. */
+  private boolean wasLeftOut(Deployment program) {
+    return cluster.fleets().values().stream()
+        .flatMap(fleet -> fleet.programs().values().stream())
+        .anyMatch(one -> one.origin() == program.origin() && leftOut.contains(one.id()));
+  }
+
+  private boolean someTwinStartedAnew() {
+    return !everLost.isEmpty()
+        || cluster.fleets().values().stream().map(Fleet::shards).distinct().count() > 1;
+  }
+
+  private void look() {
+    List<List<String>> shards = cluster.newestFleet().shards();
+    for (Machine<Node.AtTally> machine : cluster.tallies()) {
+      if (isWhole(machine) && machine.node().catalog().current().shards().equals(shards)) {
+        unmended.remove(machine.name());
+        IntStream.range(0, shards.size())
+            .forEach(shard -> whole.addAll(twinAt(shard, shards.get(shard), machine.name())));
+      }
+    }
+    areShort =
+        !unmended.isEmpty()
+            || IntStream.range(0, shards.size())
+                .anyMatch(
+                    shard ->
+                        shards.get(shard).stream()
+                            .limit(2)
+                            .anyMatch(node -> !whole.contains(new Twin(shard, node))));
+    if (areShort) {
+      cluster.world().after(LOOK_MILLIS, this::look);
+    }
+  }
+
+  private static List<Twin> twinAt(int shard, List<String> twins, String node) {
+    return twins.contains(node) ? List.of(new Twin(shard, node)) : List.of();
+  }
+
+  private static boolean isWhole(Machine<Node.AtTally> machine) {
+    return machine.isUp() && !machine.disk().isCorrupt() && machine.node().tally().isWhole();
+  }
+}
