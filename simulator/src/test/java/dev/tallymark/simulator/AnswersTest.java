@@ -14,8 +14,10 @@ import dev.tallymark.node.link.LinkText;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Progress, cursors and evidence, in the executions that random runs seldom come upon. */
@@ -94,6 +96,31 @@ class AnswersTest {
     fleet.catalog.setCutOff("t2", false);
 
     assertThat(fleet.answers("t2", seen)).containsExactly(List.of("p"));
+  }
+
+  /** The HTTP server polls once for each waking, and never of its own accord. */
+  @Test
+  void aSubscriberThatPollsOnlyWhenWokenGetsAWholeBacklog() {
+    var fleet = new ScriptedFleet(1, 1, 1);
+    Deployment seen = fleet.deploy("seen", SEEN);
+    fleet.scans(List.of("a", "b", "c", "d", "e"), "d000", 1, "arrive");
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+
+    var woken = new AtomicBoolean(true);
+    Tally.Subscription subscription =
+        fleet.tally("t0").node().subscribe(seen, Optional.empty(), () -> woken.set(true));
+    var events = new ArrayList<Tally.Event>();
+    for (int polls = 0; woken.getAndSet(false); polls++) {
+      assertThat(polls).as("polls of a subscriber that is woken for nothing").isLessThan(10);
+      fleet.tally("t0").call(_ -> events.addAll(subscription.poll(2)));
+      fleet.settle();
+    }
+
+    assertThat(rowsOf(events)).hasSize(5);
+    assertThat(events.getLast())
+        .isInstanceOfSatisfying(
+            Tally.Progress.class, last -> assertThat(last.through()).isEqualTo(HOUR));
   }
 
   @Test
