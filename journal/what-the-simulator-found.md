@@ -33,6 +33,24 @@ No seed showed a lost fact, or an answer that came before its closes.
 Commit 55564af, which narrowed when a suspension is excused, has had a second reader. The new condition implies the old one, and the
 dice are drawn as before, so every seed runs as it did and the check is only stricter.
 
+## A second reading of the judge, after copies and expiry
+New features had each brought an excuse into the checks. A reader who wrote none of them went through all since 3494d8c.
+
+| excuse | verdict |
+| --- | --- |
+| "Its state is lost" was allowed for the rest of a run after any lost tally disk or any move | Too lax. `Copies` now allows it only with both copies gone, after a search that met silence, or for a program that a checkpoint on disk really left out; and never where facts expire. It also sees a loss at one twin, of which subscribers hear nothing |
+| After the same, facts could expire with their effects on one disk, and a move could end without a checkpoint | Too lax. One disk will do only until the lost one is whole again; a missing checkpoint only at a node that lost its disk |
+| A run in which facts expire lost one tally disk at most | Too weak, and it hid a gap in the product: **nothing told an operator when the next disk may go.** A node serves long before it has its twin back. Its health now says `whole`, and the simulator strikes again on that word |
+| Answers could expire by the *fastest* depot's close | Too lax: it is now the slowest founder's. A first try also took the slowest stream, and was wrong, since a program's progress goes by the streams that it reads |
+| Disks of tally nodes that join were not searched for private values | They are now |
+| The cut-off depot's "Else" moved to a test that keeps out of the sieve | Right for the engine, but the old test misses a sieve that runs ahead, which loses an alert instead of inventing one. The sieve has its own now |
+| Chaos excuses facts older than the retention | As strict as the promise, and as before without one |
+| The operator tries again at once when a program is refused for expired facts | As strict: only that new path has it, no limit moved, and each refusal is checked |
+| A quarter of the seeds lose their last seals | Only harder |
+| The oracle's witnesses in nested aggregates | Right. Eight programs, three of them its own cases with other data, give the same in Soufflé and the product; two are now cases for the oracle too |
+
+The stricter judge found no bug in its first 2,000 seeds, in which 183 disks were lost in turn while facts expired.
+
 ## Can it fail?
 Each bug was put by hand into a copy of one or two classes.
 

@@ -33,6 +33,24 @@ class SpareTest {
   }
 
   @Test
+  void aSurvivorGivesItsPartnerUpOnlyOnceItsOwnDiskIsChecked() {
+    for (int lost = 0; lost < 2; lost++) {
+      var rig = Rig.manual(1);
+      var survivor = rig.site.get(1 - lost);
+      survivor.disk().setChecked(false);
+      assertThat(rig.append(survivor, scan("P1", 5))).isEqualTo(acked(1));
+      rig.site.get(lost).crash();
+      rig.world.run(60_000);
+      assertThat(rig.listed(Rig.DEPOT).epoch()).isZero();
+
+      survivor.disk().setChecked(true);
+      rig.world.run(3_000);
+      assertThat(rig.append(survivor, scan("P2", 6))).isEqualTo(acked(1));
+      assertThat(rig.listed(Rig.DEPOT).epoch()).isPositive();
+    }
+  }
+
+  @Test
   void aSpareIsKeptWarm() {
     var rig = Rig.manual(1);
     rig.append(rig.a, scan("P1", 5));

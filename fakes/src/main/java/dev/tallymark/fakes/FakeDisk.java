@@ -28,6 +28,7 @@ public final class FakeDisk {
   private final RandomGenerator random;
   private final Deque<List<Undo>> unsynced = new ArrayDeque<>();
   private NavigableMap<byte[], byte[]> items = new TreeMap<>(Arrays::compareUnsigned);
+  private boolean checked = true;
   private Consumer<Batch> observer = _ -> {};
   private long written;
   private long syncs;
@@ -67,6 +68,11 @@ public final class FakeDisk {
   /** The next read ends the node, which the world then starts again on an empty disk. */
   public void corruptBlock() {
     corrupt = true;
+  }
+
+  /** False for a large store, whose blocks are still being read for the first time. */
+  public void setChecked(boolean checked) {
+    this.checked = checked;
   }
 
   /** Whether a corrupt block lies in wait. */
@@ -156,6 +162,11 @@ public final class FakeDisk {
     var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity);
     scratch = fresh;
     return new Disk() {
+      @Override
+      public boolean isChecked() {
+        return checked;
+      }
+
       @Override
       public Scratch scratch() {
         return fresh;

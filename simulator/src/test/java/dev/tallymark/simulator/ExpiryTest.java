@@ -8,9 +8,11 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +82,55 @@ class ExpiryTest {
     fleet.tally("t1").start();
     fleet.world.run(45_000);
     assertThat(log(OWNER).start()).isPositive();
+  }
+
+  @Test
+  void nothingExpiresWhileTheOwnersDiskIsUnchecked() {
+    fleet.deploy("seen", SEEN);
+    fleet.member(OWNER).disk().setChecked(false);
+    fleet.scan("P1", DEPOT, 1, "arrive");
+    age(5 * HOUR);
+    assertThat(log(OWNER).start()).isZero();
+    fleet.member(OWNER).disk().setChecked(true);
+    fleet.world.run(45_000);
+    assertThat(log(OWNER).start()).isPositive();
+  }
+
+  @Test
+  void tallyDisksCanBeTakenInTurnAsSoonAsTheNodesSayThatTheyAreWhole() {
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    fleet.scan("P1", DEPOT, 1, "arrive");
+    age(5 * HOUR);
+    assertThat(log(OWNER).start()).isPositive();
+    for (String name : List.of("t0", "t1", "t0")) {
+      fleet.wipeAndStart(name);
+      assertThat(fleet.tally(name).node().isWhole()).isFalse();
+      fleet.world.runUntil(() -> fleet.tally(name).node().isWhole(), 30_000);
+      assertThat(fleet.tally(name).node().isWhole()).isTrue();
+      fleet.tally(name).powerCut();
+      fleet.tally(name).start();
+    }
+    fleet.close(30 * HOUR, DEPOT);
+    assertThat(fleet.answers("t1", missing)).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatServesFromTheOtherTwinIsNotWholeUntilItHasItsOwn() {
+    fleet.deploy("seen", SEEN);
+    fleet.scan("P1", DEPOT, 1, "arrive");
+    age(5 * HOUR);
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(message -> Moves.isPiece(message) && new In(message.body()).signed() == 0);
+    fleet.wipeAndStart("t0");
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().health()).isEqualTo(new Health.Serving());
+    assertThat(fleet.tally("t0").node().isWhole()).isFalse();
+    mend.run();
+    fleet.world.run(30_000);
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
   }
 
   @Test

@@ -148,6 +148,24 @@ class InvariantsTest {
         example("missing").replace("at: u},", "depot: e, at: u}, cat(d, e) != \"\","));
   }
 
+  /** A sieve sleeps while the slowest depot stands still, so here that one creeps on. */
+  @Test
+  void aSieveKeepsAWitnessForADepotThatIsBehind() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    Deployment missing = fleet.deploy("missing", example("missing"));
+    fleet.scan("p", "d000", 20 * HOUR, "arrive");
+    fleet.scan("p", "d000", 40 * HOUR, "delivered");
+    fleet.close(100 * HOUR, "d000");
+    for (int hour = 1; hour < 4; hour++) {
+      fleet.close(hour * HOUR, "d001");
+      fleet.settle();
+    }
+    fleet.scan("p", "d001", 10 * HOUR, "arrive");
+    fleet.scan("lost", "d001", 10 * HOUR, "arrive");
+    fleet.close(100 * HOUR, "d001");
+    assertThat(fleet.answers("t0", missing)).containsExactly(List.of("lost", "d001", 10 * HOUR));
+  }
+
   private static void aWitnessIsKeptFor(String source) {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment missing = fleet.deploy("missing", source);
