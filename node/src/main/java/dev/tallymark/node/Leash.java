@@ -191,9 +191,12 @@ public final class Leash {
 
   /** Whether it may be running away. Neither health nor a checkpoint waits for such a program. */
   public boolean strains() {
-    return workDebt.owed() > STRAIN_WORK
-        || outputDebt.owed() > maxOutput / 8
-        || (!resting && clock.steadyMillis() - since > STRAIN_MILLIS);
+    return isInDebt() || (!resting && clock.steadyMillis() - since > STRAIN_MILLIS);
+  }
+
+  /** Whether it has used far more than its input accounts for, however busy the node is. */
+  public boolean isInDebt() {
+    return workDebt.owed() > STRAIN_WORK || outputDebt.owed() > maxOutput / 8;
   }
 
   /** Whether it sends so much that it should wait for the receivers, and let the others by. */

@@ -48,6 +48,8 @@ final class Evaluations {
   /** Some tenth of a second. A program that works this long without a rest gives way to others. */
   private static final long LONG_WORK = 2_000_000;
 
+  private static final long WORK_A_MENTION = 100;
+
   private final Function<Deployment, Planned> plans;
   private final Evaluation.Outlet outlet;
   private final TreeMap<Long, Evaluation> running = new TreeMap<>();
@@ -69,6 +71,9 @@ final class Evaluations {
   private Mostly<StageCuts> inputs = new Mostly<>(StageCuts.NONE);
   private long version;
   private boolean changed = true;
+
+  /** The first statement does not wait. */
+  private long workSinceStated = Integer.MAX_VALUE;
 
   /** {@code again} asks for a turn. */
   Evaluations(
@@ -232,11 +237,17 @@ final class Evaluations {
     return running.get(program) instanceof Evaluation one && one.leash().strains();
   }
 
-  /** Whether there may be something new to state, since this was last asked. */
-  boolean haveChanged() {
-    boolean since = changed;
+  /**
+   * Whether there may be something new to state, since this last said so. A statement names all who
+   * are awake, so while they are {@code busy} it waits until they have done far more than that.
+   */
+  boolean haveChanged(boolean busy) {
+    if (!changed || (busy && workSinceStated < WORK_A_MENTION * awake.size())) {
+      return false;
+    }
     changed = false;
-    return since;
+    workSinceStated = 0;
+    return true;
   }
 
   Meters meters(long program) {
@@ -331,7 +342,9 @@ final class Evaluations {
     }
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
-    return evaluation.leash().work() - before;
+    long work = evaluation.leash().work() - before;
+    workSinceStated += work + Lanes.VISIT_WORK;
+    return work;
   }
 
   private final class Keeper implements Evaluation.Keeper {

@@ -2,7 +2,6 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -12,14 +11,12 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
-import dev.tallymark.node.link.Pace;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
-import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -64,6 +61,8 @@ final class Frontier {
   private final TreeMap<String, Source> sources = new TreeMap<>();
   private final Map<String, Source> byNode = new HashMap<>();
   private final Backfills backfills = new Backfills();
+  private final Remarks remarks = new Remarks();
+  private final Terms terms = new Terms();
 
   private ProgramSet programs = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
@@ -71,10 +70,6 @@ final class Frontier {
   private @Nullable Roster roster;
   private @Nullable Mostly<Cut> cuts;
   private boolean cutsAreOld;
-  private byte[] terms = Pace.FREE.encode();
-
-  private Pace pace = Pace.FREE;
-  private int suspensions;
 
   /** By depot, the programs for which it no longer has the part of its log that comes next. */
   private final SortedMap<String, List<Long>> refusals = new TreeMap<>();
@@ -169,31 +164,12 @@ final class Frontier {
         .toList();
   }
 
-  /** What the program's candidates that are pending at the depots wait for. */
-  List<Engine.Holdup> holdups(long program) {
-    return sources.values().stream()
-        .flatMap(
-            source ->
-                source.holding.stream()
-                    .filter(holding -> holding.program() == program)
-                    .map(
-                        holding ->
-                            new Engine.Holdup(source.depot, holding.stream(), holding.needed())))
-        .toList();
+  Remarks remarks() {
+    return remarks;
   }
 
-  List<Suspended> suspended() {
-    if (suspensions == 0) {
-      return List.of();
-    }
-    var byProgram = new TreeMap<Long, Suspended>();
-    for (Source source : sources.values()) {
-      for (Suspended at : source.suspended) {
-        byProgram.putIfAbsent(
-            at.program(), new Suspended(at.program(), "at " + source.depot + ", " + at.reason()));
-      }
-    }
-    return List.copyOf(byProgram.values());
+  Terms terms() {
+    return terms;
   }
 
   /** A depot that is far behind with {@code excused} programs alone counts as current. */
@@ -209,12 +185,7 @@ final class Frontier {
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
   Meters meters(long program) {
-    long undefined =
-        sources.values().stream()
-            .flatMap(source -> source.undefined.stream())
-            .filter(one -> shard == 0 && one.program() == program)
-            .mapToLong(DepotClaim.Undefined::count)
-            .sum();
+    long undefined = shard == 0 ? remarks.undefinedResults(program) : 0;
     return new Meters(
         0, 0, 0, 0, undefined, backfills.meters(program, host.clock().steadyMillis()));
   }
@@ -251,10 +222,6 @@ final class Frontier {
         .toList();
   }
 
-  boolean isPaced() {
-    return terms.length > 0;
-  }
-
   boolean isBackfilling() {
     return !backfills.programs().isEmpty();
   }
@@ -276,17 +243,6 @@ final class Frontier {
         .mapToLong(source -> source.coverage.of(program).horizon())
         .min()
         .orElseThrow();
-  }
-
-  /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
-  void setPace(Pace newer) {
-    if (!newer.equals(pace)) {
-      pace = newer;
-      terms = pace.encode();
-      sources.values().stream()
-          .filter(source -> source.restrained)
-          .forEach(source -> source.link().resume());
-    }
   }
 
   void stop() {
@@ -340,11 +296,6 @@ final class Frontier {
     Saved saved = Saved.NOTHING;
     boolean current;
     boolean heard;
-    boolean restrained;
-
-    List<DepotClaim.Undefined> undefined = List.of();
-    List<DepotClaim.Holding> holding = List.of();
-    List<Suspended> suspended = List.of();
     private @Nullable Inlink link;
 
     Source(String depot) {
@@ -412,10 +363,7 @@ final class Frontier {
       current |= claim.current();
       backfills.claimed(depot, claim, host.clock().steadyMillis());
       stillness.heard(coverage.usual(), host.clock().steadyMillis());
-      undefined = claim.undefined();
-      holding = claim.holding();
-      suspensions += claim.suspended().size() - suspended.size();
-      suspended = claim.suspended();
+      remarks.claimed(depot, claim);
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
       int known = sources.size();
       coverage.usual().joined().forEach(Frontier.this::enrol);
@@ -429,13 +377,12 @@ final class Frontier {
 
     @Override
     public boolean hasRoom() {
-      return true;
+      return terms.hasRoom();
     }
 
     @Override
     public byte[] terms() {
-      restrained = terms.length > 0;
-      return backfills.at(depot).isEmpty() ? terms : pace.at(backfills.bytesAMilli(depot)).encode();
+      return terms.tell(link(), backfills.at(depot).isEmpty() ? 0 : backfills.bytesAMilli(depot));
     }
   }
 }

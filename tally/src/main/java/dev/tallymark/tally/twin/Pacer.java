@@ -1,11 +1,9 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.node.Leash;
 import dev.tallymark.node.link.Pace;
 import dev.tallymark.seal.Time;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -14,10 +12,8 @@ import java.util.TreeSet;
  * Decides how fast the depots may send for each program. It affects time and memory, never answers.
  */
 final class Pacer {
-  /** Tuples that a program has yet to work through. */
-  private static final long MAX_BACKLOG = 100_000;
-
-  private static final long MAX_BUSY_MILLIS = 1_000;
+  /** So many behind at once are the twin that catches up, and they must stay one pack. */
+  private static final int CROWD = 32;
 
   /** A backfill that takes less than this may run as it likes, which saves many round trips. */
   private static final long SMALL_STATE_BYTES = 16 << 20;
@@ -26,8 +22,7 @@ final class Pacer {
   private static final long LEAD_MILLIS = 120_000;
 
   private final Frontier frontier;
-  private final Map<Long, Long> busySince = new HashMap<>();
-  private final Set<Long> held = new TreeSet<>();
+  private final Triage triage = new Triage();
   private TreeMap<Long, Long> stops = new TreeMap<>();
 
   Pacer(Frontier frontier) {
@@ -35,25 +30,32 @@ final class Pacer {
   }
 
   /** Unless memory is short, it looks only at the programs that are busy, or were, or backfill. */
-  Pace paceFor(Evaluations evaluations, boolean crowded, long now) {
-    var watched = new TreeSet<>(crowded ? evaluations.ids() : frontier.backfilling());
-    watched.addAll(busySince.keySet());
+  void pace(Evaluations evaluations, boolean crowded, long now) {
+    Set<Long> backfills = frontier.backfilling().size() < CROWD ? frontier.backfilling() : Set.of();
+    var watched = new TreeSet<>(crowded ? evaluations.ids() : backfills);
+    triage.busy().forEach(watched::add);
     evaluations.awake().forEach(watched::add);
-    return paceFor(
-        watched.stream().flatMap(program -> evaluations.get(program).stream()).toList(), now);
+    List<Evaluation> running =
+        watched.stream().flatMap(program -> evaluations.get(program).stream()).toList();
+    triage.look(running.stream().map(one -> loadOf(one, backfills)).toList(), now);
+    frontier.terms().set(paceFor(running, backfills), triage.hasRoom());
   }
 
-  private Pace paceFor(Collection<Evaluation> evaluations, long now) {
+  private static Triage.Load loadOf(Evaluation evaluation, Set<Long> backfills) {
+    long program = evaluation.program().id();
+    Leash leash = evaluation.leash();
+    // One that floods may wait for a receiver that is away, and the pack must not wait with it.
+    boolean apart =
+        backfills.contains(program) || leash.isInDebt() || (leash.floods() && leash.strains());
+    return new Triage.Load(
+        program, evaluation.hasRested(), evaluation.backlog(), evaluation.workSinceRest(), apart);
+  }
+
+  private Pace paceFor(List<Evaluation> evaluations, Set<Long> backfills) {
     var limits = new TreeMap<Long, Long>();
     stops = new TreeMap<>();
     for (Evaluation evaluation : evaluations) {
       long program = evaluation.program().id();
-      if (evaluation.hasRested()) {
-        forget(program);
-      } else if (now - busySince.computeIfAbsent(program, _ -> now) > MAX_BUSY_MILLIS
-          || evaluation.backlog() > MAX_BACKLOG) {
-        held.add(program);
-      }
       // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
       if (evaluation.leash().crowds()) {
         long slowest = frontier.slowest(program);
@@ -61,7 +63,7 @@ final class Pacer {
           stops.put(program, slowest + LEAD_MILLIS);
         }
       }
-      if (frontier.isBackfilling() && evaluation.stateBytes() > SMALL_STATE_BYTES) {
+      if (backfills.contains(program) && evaluation.stateBytes() > SMALL_STATE_BYTES) {
         frontier
             .slowestBackfill(program)
             .ifPresent(
@@ -70,7 +72,7 @@ final class Pacer {
                         program, Math.min(horizon, Time.FOR_EVER - LEAD_MILLIS) + LEAD_MILLIS));
       }
     }
-    return new Pace(List.copyOf(held), limits, stops, 0);
+    return new Pace(triage.held(), limits, stops, 0);
   }
 
   boolean waitsForMemory(long program) {
@@ -78,7 +80,6 @@ final class Pacer {
   }
 
   void forget(long program) {
-    busySince.remove(program);
-    held.remove(program);
+    triage.forget(program);
   }
 }

@@ -76,8 +76,7 @@ public final class Twin {
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
-  private final List<Outbox> toShards = new ArrayList<>();
-  private final Outbox toAnswers;
+  private final Outboxes outboxes;
   private final Notary notary;
   private final Checkpoints checkpoints;
   private final TwinStore store;
@@ -95,8 +94,6 @@ public final class Twin {
   private Fleet fleet;
   private ProgramSet programs = ProgramSet.NONE;
 
-  private byte[] finished = new byte[0];
-  private byte[] report = new byte[0];
   private boolean sealsMoved = true;
   private long cutDue;
   private long tidyDue;
@@ -136,15 +133,10 @@ public final class Twin {
             (planned, item) -> leaving.add(() -> send(planned, item)));
     checkpoints = new Checkpoints(host, shard, evaluations, new Places(), this::isFirstTwin);
     Optional<Checkpoints.Restored> restored = checkpoints.restore();
-    Optional<In> saved = restored.map(Checkpoints.Restored::sent);
-    int shards = fleet.shards().size();
-    for (int to = 0; shards > 1 && to < shards; to++) {
-      toShards.add(new Outbox(host, new Route(shard, to), saved.map(In::natural).orElse(0L)));
-    }
-    toAnswers =
-        new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
-    notary = new Notary(frontier, toAnswers, statements::reached);
-    savings = new Savings(host, store, inbox, outboxes().toList());
+    outboxes =
+        new Outboxes(host, shard, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
+    notary = new Notary(frontier, outboxes.to(Route.ANSWERS), statements::reached);
+    savings = new Savings(host, store, inbox, outboxes.all().toList());
     lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
     restored.ifPresent(this::resume);
     programs = evaluations.ids();
@@ -157,12 +149,8 @@ public final class Twin {
     fleet = newer;
     evaluations.follow(fleet);
     reorder();
-    for (int to = 0; to < toShards.size(); to++) {
-      toShards.get(to).serve(fleet.shards().get(to));
-    }
-    toAnswers.serve(fleet.tallies());
-    outboxes().forEach(outbox -> outbox.sweep(fleet));
-    inbox.listenTo(toShards.isEmpty() ? List.of() : fleet.shards());
+    outboxes.follow(fleet);
+    inbox.listenTo(outboxes.leadToShards() ? fleet.shards() : List.of());
     moved();
   }
 
@@ -175,11 +163,11 @@ public final class Twin {
   }
 
   public void receive(int receiver, String from, Reply reply) {
-    outboxTo(receiver).receive(from, reply);
+    outboxes.to(receiver).receive(from, reply);
   }
 
   public void saved(int receiver, String from, Trail trail) {
-    outboxTo(receiver).saved(from, trail);
+    outboxes.to(receiver).saved(from, trail);
   }
 
   public Lacks lacks() {
@@ -206,7 +194,7 @@ public final class Twin {
     Stream<Engine.Holdup> here =
         evaluations.get(program).stream().flatMap(evaluation -> evaluation.holdups(cut));
     return Optional.of(
-        Stream.concat(here, frontier.holdups(program).stream())
+        Stream.concat(here, frontier.remarks().holdups(program).stream())
             .map(
                 holdup ->
                     new Tally.Waiting(
@@ -252,7 +240,7 @@ public final class Twin {
     checkpoints.stop();
     frontier.stop();
     inbox.listenTo(List.of());
-    outboxes().forEach(Outbox::stop);
+    outboxes.all().forEach(Outbox::stop);
   }
 
   private void resume(Checkpoints.Restored restored) {
@@ -278,12 +266,15 @@ public final class Twin {
     if (sealsMoved && now() >= cutDue) {
       sealsMoved = false;
       long start = now();
-      frontier.suspended().forEach(one -> evaluations.suspend(one.program(), one.reason()));
+      frontier
+          .remarks()
+          .suspended()
+          .forEach(one -> evaluations.suspend(one.program(), one.reason()));
       evaluations.sealed(neighbours.inputs(frontier.cuts()));
       notary.retry();
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
-    boolean more = evaluations.work(outboxes().anyMatch(Outbox::isCrowded));
+    boolean more = evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded));
     tidy();
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
@@ -292,12 +283,12 @@ public final class Twin {
       checkpoints.touch();
       reorder();
     }
-    state();
+    state(more);
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
       congested = false;
       inbox.resume();
     }
-    if (!atRest || frontier.isBackfilling() || frontier.isPaced() || kennel.isCrowded()) {
+    if (!atRest || frontier.isBackfilling() || frontier.terms().restrain() || kennel.isCrowded()) {
       pacing.within(PACE_MILLIS);
     }
     if (!atRest && !more) {
@@ -318,24 +309,15 @@ public final class Twin {
   }
 
   private void send(Planned planned, Item.Derived item) {
-    Send send = planned.send(item.stage(), item.send());
-    if (send instanceof Send.Answer) {
+    if (planned.send(item.stage(), item.send()) instanceof Send.Answer) {
       notary.add(item);
     } else {
-      boolean othersHaveIt = planned.onEveryShard().get(item.stage()).get(item.send());
-      planned.route(
-          send,
-          item.tuple(),
-          to -> {
-            if (to == shard || !othersHaveIt) {
-              toShards.get(to).add(item);
-            }
-          });
+      outboxes.route(planned, item);
     }
   }
 
   /** Seals what the engines have finished. Their tuples are in the outboxes by now. */
-  private void state() {
+  private void state(boolean busy) {
     boolean catchesUp =
         !caughtUp
             && !sealsMoved
@@ -344,21 +326,21 @@ public final class Twin {
             && frontier.isCurrent(
                 program -> evaluations.strains(program) || pacer.waitsForMemory(program));
     caughtUp |= catchesUp;
-    if (evaluations.haveChanged() || catchesUp) {
+    if (evaluations.haveChanged(busy) || catchesUp) {
       restate();
     }
-    toShards.forEach(outbox -> outbox.state(finished));
-    toAnswers.state(report);
+    outboxes.state();
   }
 
   private void restate() {
     statements.finish(evaluations.finished());
-    if (!toShards.isEmpty()) {
-      finished = statements.toShards();
-    }
-    report =
+    outboxes.word(
+        statements,
         statements.toAnswers(
-            evaluations.version(), caughtUp, notary.limits(), List.copyOf(evaluations.suspended()));
+            evaluations.version(),
+            caughtUp,
+            notary.limits(),
+            List.copyOf(evaluations.suspended())));
   }
 
   private void reorder() {
@@ -375,28 +357,21 @@ public final class Twin {
   }
 
   private void beat() {
-    if (fleet.shards().get(shard).stream().anyMatch(toAnswers::isUnheardBy)) {
+    if (fleet.shards().get(shard).stream().anyMatch(outboxes.to(Route.ANSWERS)::isUnheardBy)) {
       checkpoints.putOff();
     }
-    if ((!savings.isGood() && isWhole()) || outboxes().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
+    if ((!savings.isGood() && isWhole())
+        || outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
     }
     savings.beat(evaluations.version());
-    outboxes().forEach(Outbox::repeat);
+    outboxes.all().forEach(Outbox::repeat);
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
   private boolean isWhole() {
     return caughtUp && frontier.hasHeardEveryDepot() && inbox.hasHeardEveryShard() && !lacks.any();
-  }
-
-  private Outbox outboxTo(int receiver) {
-    return receiver == Route.ANSWERS ? toAnswers : toShards.get(receiver);
-  }
-
-  private Stream<Outbox> outboxes() {
-    return Stream.concat(toShards.stream(), Stream.of(toAnswers));
   }
 
   private boolean take(List<Item> items) {
@@ -411,7 +386,7 @@ public final class Twin {
   }
 
   private void pace() {
-    frontier.setPace(pacer.paceFor(evaluations, kennel.isCrowded(), now()));
+    pacer.pace(evaluations, kennel.isCrowded(), now());
   }
 
   private long now() {
@@ -428,7 +403,7 @@ public final class Twin {
 
     @Override
     public void writeSent(Out out) {
-      outboxes().forEach(outbox -> out.natural(outbox.length()));
+      outboxes.write(out);
       notary.write(out);
     }
 

@@ -1,0 +1,109 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.simulator.Mutant.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A twin that has more than it can do. Here work takes time, and the limits are small. */
+class OverloadTest {
+  private static final String SCENE = "simulator/OverloadTest$Scene#catchUp";
+  private static final List<Edit> SLOW =
+      List.of(
+          new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
+          new Edit("tally/twin/Lanes", "QUICK_WORK_A_TURN = 24_000;", "QUICK_WORK_A_TURN = 1_200;"),
+          new Edit("tally/twin/Twin", "atRest ? cutDue : now()", "atRest ? cutDue : now() + 5"),
+          new Edit("tally/twin/Triage", "MAX_BACKLOG = 100_000;", "MAX_BACKLOG = 100;"),
+          new Edit("tally/twin/Triage", "MAX_TOTAL = 1_000_000;", "MAX_TOTAL = 1_000;"));
+
+  @Test
+  void itSlowsThePackAsAWholeAndRecovers() throws Exception {
+    assertThat(new MutatedSystem(SLOW, List.of(SCENE)).test(SCENE)).isEmpty();
+  }
+
+  @Test
+  void holdingEveryProgramThatIsBehindIsNoticed() throws Exception {
+    var edits = new ArrayList<>(SLOW);
+    edits.add(new Edit("tally/twin/Triage", "if (load.apart ||", "if (true ||"));
+    assertThat(new MutatedSystem(edits, List.of(SCENE)).test(SCENE).orElseThrow())
+        .contains("programs held");
+  }
+
+  static final class Scene {
+    private static final int PROGRAMS = 40;
+    private static final int PARCELS = 200;
+
+    private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+    private final List<Reply.Ack> acks = new ArrayList<>();
+    private int rounds;
+
+    void catchUp() {
+      String source = ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.";
+      for (int i = 0; i < PROGRAMS; i++) {
+        fleet.catalog.apply(new Change.AddProgram("p" + i, source, 0, true));
+      }
+      fleet.settle();
+      fleet.world.network().tap(message -> hear(message.from(), message.topic(), message.body()));
+      // So all answers must come from the twin that is watched.
+      fleet.tally("t1").crash();
+
+      fleet.tally("t0").pause();
+      load();
+      fleet.tally("t0").resume();
+      recover();
+
+      fleet.tally("t0").crash();
+      load();
+      fleet.tally("t0").start();
+      recover();
+    }
+
+    /** It goes on for a while as the twin catches up. */
+    private void recover() {
+      acks.clear();
+      for (int i = 0; i < 5; i++) {
+        fleet.world.run(100);
+        load();
+      }
+      fleet.world.run(30_000);
+      assertThat(acks.stream().mapToInt(ack -> Pace.decode(ack.terms()).held().size()).max())
+          .as("programs held")
+          .hasValue(0);
+      assertThat(acks).as("credit withheld").anyMatch(ack -> !ack.credit());
+      assertThat(acks.getLast().credit()).as("credit at last").isTrue();
+      for (Deployment program : fleet.catalog.fleet().programs().values()) {
+        assertThat(ScriptedFleet.rowsOf(fleet.events("t0", program, Optional.empty())).size())
+            .isEqualTo(rounds * PARCELS);
+      }
+    }
+
+    private void load() {
+      rounds++;
+      List<String> parcels = IntStream.range(0, PARCELS).mapToObj(i -> rounds + "/" + i).toList();
+      fleet.scans(parcels, "d00" + rounds % 2, rounds * HOUR, "arrive");
+      fleet.close(rounds * HOUR, "d000", "d001");
+    }
+
+    private void hear(String from, Topic topic, byte[] body) {
+      var in = new In(body);
+      if (from.equals("t0")
+          && topic == Topic.FLOW_REPLY
+          && Route.read(in).from() == Route.DEPOT
+          && Reply.read(in) instanceof Reply.Ack ack) {
+        acks.add(ack);
+      }
+    }
+  }
+}

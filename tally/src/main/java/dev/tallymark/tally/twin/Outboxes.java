@@ -1,0 +1,84 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.exchange.Outbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** All that leaves a twin: an outbox for each shard, if there are several, and one for answers. */
+final class Outboxes {
+  private final int shard;
+  private final List<Outbox> toShards = new ArrayList<>();
+  private final Outbox toAnswers;
+  private byte[] finished = new byte[0];
+  private byte[] report = new byte[0];
+
+  /** {@code saved} has the lengths that {@link #write} wrote, if there was a checkpoint. */
+  Outboxes(Host host, int shard, int shards, Optional<In> saved) {
+    this.shard = shard;
+    for (int to = 0; shards > 1 && to < shards; to++) {
+      toShards.add(new Outbox(host, new Route(shard, to), saved.map(In::natural).orElse(0L)));
+    }
+    toAnswers =
+        new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
+  }
+
+  void write(Out out) {
+    all().forEach(outbox -> out.natural(outbox.length()));
+  }
+
+  void follow(Fleet fleet) {
+    for (int to = 0; to < toShards.size(); to++) {
+      toShards.get(to).serve(fleet.shards().get(to));
+    }
+    toAnswers.serve(fleet.tallies());
+    all().forEach(outbox -> outbox.sweep(fleet));
+  }
+
+  boolean leadToShards() {
+    return !toShards.isEmpty();
+  }
+
+  Outbox to(int receiver) {
+    return receiver == Route.ANSWERS ? toAnswers : toShards.get(receiver);
+  }
+
+  Stream<Outbox> all() {
+    return Stream.concat(toShards.stream(), Stream.of(toAnswers));
+  }
+
+  /** Sends a tuple on to the shards of a later stage. */
+  void route(Planned planned, Item.Derived item) {
+    boolean othersHaveIt = planned.onEveryShard().get(item.stage()).get(item.send());
+    planned.route(
+        planned.send(item.stage(), item.send()),
+        item.tuple(),
+        to -> {
+          if (to == shard || !othersHaveIt) {
+            toShards.get(to).add(item);
+          }
+        });
+  }
+
+  /** What {@link #state} says from now on. */
+  void word(Statements statements, byte[] newReport) {
+    if (leadToShards()) {
+      finished = statements.toShards();
+    }
+    report = newReport;
+  }
+
+  /** Seals what is in them. */
+  void state() {
+    toShards.forEach(outbox -> outbox.state(finished));
+    toAnswers.state(report);
+  }
+}

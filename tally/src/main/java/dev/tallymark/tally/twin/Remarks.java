@@ -1,0 +1,54 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.engine.Engine;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Suspended;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What the depots' last seals say of programs, beside how far they have come. */
+final class Remarks {
+  private final SortedMap<String, DepotClaim> claims = new TreeMap<>();
+  private int suspensions;
+
+  void claimed(String depot, DepotClaim claim) {
+    DepotClaim before = claims.put(depot, claim);
+    suspensions += claim.suspended().size() - (before == null ? 0 : before.suspended().size());
+  }
+
+  /** What the program's candidates that are pending at the depots wait for. */
+  List<Engine.Holdup> holdups(long program) {
+    var holdups = new ArrayList<Engine.Holdup>();
+    claims.forEach(
+        (depot, claim) ->
+            claim.holding().stream()
+                .filter(holding -> holding.program() == program)
+                .forEach(one -> holdups.add(new Engine.Holdup(depot, one.stream(), one.needed()))));
+    return holdups;
+  }
+
+  List<Suspended> suspended() {
+    if (suspensions == 0) {
+      return List.of();
+    }
+    var byProgram = new TreeMap<Long, Suspended>();
+    claims.forEach(
+        (depot, claim) -> {
+          for (Suspended at : claim.suspended()) {
+            byProgram.putIfAbsent(
+                at.program(), new Suspended(at.program(), "at " + depot + ", " + at.reason()));
+          }
+        });
+    return List.copyOf(byProgram.values());
+  }
+
+  long undefinedResults(long program) {
+    return claims.values().stream()
+        .flatMap(claim -> claim.undefined().stream())
+        .filter(one -> one.program() == program)
+        .mapToLong(DepotClaim.Undefined::count)
+        .sum();
+  }
+}
