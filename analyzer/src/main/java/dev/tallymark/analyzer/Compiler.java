@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -13,6 +14,8 @@ import dev.tallymark.language.core.Source;
 public final class Compiler {
   /** Any number above one shows the keys, and none changes what an answer waits for. */
   private static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
+
+  public record Explained(Plan plan, Explanation explanation) {}
 
   private Compiler() {}
 
@@ -30,12 +33,22 @@ public final class Compiler {
 
   /** Refuses exactly what {@link #compile} does. */
   public static Result<Explanation> explain(Schema schema, Source source, Layout layout) {
-    Result<Analysis> analyzed = Language.check(schema, source).then(Analyzer::analyze);
+    Result<Explained> both = compileAndExplain(Language.check(schema, source), layout);
+    return new Result<>(both.value().map(Explained::explanation), both.diagnostics());
+  }
+
+  /** Both, for the price of one. */
+  public static Result<Explained> compileAndExplain(Result<Program> checked, Layout layout) {
+    Result<Analysis> analyzed = checked.then(Analyzer::analyze);
     Result<Plan> planned = analyzed.then(analysis -> Planner.plan(analysis, layout));
     return new Result<>(
         planned
             .value()
-            .map(plan -> Explainer.explain(analyzed.orElseThrow(), plan, planned.diagnostics())),
+            .map(
+                plan ->
+                    new Explained(
+                        plan,
+                        Explainer.explain(analyzed.orElseThrow(), plan, planned.diagnostics()))),
         planned.diagnostics());
   }
 }

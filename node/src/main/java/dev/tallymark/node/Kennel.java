@@ -25,9 +25,16 @@ public final class Kennel {
   /** Beyond this share of the memory, new pages go to the disk. The rest is for what cannot. */
   private static final int SPILL_PERCENT = 40;
 
+  /**
+   * How much more than its input can account for a program may keep on a node. It is far below the
+   * memory quota, since a heap that grows by gigabytes costs everybody its collections.
+   */
+  private static final long MAX_SWELLING_BYTES = 512 << 20;
+
   private final Quotas quotas;
   private final long maxBytes;
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
+  private final Map<Leash, Long> swellings = new LinkedHashMap<>();
   private final Lodging lodging;
   private volatile long bytes;
   private long onDisk;
@@ -48,7 +55,7 @@ public final class Kennel {
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
   public Leash leash(Deployment program, Clock clock, Runnable wake) {
-    return new Leash(this, quotas, program.quotas(), clock, wake);
+    return new Leash(this, quotas, program, clock, wake);
   }
 
   public Commons commons() {
@@ -90,7 +97,24 @@ public final class Kennel {
     }
   }
 
+  /** Stops the program if it has swollen too far, on all the node's shards together. */
+  synchronized void swollen(Leash leash, long swelling, int multiple) {
+    swellings.put(leash, swelling);
+    long total =
+        swellings.entrySet().stream()
+            .filter(one -> one.getKey().program() == leash.program())
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    if (total > MAX_SWELLING_BYTES * multiple) {
+      leash.stop(
+          ("it kept %d MiB more than its input accounts for; look for a recursion that never ends, a"
+                  + " huge range, or atoms that share no variable")
+              .formatted(total >> 20));
+    }
+  }
+
   synchronized long release(Leash leash) {
+    swellings.remove(leash);
     if (!(weights.remove(leash) instanceof Weight weight)) {
       return 0;
     }

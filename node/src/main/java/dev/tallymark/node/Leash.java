@@ -4,6 +4,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Arrays;
 import java.util.Optional;
@@ -39,6 +40,8 @@ public final class Leash {
   /** A restored program's size is all that is explained, and one close may more than double it. */
   private static final long SPILL_PER_EXPLAINED = 4;
 
+  private static final long LEAST_SWELLING_BYTES = 8 << 20;
+
   /** One close may make it work through all that it keeps, and send all that. */
   private static final long WORK_SAVED_PER_BYTE = 16;
 
@@ -51,6 +54,8 @@ public final class Leash {
   private static final int MAX_TUPLE_BYTES = Network.MAX_BODY_BYTES / 2;
 
   private final Kennel kennel;
+  private final long program;
+  private final int multiple;
   private final long maxWork;
   private final long maxOutput;
   private final Clock clock;
@@ -65,18 +70,21 @@ public final class Leash {
   private long sharedOnDisk;
   private long outputSinceRest;
   private boolean resting = true;
+  private boolean swollen;
 
   /** When it last came to rest, or left it. */
   private long since;
 
   private volatile @Nullable String stopped;
 
-  Leash(Kennel kennel, Quotas quotas, int multiple, Clock clock, Runnable wake) {
+  Leash(Kennel kennel, Quotas quotas, Deployment deployment, Clock clock, Runnable wake) {
+    program = deployment.id();
+    multiple = deployment.quotas();
     this.kennel = kennel;
     this.clock = clock;
     this.wake = wake;
     // A runaway is kept on the heap, where it soon meets its limit.
-    room = kennel.room(() -> stateBytes / multiple / SPILL_PER_EXPLAINED <= explainedBytes);
+    room = kennel.room(() -> swelling() == 0);
     workDebt = new Debt(WORK_PER_INPUT * multiple, WORK_PER_MILLI * multiple);
     outputDebt = new Debt(OUTPUT_PER_INPUT * multiple, OUTPUT_PER_MILLI * multiple);
     maxWork = quotas.work() * multiple;
@@ -172,6 +180,11 @@ public final class Leash {
     long onDisk = room.diskBytes();
     long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
     kennel.weigh(this, onHeap + sharedOnHeap, onDisk + sharedOnDisk, bytes - explainedBytes);
+    long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
+    if (swelling > 0 || swollen) {
+      kennel.swollen(this, swelling, multiple);
+    }
+    swollen = swelling > 0;
   }
 
   /** Its share of some {@link Commons}, which counts from when it is next weighed. */
@@ -239,6 +252,16 @@ public final class Leash {
   /** Why it was stopped, in words for its author. */
   public Optional<String> stopped() {
     return Optional.ofNullable(stopped);
+  }
+
+  long program() {
+    return program;
+  }
+
+  /** The part of its state that no honest use of its input is likely to account for. */
+  private long swelling() {
+    long allowed = Math.max(1, multiple) * SPILL_PER_EXPLAINED;
+    return stateBytes / allowed <= explainedBytes ? 0 : stateBytes - allowed * explainedBytes;
   }
 
   private void stir() {

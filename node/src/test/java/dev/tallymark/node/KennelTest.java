@@ -41,6 +41,22 @@ class KennelTest {
     assertThat(honest(90).stopped()).isEmpty();
   }
 
+  @Test
+  void aRunawayIsStoppedLongBeforeALargeHeapIsFull() {
+    var large = new Kennel(new Quotas(1, 1, 50), 100_000 * MIB);
+    List<Leash> leashes =
+        Stream.of(1, 2, 2, 3)
+            .map(id -> large.leash(new Deployment(id, "p", "", 0), new Stopped(), () -> {}))
+            .toList();
+    leashes.getLast().fed(10_000_000);
+    leashes.getLast().weigh(10_000 * MIB);
+    leashes.subList(0, 3).forEach(leash -> leash.weigh(300 * MIB));
+
+    assertThat(leashes.stream().map(leash -> leash.stopped().isPresent()))
+        .as("only the one that has swollen on two shards")
+        .containsExactly(false, false, true, false);
+  }
+
   private Leash honest(long mebibytes) {
     Leash leash = leash();
     leash.fed(mebibytes * MIB / 100);

@@ -68,18 +68,17 @@ public final class CompilingExaminer implements Examiner {
   /** Refuses what the fleet would. It must be called on a thread with a small stack. */
   public static Result<Accepted> compile(Schema schema, Source source, Layout layout) {
     try {
-      List<Diagnostic> inputs =
-          Language.check(schema, source).value().map(CompilingExaminer::inputs).orElse(List.of());
+      Result<Program> checked = Language.check(schema, source);
+      List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
       if (!inputs.isEmpty()) {
         return Result.refused(inputs);
       }
-      return Compiler.explain(schema, source, layout)
+      return Compiler.compileAndExplain(checked, layout)
           .then(
-              explanation ->
+              both ->
                   Result.of(
                       new Accepted(
-                          (ObjectNode) Json.tree(explanation),
-                          FindExtracts.in(Compiler.compile(schema, source, layout).orElseThrow())),
+                          (ObjectNode) Json.tree(both.explanation()), FindExtracts.in(both.plan())),
                       List.of()));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", source.name(), bug);

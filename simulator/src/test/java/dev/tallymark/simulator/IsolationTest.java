@@ -15,6 +15,7 @@ import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,18 @@ class IsolationTest {
     assertThat(fleet.answers("t2", program)).hasSize(5001).doesNotHaveDuplicates();
     assertThat(fleet.tally("t2").node().evidence(alert.seal().orElseThrow()))
         .isInstanceOf(Tally.Marks.class);
+  }
+
+  @Test
+  void withRetentionTheReasonSaysUntilWhenItCanBeResumed() {
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(72 * HOUR), OptionalLong.empty()));
+    Deployment program =
+        fleet.deploy("large", OUT + "out(x) :- scan{status: \"odd\"}, x = range(0, 5000).");
+    fleet.scan("p", "d001", HOUR, "odd");
+    fleet.settle();
+    assertThat(fleet.tally("t2").node().suspended(program).orElseThrow())
+        .contains("can be resumed until")
+        .endsWith("closed through " + 72 * HOUR);
   }
 
   @Test

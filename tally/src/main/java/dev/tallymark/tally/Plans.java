@@ -8,10 +8,17 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +26,22 @@ import org.jspecify.annotations.Nullable;
  * hear of them, so that no answer waits for the compiler.
  */
 final class Plans {
+  /** So many at once, as after a restart, are shared out among more threads. */
+  private static final int MANY = 32;
+
+  private static final int HELPERS = 3;
+
+  private final Host host;
   private final Genesis genesis;
   private final Clock node;
   private final Clock compiler;
+  private final List<Clock> helpers = new ArrayList<>();
+  private final AtomicInteger helping = new AtomicInteger();
   private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
   Plans(Host host, Genesis genesis) {
+    this.host = host;
     this.genesis = genesis;
     node = host.clock();
     compiler = host.threads().start("plans").clock();
@@ -41,8 +57,34 @@ final class Plans {
 
   /** Calls back on the node's thread, in order, but not for a version that is overtaken first. */
   void follow(Fleet fleet, Consumer<Fleet> compiled) {
+    hasten(fleet);
     if (newest.getAndSet(fleet) == null) {
       compiler.after(0, () -> compile(requireNonNull(newest.getAndSet(null)), compiled));
+    }
+  }
+
+  /** On the node's thread. Nobody waits for this: whoever needs a plan first compiles it. */
+  void hasten(Fleet fleet) {
+    if (fleet.programs().size() - plans.size() < MANY || !helping.compareAndSet(0, HELPERS)) {
+      return;
+    }
+    Queue<Deployment> wanted =
+        fleet.programs().values().stream()
+            .filter(program -> !plans.containsKey(program.id()))
+            .sorted(Comparator.comparingLong(Deployment::id))
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+    while (helpers.size() < HELPERS) {
+      helpers.add(host.threads().start("plans-" + helpers.size()).clock());
+    }
+    helpers.forEach(helper -> helper.after(0, () -> help(helper, wanted)));
+  }
+
+  private void help(Clock helper, Queue<Deployment> wanted) {
+    if (wanted.poll() instanceof Deployment program) {
+      var _ = of(program);
+      helper.after(0, () -> help(helper, wanted));
+    } else {
+      helping.decrementAndGet();
     }
   }
 

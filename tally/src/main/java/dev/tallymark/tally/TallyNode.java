@@ -53,6 +53,7 @@ public final class TallyNode implements Tally {
     this.catalog = catalog;
 
     plans = new Plans(host, genesis);
+    plans.hasten(catalog.current());
     var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =

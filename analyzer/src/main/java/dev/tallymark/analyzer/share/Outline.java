@@ -16,8 +16,12 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
 
   /** About how much of the catalog it takes. */
   public int bytes() {
-    return extracts.stream().mapToInt(extract -> extract.form().bytes()).sum()
-        + remainder.map(left -> left.form.bytes()).orElse(0);
+    // No stream, since each addition to the catalog asks this of every program.
+    int bytes = remainder.isPresent() ? remainder.get().form.bytes() : 0;
+    for (Extract extract : extracts) {
+      bytes += extract.form().bytes();
+    }
+    return bytes;
   }
 
   public void write(Out out) {

@@ -48,6 +48,12 @@ public record Fleet(
     return gone(Deployment::origin);
   }
 
+  /** Whether there have been changes since then, and each has added a program. */
+  public boolean onlyAddsProgramsTo(Fleet older) {
+    return version > older.version
+        && version - older.version == programs.size() - older.programs.size();
+  }
+
   private LongPredicate gone(Function<Deployment, Long> name) {
     Set<Long> held = programs.values().stream().map(name).collect(Collectors.toSet());
     return program -> program <= version && !held.contains(program);

@@ -28,6 +28,17 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
     return expiredThrough == Time.NEVER || since > expiredThrough;
   }
 
+  /** Until when a suspended program can be resumed, to follow its reason. Empty if for ever. */
+  public String resumable(long since) {
+    if (!hasAllSince(since)) {
+      return ". It cannot be resumed, for facts that it reads have expired: add it again with a later `since`";
+    }
+    return factsMillis.isEmpty()
+        ? ""
+        : ". It can be resumed until facts that it reads expire, which may be once a depot has closed through "
+            + (since + factsMillis.getAsLong());
+  }
+
   /** Whether the depots have every fact, and are not about to drop any. */
   public boolean isReplayable() {
     return factsMillis.isEmpty() && expiredThrough == Time.NEVER;

@@ -109,7 +109,21 @@ public final class Answers {
   }
 
   public void follow(Fleet newer) {
+    Fleet older = fleet;
     fleet = newer;
+    if (logs.size() == older.programs().size() && newer.onlyAddsProgramsTo(older)) {
+      newer.programs().values().stream()
+          .filter(program -> program.id() > older.version())
+          .forEach(program -> logs.put(program.id(), open(program)));
+    } else {
+      matchLogs();
+    }
+    noteSuspensions();
+    noteLosses();
+    inbox.listenTo(fleet.shards());
+  }
+
+  private void matchLogs() {
     var before = new TreeMap<Long, AnswerLog>();
     logs.values().stream()
         .filter(log -> log.program() <= fleet.version())
@@ -129,10 +143,6 @@ public final class Answers {
       host.disk()
           .write(new Batch().deletePrefix(AnswerLog.prefix().fixed(log.program()).toBytes()));
     }
-
-    noteSuspensions();
-    noteLosses();
-    inbox.listenTo(fleet.shards());
   }
 
   public void receive(int shard, String from, Forward message) {
@@ -297,10 +307,18 @@ public final class Answers {
   private void noteSuspensions() {
     for (Suspended one : suspensions.complete(fleet.shards())) {
       if (logs.get(one.program()) instanceof AnswerLog log && log.suspended().isEmpty()) {
-        log.setSuspended(Optional.of(one.reason()));
+        log.setSuspended(Optional.of(one.reason() + resumable(one.program())));
         whenSuspended.accept(one);
       }
     }
+  }
+
+  private String resumable(long id) {
+    return fleet.programs().values().stream()
+        .filter(program -> program.id() == id)
+        .map(program -> fleet.retention().resumable(program.since()))
+        .findFirst()
+        .orElse("");
   }
 
   private final class FromTwins implements Inbox.Receiver {
