@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.cli.bench.BenchCommand;
 import dev.tallymark.cli.bench.ChaosCommand;
 import dev.tallymark.cli.bench.ContrastCommand;
-import dev.tallymark.cli.crowd.CrowdCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.AddTallyCommand;
@@ -71,7 +70,6 @@ import picocli.CommandLine.Model.CommandSpec;
       ProxyCommand.class,
       BenchCommand.class,
       ContrastCommand.class,
-      CrowdCommand.class,
       ChaosCommand.class
     })
 public final class Tallymark {
