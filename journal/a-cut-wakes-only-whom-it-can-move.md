@@ -31,7 +31,7 @@ times and read it back as three hash maps, and an idle engine kept a cut of 19 K
   it. We let it wait for all earlier ones: that is a wait for work, never for a depot.
 
 ## The measurement
-`bin/tallymark crowd` runs two real tally nodes with two shards on each. One process stands in for 600
+A driver, `tallymark crowd`, which [we have since removed](an-overloaded-twin-slows-the-pack.md#a-halt-that-was-the-drivers-fault), runs two real tally nodes with two shards on each. One process stands in for 600
 depots: it speaks the real flows, closes all of them within 50 ms of each second, and sends `missing` the tuples of
 11,112 facts a second. Each other program has a subscriber and sees one parcel in 300. No answer is checked.
 
@@ -43,7 +43,7 @@ One run each, on a shared machine with a load of 35 to 80 on 32 cores, so the wa
 | 3,000, before the answers were written behind | 0.38 | 55, 112 ms | 324 to 540 ms |
 
 Deploying 3,000, eight at a time, took 165 s before this work, with a p99 wait of 925 ms meanwhile; and 62 to 78 s after it, with 140 to 149 ms.
-We have not found what bounds that rate. All of the catalog's messages pass through the stand-ins' thread.
+[We found later](an-overloaded-twin-slows-the-pack.md#deploying) what bounds that rate. All of the catalog's messages pass through the stand-ins' thread.
 The programs see few facts here, so this measures what a program costs by being there, and not its tuples.
 
 ## Wrong guesses
@@ -58,5 +58,4 @@ The programs see few facts here, so this measures what a program costs by being 
 ## What is wrong with this load
 Since twins have sieves, three runs of three with 3,000 of the analysts' programs ended with a node halting on that same check. The last
 named a count over a sieved negation. A sieve takes the tuples of all its members, and each twin chooses the members by cost. That is right
-when programs with equal extracts are owed equal tuples, and the stand-ins give each its own sample. We have this cause from reading,
-not from an experiment. Runs with `--echo`, and with 30 and 300 programs, ended well. The stand-ins should send shared extracts in full.
+when programs with equal extracts are owed equal tuples, and the stand-ins give each its own sample. [Experiments](an-overloaded-twin-slows-the-pack.md#a-halt-that-was-the-drivers-fault) bear that out. Runs with `--echo`, and with 30 and 300 programs, ended well.

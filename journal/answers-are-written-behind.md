@@ -24,7 +24,7 @@ write to a socket, in front of the answers that follow from that close.
 - *Many answers to a key.* Over thousands of programs a write has few answers of each, and expiry goes by the single answer.
 
 ## The measurement
-`bin/tallymark crowd --programs 1000 --echo --lots N`: each program has a subscriber, and answers every scan that it sees. One run each, on a
+With [a driver that we have since removed](a-cut-wakes-only-whom-it-can-move.md#the-measurement), and 1,000 programs: each program has a subscriber, and answers every scan that it sees. One run each, on a
 shared machine with a load of 60 to 80 on 32 cores. The cores are those of a whole node, with two twins, and with the JIT still at work.
 
 | | answers a second | cores | wait of `missing`: p50, p99 |

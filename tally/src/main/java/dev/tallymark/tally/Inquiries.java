@@ -130,8 +130,8 @@ final class Inquiries {
 
   private static Optional<byte[]> answer(Twin twin, Kind kind, long program) {
     return switch (kind) {
-      case WAITING -> twin.waiting(program).map(Inquiries::encode);
-      case METERS -> twin.meters(program).map(Meters::encode);
+      case WAITING -> twin.readings().waiting(program).map(Inquiries::encode);
+      case METERS -> twin.readings().meters(program).map(Meters::encode);
       case CLOSES -> {
         twin.showCloses();
         yield Optional.of(new byte[0]);

@@ -210,7 +210,7 @@ public final class TallyNode implements Tally {
           .get(shard)
           .hand(
               twin -> {
-                TwinView view = twin.view();
+                TwinView view = twin.readings().view();
                 host.clock().after(0, () -> reply.accept(view));
               });
     }

@@ -44,6 +44,8 @@ final class Evaluation implements Sharing.Owner {
   /** A long tuple counts as several, since a backlog is on the heap. */
   private static final int BYTES_A_TUPLE = 64;
 
+  private static final int SHARE_PRECISION = 16;
+
   private final Planned planned;
   private final Gauge gauge;
   private final Leash leash;
@@ -133,7 +135,10 @@ final class Evaluation implements Sharing.Owner {
 
   @Override
   public void charge(Share newer) {
-    if (!newer.equals(share)) {
+    // Shares change a little all the time, and weighing thousands of programs is dear.
+    long change =
+        Math.abs(newer.onHeap() - share.onHeap()) + Math.abs(newer.onDisk() - share.onDisk());
+    if (change > (share.onHeap() + share.onDisk()) / SHARE_PRECISION) {
       share = newer;
       leash.share(share.onHeap(), share.onDisk());
       leash.weigh(ownBytes(), this::unpagedBytes);

@@ -1,7 +1,6 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -13,25 +12,20 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
-import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
-import dev.tallymark.tally.Meters;
-import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Trail;
-import dev.tallymark.tally.view.TwinView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,9 +59,6 @@ public final class Twin {
   /** How soon a program that waits for its receivers looks again. */
   private static final long CROWDED_MILLIS = 5;
 
-  /** What the programs share is tidied in short steps, with this long between two rounds. */
-  private static final long TIDY_MILLIS = 200;
-
   private final Host host;
   private final int shard;
   private final Genesis genesis;
@@ -85,6 +76,7 @@ public final class Twin {
   private final Alarm turn;
   private final Alarm heartbeat;
   private final Pacer pacer;
+  private final Chores chores;
   private final Kennel kennel;
   private final Alarm pacing;
 
@@ -96,8 +88,6 @@ public final class Twin {
 
   private boolean sealsMoved = true;
   private long cutDue;
-  private long tidyDue;
-  private boolean tidying;
   private boolean caughtUp;
   private boolean congested;
 
@@ -131,6 +121,7 @@ public final class Twin {
             host.clock(),
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
+    chores = new Chores(evaluations, host.clock(), turn);
     checkpoints = new Checkpoints(host, shard, evaluations, new Places(), this::isFirstTwin);
     Optional<Checkpoints.Restored> restored = checkpoints.restore();
     outboxes =
@@ -183,41 +174,8 @@ public final class Twin {
     return savings.isGood() && !lacks.any();
   }
 
-  /**
-   * Who holds the program's candidates back, here or at the depots. Empty if it is unknown here.
-   */
-  public Optional<List<Tally.Waiting>> waiting(long program) {
-    if (program > evaluations.version()) {
-      return Optional.empty();
-    }
-    Cut cut = frontier.cutOf(program);
-    Stream<Engine.Holdup> here =
-        evaluations.get(program).stream().flatMap(evaluation -> evaluation.holdups(cut));
-    return Optional.of(
-        Stream.concat(here, frontier.remarks().holdups(program).stream())
-            .map(
-                holdup ->
-                    new Tally.Waiting(
-                        holdup.depot(),
-                        genesis.schema().streams().get(holdup.stream()).name(),
-                        cut.through(holdup.stream(), holdup.depot()),
-                        holdup.needed()))
-            .toList());
-  }
-
-  /** Empty if the program is unknown here. */
-  public Optional<Meters> meters(long program) {
-    return program > evaluations.version()
-        ? Optional.empty()
-        : Optional.of(evaluations.meters(program).plus(frontier.meters(program)));
-  }
-
-  public TwinView view() {
-    List<TwinView.Cost> costs =
-        evaluations.all().stream()
-            .map(one -> new TwinView.Cost(one.program().id(), one.leash().bill()))
-            .toList();
-    return new TwinView(caughtUp, evaluations.backlog(), frontier.view(), costs);
+  public Readings readings() {
+    return new Readings(genesis, frontier, evaluations, caughtUp);
   }
 
   /** The program has been suspended elsewhere, so here it could only pile up what it is sent. */
@@ -275,7 +233,7 @@ public final class Twin {
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
     boolean more = evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded));
-    tidy();
+    chores.step();
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
@@ -295,16 +253,6 @@ public final class Twin {
       turn.within(sealsMoved ? CUT_MILLIS : CROWDED_MILLIS);
     } else if (!atRest || sealsMoved) {
       turn.by(atRest ? cutDue : now());
-    }
-  }
-
-  private void tidy() {
-    if (now() >= tidyDue || (!tidying && evaluations.sharing().mayHaveGrown())) {
-      tidying = evaluations.sharing().tidy();
-      tidyDue = now() + (tidying ? CUT_MILLIS : TIDY_MILLIS);
-    }
-    if (tidying) {
-      turn.by(tidyDue);
     }
   }
 
