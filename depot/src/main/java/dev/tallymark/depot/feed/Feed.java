@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
-  private static final long FILL_MILLIS = 3;
+  private static final long FILL_MILLIS = 1;
 
   private final Host host;
 
@@ -266,7 +266,7 @@ public final class Feed {
     @Override
     public Optional<Outlink.Cursor> open(byte[] have) {
       Order order = Order.decode(have);
-      if (!order.programs().stream().map(order.have()::of).distinct().allMatch(this::isOfThisLog)) {
+      if (!order.reaches().allMatch(this::isOfThisLog)) {
         LOG.warn(
             "{} has more of {}'s log than this member, or another log: not serving it",
             twin.node(),

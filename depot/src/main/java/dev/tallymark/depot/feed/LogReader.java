@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.feed.Pack.Stray;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * sealed only that far; the others go on without it.
  */
 final class LogReader implements Outlink.Cursor {
-  /** A few milliseconds. */
-  private static final long LIVE_WORK_A_TURN = 40_000;
+  /** About two milliseconds. An ack waits for up to three turns. */
+  private static final long LIVE_WORK_A_TURN = 16_000;
 
   /** Old entries get less, for every twin may be catching up at once. */
   private static final long OLD_WORK_A_TURN = 10_000;
@@ -119,7 +120,12 @@ final class LogReader implements Outlink.Cursor {
             });
     movePack(flow, packer);
     boolean more = !fuel.isLeft();
-    if (pack.strayCount() > 0) {
+    // The strays wait for a turn in which a live pack has had enough.
+    if (pack.strayCount() > 0 && (!more || isBackfill(pack.position()))) {
+      if (!pack.isStuck(log.start())) {
+        placeNewcomers();
+        more |= !fuel.isLeft();
+      }
       boolean waiting = moveStrays(flow, packer, ration);
       more |= !fuel.isLeft();
       // A stray that cannot move now might become the pack, and be expelled again, without end.
@@ -297,14 +303,8 @@ final class LogReader implements Outlink.Cursor {
     if (program == null || !allows(stray.program, position)) {
       return;
     }
-    if (!stray.placed) {
-      stray.placed = true;
-      fuel.spend(Fuel.A_SEARCH);
-      stray.position = Math.max(position, Math.min(program.first(), dispatcher.passed()));
-      if (stray.position > position) {
-        sealer.strayPassed(true);
-        return;
-      }
+    if (!stray.placed && place(stray, program)) {
+      return;
     }
     if (!hasEvaluated(program, position)) {
       return;
@@ -326,6 +326,31 @@ final class LogReader implements Outlink.Cursor {
     stray.sent = 0;
     stray.position++;
     sealer.strayPassed(!(entry instanceof Entry.Facts));
+  }
+
+  /** Moves it past the entries before its since, and says whether there were any. */
+  private boolean place(Stray stray, Program program) {
+    stray.placed = true;
+    fuel.spend(Fuel.A_SEARCH);
+    long first = Math.min(program.first(), dispatcher.passed());
+    if (first <= stray.position) {
+      return false;
+    }
+    stray.position = first;
+    sealer.strayPassed(true);
+    return true;
+  }
+
+  /** A new program is ordered from the log's start, where it would wait behind every backfill. */
+  private void placeNewcomers() {
+    fuel = parts.fuel(OLD_WORK_A_TURN);
+    pack.visit(
+        log.start(),
+        stray -> {
+          if (!stray.placed && fuel.isLeft() && !isBarred(stray)) {
+            place(stray, requireNonNull(parts.running(stray.program)));
+          }
+        });
   }
 
   /** Moves a stray along the trail, as far as its stateful part has nothing to send. */

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Parts {
   /** For the newest entries, which answers wait for. */
-  private static final long LIVE_WORK_A_TURN = 30_000;
+  private static final long LIVE_WORK_A_TURN = 12_000;
 
-  private static final long OTHER_WORK_A_TURN = 16_000;
+  private static final long OTHER_WORK_A_TURN = 8_000;
   private static final long WORK_A_VISIT = 100;
   private static final long WORK_A_START = 1_000;
   private static final long WORK_A_COMPILATION = 16_000;

@@ -1,5 +1,7 @@
 package dev.tallymark.node.link;
 
+import java.util.stream.Stream;
+import java.util.Map;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
@@ -21,6 +23,18 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
 
   public Order having(Coverage other) {
     return new Order(programs, reigns, other);
+  }
+
+  /** Where its programs are, each place once. It looks only at the exceptions. */
+  public Stream<Reach> reaches() {
+    List<Reach> unusual =
+        have.exceptions().entrySet().stream()
+            .filter(one -> programs.contains(one.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    return Stream.concat(
+            unusual.stream(), unusual.size() < programs.size() ? Stream.of(have.usual()) : Stream.empty())
+        .distinct();
   }
 
   public byte[] encode() {
