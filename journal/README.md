@@ -42,6 +42,7 @@ figures were measured and which options were only reasoned about. An entry descr
 
 ## The depot
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
+- [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
 - [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
 - [Closed facts need a smaller index](closed-facts-need-a-smaller-index.md): from 48 bytes a fact to under 30, and a start that does not read everything.
