@@ -49,6 +49,12 @@ Every depot replays its log for a returning node at the same moment, and acks st
 No answer waits for that twin while its sibling is live. So such replays share a quarter of the thread (`Leisure`). A fixed share might
 never catch up at a hub, so a replay may always read three entries for each new one. The effect is not measured here.
 
+## A change of the catalog
+With 600 depots and four shards on separate machines, each change cost every owner about 80 ms of CPU at the same moment, and
+made the whole tail of `missing`'s wait (1,251 ms at p99). Each of eight flows reopened, and went through all 3,000 programs four
+times. Now a flow looks at the exceptions and at one range of ids for each reign, and the rest is a few plain passes for all flows together.
+A removal still reopens the flows.
+
 ## Still open
 - **Memory.** An ordinary owner had 74 to 86 MiB where few processes share the class cache, and its replica 59 to 66. In one pair the
   difference was 9 MiB of old heap, 4 of nursery, which grows with it, 3 of compiled code and 3 of native heap.

@@ -126,8 +126,8 @@ final class Copy {
    * another program's, so it stays as it is until the newcomer has been removed.
    */
   private boolean givesAnOldIdANewMeaning(Fleet next) {
-    for (Deployment program : next.programs().values()) {
-      if (program.id() <= version() && !program.equals(fleet.programs().get(program.name()))) {
+    for (Deployment program : next.programsNotIn(fleet)) {
+      if (program.id() <= version()) {
         if (refused != next.version()) {
           refused = next.version();
           LOG.error(

@@ -13,7 +13,9 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
@@ -68,6 +70,11 @@ public final class Feed {
   /** The fleet that the parts are of, which for a moment is older than the catalog's. */
   private Fleet followed;
 
+  private List<Reigns.Span> spans;
+
+  /** Every twin orders the same programs, nearly always, so they are decoded once. */
+  private ProgramSet lastOrdered = ProgramSet.NONE;
+
   private int nextLink = -1;
 
   public Feed(Host host, Genesis genesis, Catalog catalog, String depot, CommittedLog log) {
@@ -77,6 +84,7 @@ public final class Feed {
     this.depot = depot;
     this.log = log;
     followed = genesis.fleet();
+    spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
     this.genesis = genesis;
     host.network().listen(Topic.FLOW_REPLY, this::receive);
@@ -140,6 +148,7 @@ public final class Feed {
       parts().follow(fleet);
       followTwins(fleet);
       followed = fleet;
+      spans = Reigns.Span.of(fleet);
       orders.keySet().retainAll(links.keySet());
       links.forEach(
           (twin, link) -> {
@@ -202,7 +211,8 @@ public final class Feed {
 
   /** Only if the catalog has lost a change that this node had heard of. */
   private boolean clashes(TwinName twin, Order order) {
-    Optional<Deployment> program = order.clashWith(followed);
+    Optional<Deployment> program =
+        order.mayClashWith(spans) ? order.clashWith(followed) : Optional.empty();
     program.ifPresent(
         own ->
             LOG.error(
@@ -265,7 +275,8 @@ public final class Feed {
 
     @Override
     public Optional<Outlink.Cursor> open(byte[] have) {
-      Order order = Order.decode(have);
+      Order order = Order.decode(have, lastOrdered);
+      lastOrdered = ProgramSet.of(order.programs());
       if (!order.reaches().allMatch(this::isOfThisLog)) {
         LOG.warn(
             "{} has more of {}'s log than this member, or another log: not serving it",

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.feed;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.feed.Pack.Stray;
@@ -140,7 +141,7 @@ final class LogReader implements Outlink.Cursor {
 
   private void muster() {
     mustered = true;
-    pack.members().filter(program -> parts.running(program) == null).toList().forEach(pack::expel);
+    parts.absent(pack.programs()).forEach(pack::expel);
     regroup(CROWD);
     if (pack.size() > 0 && isBackfill(pack.position())) {
       pack.moveTo(Math.max(pack.position(), Math.min(parts.first(), dispatcher.passed())));

@@ -65,6 +65,10 @@ final class Pack {
             });
   }
 
+  List<Long> programs() {
+    return programs;
+  }
+
   long position() {
     return position;
   }

@@ -10,14 +10,15 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ final class Parts {
   private static final String HOLE =
       "facts that it reads have expired, and this depot has no state of it from after them. Add it again, with a later `since`";
 
+  private record Roll(List<Long> ordered, List<Long> absent) {}
+
   private final Works works;
   private final Runnable again;
   private final LongConsumer lost;
@@ -52,7 +55,8 @@ final class Parts {
   private final Set<Program> leashed = new LinkedHashSet<>();
 
   private final LinkedHashSet<Program> awake = new LinkedHashSet<>();
-  private boolean swept;
+  private @Nullable Fleet followed;
+  private @Nullable Roll roll;
   private boolean ready;
   private long turns;
   private long starts;
@@ -136,23 +140,47 @@ final class Parts {
     return counts;
   }
 
-  void follow(Fleet fleet) {
-    LongPredicate removed = fleet.removed();
-    List<Program> gone = running.values().stream().filter(one -> removed.test(one.id())).toList();
-    boolean wrote = gone.stream().anyMatch(one -> one.stateful() != null);
-    wrote |= suspended.keySet().removeIf(removed::test);
-    // Only stateful parts write. At first, an earlier life may have left something.
-    if (wrote || !swept) {
-      Space.dropRemoved(works.host().disk(), Space.FEED.key().toBytes(), removed);
-      swept = true;
+  /** Those of a twin's programs that do not run here. Every twin asks the same. */
+  List<Long> absent(List<Long> ordered) {
+    if (roll == null || !roll.ordered.equals(ordered)) {
+      var absent = new ArrayList<Long>();
+      for (long program : ordered) {
+        if (!running.containsKey(program)) {
+          absent.add(program);
+        }
+      }
+      roll = new Roll(ordered, absent);
     }
-    gone.forEach(this::drop);
-    unstarted.keySet().removeIf(removed::test);
-    for (Deployment program : fleet.programs().values()) {
+    return roll.absent;
+  }
+
+  void follow(Fleet fleet) {
+    // Only stateful parts write. At first, an earlier life may have left something.
+    boolean wrote = followed == null;
+    Collection<Deployment> added =
+        followed == null ? fleet.programs().values() : fleet.programsNotIn(followed);
+    var gone = new TreeSet<Long>();
+    if (followed != null) {
+      followed.programsNotIn(fleet).forEach(program -> gone.add(program.id()));
+      added.forEach(program -> gone.remove(program.id()));
+    }
+    for (long id : gone) {
+      wrote |= suspended.remove(id) != null;
+      unstarted.remove(id);
+      if (running.get(id) instanceof Program program) {
+        wrote |= program.stateful() != null;
+        drop(program);
+      }
+    }
+    if (wrote) {
+      Space.dropRemoved(works.host().disk(), Space.FEED.key().toBytes(), fleet.removed());
+    }
+    for (Deployment program : added) {
       if (!running.containsKey(program.id()) && !suspended.containsKey(program.id())) {
         unstarted.put(program.id(), program);
       }
     }
+    followed = fleet;
   }
 
   void stop() {
@@ -215,6 +243,7 @@ final class Parts {
     var program = new Program(deployment, outline, works, this);
     running.put(program.id(), program);
     starts++;
+    roll = null;
     if (program.stateful() instanceof StatefulPart part) {
       if (!dispatcher.add(part, program::first)) {
         suspended.put(program.id(), new Suspended(program.id(), HOLE));
@@ -226,6 +255,7 @@ final class Parts {
 
   private void drop(Program program) {
     running.remove(program.id());
+    roll = null;
     if (program.stateful() instanceof StatefulPart part) {
       dispatcher.remove(part);
     }

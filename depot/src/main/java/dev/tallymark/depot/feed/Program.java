@@ -123,8 +123,11 @@ final class Program implements Berth {
 
   /** Of its own engines. */
   long undefinedResults() {
-    return lone().mapToLong(StatelessPart::undefinedResults).sum()
-        + (stateful == null ? 0 : stateful.undefinedResults());
+    long count = stateful == null ? 0 : stateful.undefinedResults();
+    for (Read read : reads) {
+      count += read.alone == null ? 0 : read.alone.undefinedResults();
+    }
+    return count;
   }
 
   /** Gives up its engines, and its part in the extracts. */

@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,6 +38,24 @@ public record Fleet(
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
     return new Fleet(version + 1, sites, nodes, twins, programs, tokens, retention);
+  }
+
+  /** Its programs that the other lacks. One quick pass, since versions share most of them. */
+  public List<Deployment> programsNotIn(Fleet other) {
+    var lacking = new ArrayList<Deployment>();
+    Iterator<Deployment> others = other.programs.values().iterator();
+    Deployment theirs = others.hasNext() ? others.next() : null;
+    for (Deployment own : programs.values()) {
+      while (theirs != null && !own.equals(theirs) && theirs.name().compareTo(own.name()) <= 0) {
+        theirs = others.hasNext() ? others.next() : null;
+      }
+      if (own.equals(theirs)) {
+        theirs = others.hasNext() ? others.next() : null;
+      } else {
+        lacking.add(own);
+      }
+    }
+    return lacking;
   }
 
   /** Tests whether the program with an id is gone, rather than running or not yet heard of. */

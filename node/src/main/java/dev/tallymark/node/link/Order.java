@@ -1,13 +1,13 @@
 package dev.tallymark.node.link;
 
-import java.util.stream.Stream;
-import java.util.Map;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How a twin opens a flow from a depot: the programs that it runs, and what it has of each. The
@@ -25,6 +25,12 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
     return new Order(programs, reigns, other);
   }
 
+  /** A quick test, which spares nearly every {@link #clashWith}. */
+  public boolean mayClashWith(List<Reigns.Span> own) {
+    return !programs.isEmpty()
+        && !own.stream().allMatch(span -> reigns.agreeWith(span, programs.getFirst()));
+  }
+
   /** Where its programs are, each place once. It looks only at the exceptions. */
   public Stream<Reach> reaches() {
     List<Reach> unusual =
@@ -33,7 +39,8 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
             .map(Map.Entry::getValue)
             .toList();
     return Stream.concat(
-            unusual.stream(), unusual.size() < programs.size() ? Stream.of(have.usual()) : Stream.empty())
+            unusual.stream(),
+            unusual.size() < programs.size() ? Stream.of(have.usual()) : Stream.empty())
         .distinct();
   }
 

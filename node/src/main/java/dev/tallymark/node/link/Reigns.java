@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,6 +15,35 @@ import java.util.TreeMap;
  */
 public record Reigns(NavigableMap<Long, Long> byFirstId) {
   public static final Reigns NONE = new Reigns(new TreeMap<>());
+
+  /** All of a fleet's programs of one reign have ids in this range. */
+  public record Span(long reign, long first, long last) {
+    public static List<Span> of(Fleet fleet) {
+      var ranges = new TreeMap<Long, long[]>();
+      long reign = 0;
+      long[] range = null;
+      for (Deployment program : fleet.programs().values()) {
+        if (range == null || reign != program.reign()) {
+          reign = program.reign();
+          range = ranges.computeIfAbsent(reign, _ -> new long[] {Long.MAX_VALUE, 0});
+        }
+        range[0] = Math.min(range[0], program.id());
+        range[1] = Math.max(range[1], program.id());
+      }
+      return ranges.entrySet().stream()
+          .map(one -> new Span(one.getKey(), one.getValue()[0], one.getValue()[1]))
+          .toList();
+    }
+  }
+
+  /** Whether every id of the span, from {@code least} on, is of its reign here too. */
+  boolean agreeWith(Span span, long least) {
+    Map.Entry<Long, Long> run = byFirstId.floorEntry(span.last);
+    return span.last < least
+        || (run != null
+            && run.getValue() == span.reign
+            && run.getKey() <= Math.max(span.first, least));
+  }
 
   public static Reigns of(Fleet fleet) {
     var byId = new TreeMap<Long, Long>();
