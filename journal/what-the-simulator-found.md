@@ -49,7 +49,8 @@ New features had each brought an excuse into the checks. A reader who wrote none
 | A quarter of the seeds lose their last seals | Only harder |
 | The oracle's witnesses in nested aggregates | Right. Eight programs, three of them its own cases with other data, give the same in Soufflé and the product; two are now cases for the oracle too |
 
-The stricter judge found no bug in its first 2,000 seeds, in which 183 disks were lost in turn while facts expired.
+The stricter judge found no bug in its first 2,000 seeds, in which 183 disks were lost in turn while facts expired. Nor did it in `--seed 5000 --seeds 1500` at 35f8af5,
+or in seeds 1000 to 1699 under each of the two squeezes that trim outboxes at once and leave busy programs out.
 
 ## Can it fail?
 Each bug was put by hand into a copy of one or two classes.
