@@ -51,6 +51,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What real nodes cannot be made to do on demand: stall, flood, and lose their disks mid-call. */
@@ -311,6 +312,8 @@ class ApiTest {
     assertThat(head(call("GET /v1/facts/reading", ""))).contains("503");
   }
 
+  // Keep-alives would keep the socket from timing out, were the stream never to go on.
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @Test
   void aSubscriberThatStallsIsNotPolledUntilItReadsOn() throws Exception {
     serveTally();
