@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.server.log.JsonLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,14 +22,6 @@ public final class Daemon {
     void start() throws IOException;
   }
 
-  private static final Map<String, String> LOG_SETTINGS =
-      Map.of(
-          "showDateTime", "true",
-          "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-          "showThreadName", "false",
-          "showShortLogName", "true",
-          "log.io.microraft", "error");
-
   private Daemon() {}
 
   /** Logs to the process's file, however it was started. Returns only by throwing. */
@@ -36,8 +29,7 @@ public final class Daemon {
       throws IOException, InterruptedException {
     new Presence(dir, name).claim();
     Files.createDirectories(requireNonNull(dir.log(name).getParent()));
-    LOG_SETTINGS.forEach(
-        (key, value) -> System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value));
+    JsonLog.install(name);
     System.setErr(new PrintStream(new FileOutputStream(dir.log(name).toFile(), true), true, UTF_8));
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.now(thrown));
     Logger log = LoggerFactory.getLogger(Daemon.class);

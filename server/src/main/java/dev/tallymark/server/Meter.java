@@ -22,7 +22,8 @@ final class Meter {
   private final Vertx vertx;
   private final boolean atDepot;
   private final Path data;
-  private long messages;
+  private final long started = System.currentTimeMillis();
+private long messages;
   private long bytes;
   private long seals;
   private long bytesOffSite;
@@ -43,7 +44,8 @@ final class Meter {
   Future<JsonNode> read() {
     ObjectNode json =
         Json.object()
-            .put("messages", messages)
+            .put("started", started)
+.put("messages", messages)
             .put("bytes", bytes)
             .put("seals", seals)
             .put("bytes_off_site", bytesOffSite);
@@ -59,7 +61,9 @@ final class Meter {
                         .toMillis())
                 .put("disk_bytes", bytesUnder(data.toFile()) + MappedScratch.bytesOfProcess())
                 .put("scratch_bytes", MappedScratch.bytesOfProcess())
-                .put("pss_bytes", proportionalBytes())
+                .put("disk_free_bytes", data.toFile().getUsableSpace())
+.put("heap_max_bytes", Runtime.getRuntime().maxMemory())
+.put("pss_bytes", proportionalBytes())
                 .put(
                     "heap_used_bytes",
                     Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));

@@ -44,9 +44,9 @@ final class NodeServer {
 
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
     config = dir.config();
-    genesis = Inputs.genesis(dir, config);
-    this.data = data;
     self = config.process(name);
+genesis = Inputs.genesis(dir, config, self);
+this.data = data;
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
     var addresses = new HashMap<String, Address>();
@@ -64,7 +64,9 @@ final class NodeServer {
     if (self.depot().isPresent()) {
       String depot = self.depot().get();
       var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis));
-      listen(supervisor, Api.depot(loop, self.name(), depot, genesis, supervisor, access));
+      Routes routes = Api.depot(loop, self.name(), depot, genesis, supervisor, access);
+Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
+listen(supervisor, routes);
       if (!genesis.fleet().sites().containsKey(depot)) {
         // A depot that has joined talks only with its own site and the tally nodes, so it calls
         // them, and nobody has to learn its address.
@@ -73,7 +75,9 @@ final class NodeServer {
     } else {
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());
-      listen(supervisor, Api.tally(loop, self.name(), genesis, supervisor, examiner, access));
+      Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
+Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
+listen(supervisor, routes);
       if (!genesis.fleet().tallies().contains(self.name())) {
         // The same for a tally node that has joined, which talks with everyone.
         loop.execute(
@@ -92,7 +96,7 @@ final class NodeServer {
   }
 
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
-    Api.addStats(routes, genesis, supervisor, access, meter::read);
+    
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     supervisor.start();

@@ -1,5 +1,6 @@
 package dev.tallymark.server;
 
+import dev.tallymark.server.log.JsonLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -67,7 +68,8 @@ public final class Rehearsal {
 
   /** An empty directory to work in. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    int status = 1;
+    JsonLog.install("rehearsal");
+int status = 1;
     try {
       new Rehearsal().play(new FleetDir(Path.of(arguments[0])));
       status = 0;
@@ -100,7 +102,8 @@ public final class Rehearsal {
     call(tally, "PUT /v1/programs/p", PROGRAM, "since");
     call(depot, "POST /v1/facts/scan", FACT, "acked");
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
-    call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
+    call(config.process("d000-a"), "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
+call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
   }
 
   private static SocketFactory trusting(String authority) throws IOException {

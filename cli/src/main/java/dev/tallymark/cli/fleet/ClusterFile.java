@@ -1,5 +1,7 @@
 package dev.tallymark.cli.fleet;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.net.URI;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.Json;
@@ -56,9 +58,24 @@ final class ClusterFile {
           .ifPresent(lines -> describeProcess(entry, node, lines));
     }
     FleetDir.writeJson(dir.clusterFile(), json);
+writeTargets(dir, config, keys);
   }
 
-  private static void describeProcess(ObjectNode entry, Endpoint node, StartLines lines) {
+  /** For Prometheus's {@code file_sd_configs}. It holds no secret, so anyone may read it. */
+private static void writeTargets(FleetDir dir, FleetConfig config, Keys keys) throws IOException {
+ArrayNode targets = Json.MAPPER.createArrayNode();
+for (Endpoint node : config.nodes()) {
+URI url = URI.create(keys.url(node));
+ObjectNode target = targets.addObject();
+target.putArray("targets").add(url.getRawAuthority());
+ObjectNode labels = target.putObject("labels").put("__scheme__", url.getScheme()).put("node", node.name()).put("role", StartLines.role(node));
+node.depot().ifPresent(depot -> labels.put("depot", depot));
+}
+FleetDir.writeJson(dir.targetsFile(), targets);
+Files.setPosixFilePermissions(dir.targetsFile(), PosixFilePermissions.fromString("rw-r--r--"));
+}
+
+private static void describeProcess(ObjectNode entry, Endpoint node, StartLines lines) {
     FleetDir dir = lines.dir();
     entry
         .put("data", lines.share().dataOf(dir, node.name()).toString())

@@ -65,7 +65,8 @@ class AccessIT {
     roles.put("own-depot", issue("gate", "\"depot\", \"depot\": \"d000\"").get("token").asString());
     roles.put(
         "other-depot", issue("far", "\"depot\", \"depot\": \"d001\"").get("token").asString());
-    roles.put("analyst", cluster.analystToken());
+    roles.put("monitor", issue("prometheus", "\"monitor\"").get("token").asString());
+roles.put("analyst", cluster.analystToken());
     roles.put("analyst by sign-in", provider.sign(provider.claims("ann", "tallymark-analyst")));
     roles.put("admin", cluster.adminToken());
     roles.put("admin by sign-in", provider.sign(provider.claims("root", "tallymark-admin")));
@@ -78,7 +79,7 @@ class AccessIT {
         for (var role : roles.entrySet()) {
           Shell.eventually(
               "a token to reach " + name,
-              () -> !role.getKey().endsWith("depot") || isKnown(node.as(role.getValue())));
+              () -> !role.getKey().matches(".*depot|monitor") || isKnown(node.as(role.getValue())));
           int status = node.as(role.getValue()).call(call[0], call[1], "?").status();
           assertThat(status == 401 || status == 403 ? status : 0)
               .as("%s at %s as %s gave %s", route.getKey(), name, role.getKey(), status)

@@ -7,6 +7,9 @@ public sealed interface Grant {
   /** Manages programs and reads answers, but no stored fact. */
   record Analyst() implements Grant {}
 
-  /** Writes, closes and audits this depot alone. */
+  /** Reads metrics and nothing else. A scraper shows it to every node, a stolen one too. */
+ record Monitor() implements Grant {}
+
+ /** Writes, closes and audits this depot alone. */
   record Depot(String depot) implements Grant {}
 }

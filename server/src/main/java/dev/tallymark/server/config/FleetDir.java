@@ -36,7 +36,9 @@ public record FleetDir(Path root) {
     return Files.exists(quotasFile()) ? read(quotasFile(), Quotas.class) : Quotas.DEFAULT;
   }
 
-  public Path providerFile() {
+  public Path manualDepotsFile() { return root.resolve("config/manual-depots.txt"); }
+
+public Path providerFile() {
     return root.resolve("config/oidc.json");
   }
 
@@ -56,7 +58,9 @@ public record FleetDir(Path root) {
     return root.resolve("cluster.json");
   }
 
-  public Path defaultData() {
+  public Path targetsFile() { return root.resolve("prometheus-targets.json"); }
+
+public Path defaultData() {
     return root.resolve("data");
   }
 

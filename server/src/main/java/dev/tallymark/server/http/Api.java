@@ -43,8 +43,8 @@ public final class Api {
       Access access) {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, genesis.fleet(), access);
-    var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies());
     routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, _ -> true));
+    var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies(), routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
     routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
     routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
@@ -124,16 +124,25 @@ public final class Api {
     return routes;
   }
 
-  /** For either role. It answers while the node cannot serve, too. */
-  public static void addStats(
+  public static void addDepotStats(Routes routes, Genesis genesis, Supervisor<Depot> supervisor, Access access, Supplier<Future<JsonNode>> stats) {
+addStats(routes, genesis, supervisor, access, stats, new DepotMetrics(genesis.schema(), routes.traffic()));
+}
+
+public static void addTallyStats(Routes routes, Genesis genesis, Supervisor<Tally> supervisor, Access access, Supplier<Future<JsonNode>> stats) {
+addStats(routes, genesis, supervisor, access, stats, new TallyMetrics(genesis));
+}
+
+/** These answer while the node cannot serve, too. */
+  private static <R> void addStats(
       Routes routes,
       Genesis genesis,
-      Supervisor<?> supervisor,
-      Access access,
-      Supplier<Future<JsonNode>> stats) {
+      Supervisor<R> supervisor, Access access, Supplier<Future<JsonNode>> stats, MetricsCall.Role<R> role) {
     Consumer<Exchange> reply =
         exchange -> stats.get().onSuccess(json -> exchange.step(() -> exchange.reply(200, json)));
-    routes.add("GET", "/v1/stats", new Gate(supervisor, genesis.fleet(), access).forAdmin(reply));
+    var gate = new Gate(supervisor, genesis.fleet(), access);
+var metrics = new MetricsCall<>(genesis, supervisor, routes.traffic(), stats, role);
+routes.add("GET", "/v1/stats", gate.forAdmin(reply));
+routes.add("GET", "/metrics", gate.forMonitors(metrics::scrape));
   }
 
   private static Bodies bodies() {

@@ -43,7 +43,11 @@ final class Gate {
     return guard(new Grant.Analyst()::equals, "an analyst's or the admin's token", handler);
   }
 
-  Consumer<Exchange> forAdmin(Consumer<Exchange> handler) {
+  Consumer<Exchange> forMonitors(Consumer<Exchange> handler) {
+return guard(new Grant.Monitor()::equals, "a monitor's or the admin's token", handler);
+}
+
+Consumer<Exchange> forAdmin(Consumer<Exchange> handler) {
     return guard(_ -> false, "the admin's token", handler);
   }
 

@@ -23,6 +23,7 @@ public final class Routes {
 
   private final Loop loop;
   private final Router router;
+private final Traffic traffic = new Traffic();
   private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
 
   public Routes(Loop loop) {
@@ -34,7 +35,9 @@ public final class Routes {
     paths.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, handler);
   }
 
-  /** On its loop. */
+  Traffic traffic() { return traffic; }
+
+/** On its loop. */
   public Future<HttpServer> listen(Address address, Optional<Tls> tls) {
     paths.forEach((path, methods) -> router.route(path).handler(it -> dispatch(it, methods)));
     var unknown = "No such path. There are: " + String.join(", ", paths.keySet()) + ".";
@@ -67,7 +70,8 @@ public final class Routes {
       exchange.refuse(
           new Problem(405, "This path takes " + allowed + ".").header("Allow", allowed));
     } else {
-      exchange.step(() -> handler.accept(exchange));
+      traffic.count(exchange);
+exchange.step(() -> handler.accept(exchange));
     }
   }
 

@@ -1,0 +1,80 @@
+package dev.tallymark.cli.fleet;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import dev.tallymark.cli.Tallymark;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.server.config.Endpoint;
+
+/** A systemd service for each process of this host, and a target that has them all. */
+final class Units {
+  private static final String SERVICE =
+      """
+      [Unit]
+      Description=Tallymark node %s
+      Wants=network-online.target
+      After=network-online.target
+      PartOf=tallymark.target
+      # Started on an empty mount point, a node would take its disk for lost.
+      RequiresMountsFor=%s %s
+      # Any start is safe, and a depot that stays down holds up the whole fleet.
+      StartLimitIntervalSec=0
+
+      [Service]
+      Type=exec
+      User=%s
+      ExecStart=%s
+      Restart=always
+      RestartSec=1
+      # Whatever a node has confirmed is on its disk already.
+      KillSignal=SIGKILL
+      SuccessExitStatus=SIGKILL
+      LimitNOFILE=65536
+      UMask=0077
+      NoNewPrivileges=yes
+      CapabilityBoundingSet=
+      PrivateDevices=yes
+      ProtectSystem=full
+      ProtectKernelTunables=yes
+      ProtectKernelModules=yes
+      ProtectControlGroups=yes
+      RestrictSUIDSGID=yes
+      """;
+
+  private static final String TARGET =
+      """
+      [Unit]
+      Description=This host's Tallymark nodes
+      Wants=%s
+
+      [Install]
+      WantedBy=multi-user.target
+      """;
+
+  private Units() {}
+
+  static void write(Path directory, StartLines lines, List<Endpoint> processes) throws IOException {
+    Files.createDirectories(directory);
+    var names = new ArrayList<String>();
+    for (Endpoint process : processes) {
+      names.add("tallymark-" + process.name() + ".service");
+      Files.writeString(
+          directory.resolve(names.getLast()),
+          SERVICE.formatted(
+              process.name(),
+              quote(lines.dir().root().toString()),
+              quote(lines.share().dataOf(lines.dir(), process.name()).toString()),
+              System.getProperty("user.name"),
+              lines.of(process).stream().map(word -> quote(word.replace("$", "$$"))).collect(Collectors.joining(" "))));
+    }
+    Files.writeString(directory.resolve("tallymark.target"), TARGET.formatted(String.join(" ", names)));
+  }
+
+  private static String quote(String word) {
+    return '"' + word.replace("\\", "\\\\").replace("\"", "\\\"").replace("%", "%%") + '"';
+  }
+}

@@ -1,0 +1,2 @@
+/** What a process logs. */
+package dev.tallymark.server.log;
