@@ -23,6 +23,7 @@
     <module>server</module>
     <module>proxy</module>
     <module>client</module>
+    <module>connect</module>
     <module>oracle</module>
     <module>simulator</module>
     <module>bench</module>

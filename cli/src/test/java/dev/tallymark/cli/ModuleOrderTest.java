@@ -15,7 +15,7 @@ class ModuleOrderTest {
   private static final List<List<String>> ORDER =
       List.of(
           List.of("language", "seal", "client"),
-          List.of("analyzer", "oracle"),
+          List.of("analyzer", "oracle", "connect"),
           List.of("engine"),
           List.of("node"),
           List.of("depot", "tally", "catalog", "fakes"),

@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class DepotClient {
   // Even at three bytes for each character, this is far below the 16 MiB that a depot takes.
-  private static final int BATCH_CHARS = 1 << 20;
+  static final int BATCH_CHARS = 1 << 20;
 
   /** What becomes of a fact whose time is closed. */
   public enum Late {
@@ -30,7 +30,19 @@ public final class DepotClient {
     KEEP
   }
 
-  private final Nodes nodes;
+  /** What became of one fact. */
+public sealed interface Fate {
+/** It is durable on both members. */
+record Stored() implements Fate {}
+
+/** It is durable in the stream's {@code _late} companion. */
+record KeptLate() implements Fate {}
+
+/** It is malformed, another depot's, or late and not kept. The reason has none of its values. */
+record Rejected(String why) implements Fate {}
+}
+
+private final Nodes nodes;
 
   public DepotClient(List<URI> members, String token, Patience patience) {
     this(members, token, patience, Trust.SYSTEM);
@@ -51,7 +63,7 @@ public final class DepotClient {
     if (facts.stream().anyMatch(fact -> fact.isBlank() || fact.contains("\n"))) {
       throw new IllegalArgumentException("each fact must be one line");
     }
-    String path = "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
+    String path = factsPath(stream, policy);
     var late = new TreeSet<Integer>();
     for (int next = 0; next < facts.size(); ) {
       var batch = new ArrayList<Integer>();
@@ -64,7 +76,30 @@ public final class DepotClient {
     return List.copyOf(late);
   }
 
-  // One late fact gets its whole batch refused, so the others go again without it.
+  /**
+ * As {@link #append}, but a bad fact does not keep the others out, and a fact may span lines.
+ *
+ * @return the fate of each, in order
+ */
+public List<Fate> offer(String stream, List<String> facts, Late policy) throws IOException, InterruptedException {
+return new Offer(nodes, factsPath(stream, policy), facts).settle();
+}
+
+/** For facts that come one at a time. */
+public FactWriter writer(String stream, Late policy) {
+return new FactWriter(this, stream, policy);
+}
+
+/** The streams, and whether the depot closes by itself: {@code GET /v1/schema}. */
+public JsonNode schema() throws IOException, InterruptedException {
+return nodes.call("GET", "/v1/schema", "");
+}
+
+private static String factsPath(String stream, Late policy) {
+return "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
+}
+
+// One late fact gets its whole batch refused, so the others go again without it.
   private void send(String path, List<String> facts, List<Integer> batch, Set<Integer> late)
       throws IOException, InterruptedException {
     while (!batch.isEmpty()) {

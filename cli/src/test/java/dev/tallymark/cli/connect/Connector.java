@@ -1,0 +1,48 @@
+package dev.tallymark.cli.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import dev.tallymark.cli.cluster.Shell;
+
+/** One {@code tallymark connect} process, which can be killed and started again. */
+final class Connector implements AutoCloseable {
+  private final ProcessBuilder builder;
+  private final Path log;
+  private Process process;
+
+  Connector(Path directory, Object... arguments) throws IOException {
+    log = Files.createTempFile(directory, "connector", ".log");
+    builder =
+        new ProcessBuilder(Stream.concat(Stream.of(Shell.HOME.resolve("bin/tallymark"), "connect"), Stream.of(arguments)).map(String::valueOf).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    builder.environment().put("TALLYMARK_NO_BUILD", "1");
+    process = builder.start();
+  }
+
+  /** It must not have stopped by itself. */
+  void crashAndRestart() throws IOException {
+    requireAlive();
+    close();
+    process = builder.start();
+  }
+
+  void requireAlive() throws IOException {
+    assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
+  }
+
+  /** What it said, once it has stopped with an error. */
+  String lastWords() throws Exception {
+    Shell.eventually("a connector to stop", () -> !process.isAlive());
+    assertThat(process.exitValue()).isEqualTo(1);
+    return Files.readString(log);
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}

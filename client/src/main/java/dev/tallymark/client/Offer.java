@@ -1,0 +1,78 @@
+package dev.tallymark.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Deque;
+import java.io.IOException;
+import java.util.List;
+import dev.tallymark.client.DepotClient.Fate;
+import tools.jackson.databind.JsonNode;
+
+/** Finds each fact's fate, though a depot takes a batch whole and names only its first bad line. */
+final class Offer {
+  /** With a full batch beside it, and three bytes for each character, this is under 16 MiB. */
+  private static final int MAX_FACT_CHARS = 4 << 20;
+
+  private final Nodes nodes;
+  private final String path;
+  private final List<String> facts;
+  private final Fate[] fates;
+  private final Deque<List<Integer>> batches = new ArrayDeque<>();
+
+  Offer(Nodes nodes, String path, List<String> facts) {
+    this.nodes = nodes;
+    this.path = path;
+    this.facts = facts;
+    fates = new Fate[facts.size()];
+  }
+
+  List<Fate> settle() throws IOException, InterruptedException {
+    int chars = 0;
+    for (int i = 0; i < facts.size(); i++) {
+      String fact = facts.get(i);
+      if (fact.isBlank() || fact.length() > MAX_FACT_CHARS) {
+        fates[i] = new Fate.Rejected(fact.isBlank() ? "It is empty." : "It is too long.");
+        continue;
+      }
+      if (batches.isEmpty() || chars >= DepotClient.BATCH_CHARS) {
+        batches.add(new ArrayList<>());
+        chars = 0;
+      }
+      batches.getLast().add(i);
+      chars += fact.length() + 1;
+    }
+    while (!batches.isEmpty()) {
+      List<Integer> batch = batches.remove().stream().filter(i -> fates[i] == null).toList();
+      if (!batch.isEmpty()) {
+        send(batch);
+      }
+    }
+    return List.of(fates);
+  }
+
+  private void send(List<Integer> batch) throws IOException, InterruptedException {
+    // A return is white space wherever a newline is, and like it is not allowed inside a string.
+    String body = batch.stream().map(i -> facts.get(i).replace('\n', '\r')).collect(Collectors.joining("\n", "", "\n"));
+    try {
+      JsonNode reply = nodes.call("POST", path, body);
+      batch.forEach(i -> fates[i] = new Fate.Stored());
+      reply.path("late").forEach(line -> fates[batch.get(line.intValue())] = new Fate.KeptLate());
+    } catch (Refused e) {
+      JsonNode problem = e.problem();
+      if (problem.has("line")) {
+        int line = problem.get("line").intValue();
+        // The line's number means nothing to the caller.
+        fates[batch.get(line)] =
+            new Fate.Rejected(problem.path("detail").asString().replaceFirst("^Line .*?\\)", "It").replace(" Nothing was stored.", ""));
+        batches.push(batch.subList(line + 1, batch.size()));
+        batches.push(batch.subList(0, line));
+      } else if (e.status() == 409 && !problem.path("late").isEmpty()) {
+        problem.get("late").forEach(line -> fates[batch.get(line.intValue())] = new Fate.Rejected("Its time is closed."));
+        batches.push(batch);
+      } else {
+        throw e;
+      }
+    }
+  }
+}

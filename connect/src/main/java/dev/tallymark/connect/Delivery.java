@@ -1,0 +1,95 @@
+package dev.tallymark.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Objects;
+import java.util.Optional;
+import dev.tallymark.client.DepotClient;
+import dev.tallymark.client.Refused;
+import java.nio.charset.CharacterCodingException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Gives records to the depot. Each ends up there or among the rejects, or else the source stops. */
+final class Delivery {
+  @FunctionalInterface
+  interface Call<T> {
+    T make() throws IOException, InterruptedException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
+
+  private final DepotClient depot;
+  private final DepotClient.Late policy;
+  private final Optional<Outlet> rejects;
+  private long stored;
+  private long late;
+  private long rejected;
+
+  Delivery(DepotClient depot, DepotClient.Late policy, Optional<Outlet> rejects) {
+    this.depot = depot;
+    this.policy = policy;
+    this.rejects = rejects;
+  }
+
+  /** Returns when all are durable in the one place or the other. */
+  void deliver(String stream, List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+    var sent = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    var facts = new ArrayList<String>();
+    for (var record : records) {
+      try {
+        byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
+        facts.add(UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString());
+        sent.add(record);
+      } catch (CharacterCodingException _) {
+        reject(record, "It is not valid UTF-8.");
+      }
+    }
+    List<DepotClient.Fate> fates = insist(() -> depot.offer(stream, facts, policy));
+    for (int i = 0; i < sent.size(); i++) {
+      switch (fates.get(i)) {
+        case DepotClient.Fate.Stored _ -> stored++;
+        case DepotClient.Fate.KeptLate _ -> late++;
+        case DepotClient.Fate.Rejected(String why) -> reject(sent.get(i), why);
+      }
+    }
+    rejects.ifPresent(Outlet::flush);
+  }
+
+  /** Safe once the next {@link #deliver} has returned. */
+  void reject(ConsumerRecord<byte[], byte[]> record, String why) {
+    String origin = record.topic() + "/" + record.partition() + "/" + record.offset();
+    rejects
+        .orElseThrow(() -> new Stop("The record " + origin + " was refused. " + why + " To set such records aside, give --rejects TOPIC."))
+        .send(record.key(), record.value(), "tallymark-origin", origin, "tallymark-reason", why);
+    rejected++;
+  }
+
+  void close(long through, List<String> streams) throws InterruptedException {
+    var _ = insist(() -> {
+      depot.closeThrough(through, streams.toArray(String[]::new));
+      return through;
+    });
+  }
+
+  static <T> T insist(Call<T> call) throws InterruptedException {
+    while (true) {
+      try {
+        return call.make();
+      } catch (Refused e) {
+        throw new Stop("The depot refused a call with " + e.getMessage());
+      } catch (IOException e) {
+        LOG.warn("still trying the depot: {}", e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return stored + " facts acknowledged, " + late + " kept as late, " + rejected + " rejected";
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tallymark.connect;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import picocli.CommandLine.Option;
+
+/** Kafka's clients. The settings that the promises rest on come last, so no file can undo them. */
+final class KafkaOptions {
+  @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT[,...]", description = "Kafka's bootstrap servers.")
+  private String brokers;
+
+  @Option(names = "--kafka-config", paramLabel = "FILE", description = "More properties for Kafka's clients, such as for TLS and SASL.")
+  private @Nullable Path file;
+
+  Admin admin() throws IOException {
+    Properties settings = settings();
+    settings.putIfAbsent("request.timeout.ms", "5000");
+    settings.putIfAbsent("default.api.timeout.ms", "5000");
+    return Admin.create(settings);
+  }
+
+  KafkaConsumer<byte[], byte[]> consumer(String group) throws IOException {
+    Properties settings = settings();
+    settings.putIfAbsent("max.poll.records", "5000");
+    settings.putIfAbsent("default.api.timeout.ms", "5000");
+    settings.put("group.id", group);
+    settings.put("enable.auto.commit", "false");
+    // Else records that were deleted unread would be skipped without a word.
+    settings.put("auto.offset.reset", "none");
+    // A fact cannot be taken back, so none may come from a transaction that is aborted.
+    settings.put("isolation.level", "read_committed");
+    settings.put("allow.auto.create.topics", "false");
+    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** It waits out any outage. */
+  Producer<byte[], byte[]> producer() throws IOException {
+    Properties settings = settings();
+    settings.put("acks", "all");
+    settings.put("enable.idempotence", "true");
+    settings.put("delivery.timeout.ms", Integer.toString(Integer.MAX_VALUE));
+    settings.put("max.block.ms", Integer.toString(Integer.MAX_VALUE));
+    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  private Properties settings() throws IOException {
+    var settings = new Properties();
+    if (file != null) {
+      try (var reader = Files.newBufferedReader(file)) {
+        settings.load(reader);
+      }
+    }
+    settings.put("bootstrap.servers", brokers);
+    return settings;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tallymark.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import dev.tallymark.client.Event;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tallymark connect kafka-sink}. */
+@Command(name = "kafka-sink", sortOptions = false, description = "Writes a program's answers to a topic, keyed by their identity, with the seal in a header.")
+final class KafkaSinkCommand implements Callable<Integer> {
+  @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "Where the answers go. Compact it to be rid of repeats.")
+  private String topic;
+
+  @Mixin private Relay relay;
+  @Mixin private KafkaOptions kafka;
+
+  private record KafkaSink(Outlet outlet) implements Sink {
+    @Override
+    public void send(String program, Event.Answer answer) {
+      outlet.send(
+          Sink.identity(program, answer).getBytes(UTF_8),
+          Sink.body(program, answer).getBytes(UTF_8),
+          "tallymark-seal",
+          answer.json().get("seal").toString());
+    }
+
+    @Override
+    public void flush() {
+      outlet.flush();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    relay.run(new KafkaSink(new Outlet(kafka.producer(), topic)));
+    return 0;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.tallymark.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.time.Duration;
+import java.time.Instant;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * Feeds a depot from Kafka, and closes it. It has one thread, which does nothing else between reading
+ * records and their acknowledgement. So wherever it commits or closes, all that was read is durable.
+ */
+final class KafkaSource {
+  static final String MARK = "tallymark-close";
+
+  enum Closes {
+    /** A record is in Kafka within the allowance of its clock. */
+    CLOCK,
+    /** The producers say how far each partition is complete. */
+    MARKS,
+    /** Somebody else closes, and may overtake. */
+    NONE
+  }
+
+  /**
+   * @param streams by topic
+   * @param grace after Kafka has been away, for the producers to hand over their backlog
+   */
+  record Terms(Map<String, String> streams, Closes closes, List<String> closing, Duration allowance, Duration grace) {}
+
+  /**
+ * All that was in Kafka at this time lies before these ends.
+ *
+ * @param leastMark of marks that were read before it, so no partition that is older than they are is left out
+ */
+  private record Survey(Instant at, Map<TopicPartition, Long> ends, long leastMark, boolean calm) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
+  private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long REPORT_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final Partitions partitions;
+  private final Delivery delivery;
+  private final Terms terms;
+  private @Nullable Survey survey;
+  private boolean assigned;
+  private long closed = Long.MIN_VALUE;
+
+  // By the steady clock. A start counts as trouble, since Kafka may have just started too.
+  private long troubleAt = System.nanoTime();
+  private long roundAt = troubleAt - ROUND_NANOS;
+  private long reportAt = troubleAt;
+
+  KafkaSource(Partitions partitions, Delivery delivery, Terms terms) {
+    this.partitions = partitions;
+    this.delivery = delivery;
+    this.terms = terms;
+  }
+
+  void run() throws InterruptedException {
+    while (true) {
+      try {
+        step();
+      } catch (RetriableException e) {
+        troubleAt = System.nanoTime();
+        LOG.warn("still trying Kafka: {}", e.toString());
+        Thread.sleep(500);
+      }
+    }
+  }
+
+  private void step() throws InterruptedException {
+    if (!assigned || System.nanoTime() - roundAt >= ROUND_NANOS) {
+      round();
+    }
+    var records = partitions.poll();
+    for (var topic : terms.streams.entrySet()) {
+      take(topic.getValue(), records.records(topic.getKey()));
+    }
+    if (survey != null && (terms.closes != Closes.CLOCK || partitions.hasRead(survey.ends))) {
+      close(survey);
+      survey = null;
+    }
+  }
+
+  private void round() throws InterruptedException {
+    roundAt = System.nanoTime();
+    Instant at = Instant.now();
+    Map<TopicPartition, Long> ends = partitions.survey();
+    assigned = true;
+    if (System.nanoTime() - roundAt > SLOW_NANOS) {
+      troubleAt = System.nanoTime();
+    }
+    // Under a backlog, the earlier survey is the one that can be reached.
+    if (survey == null) {
+      survey = new Survey(at, ends, partitions.leastMark(), roundAt - troubleAt >= terms.grace.toNanos());
+    }
+    partitions.commit();
+    if (roundAt - reportAt >= REPORT_NANOS) {
+      reportAt = roundAt;
+      LOG.info("{}; closed through {}", delivery, closed == Long.MIN_VALUE ? "nothing" : Instant.ofEpochMilli(closed));
+    }
+  }
+
+  private void take(String stream, Iterable<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+    var facts = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    for (var record : records) {
+      if (record.headers().lastHeader(MARK) instanceof Header header) {
+        mark(record, Partitions.time(new String(Objects.requireNonNullElse(header.value(), new byte[0]), UTF_8)));
+      } else {
+        facts.add(record);
+      }
+    }
+    delivery.deliver(stream, facts);
+  }
+
+  private void mark(ConsumerRecord<byte[], byte[]> record, OptionalLong time) {
+    if (time.isEmpty() || (record.value() != null && record.value().length > 0)) {
+      delivery.reject(record, "A mark has no value, and its header is a time in decimal milliseconds.");
+    } else {
+      partitions.mark(new TopicPartition(record.topic(), record.partition()), time.getAsLong());
+    }
+  }
+
+  private void close(Survey reached) throws InterruptedException {
+    long through =
+        switch (terms.closes) {
+          case CLOCK -> reached.calm ? reached.at.minus(terms.allowance).toEpochMilli() : closed;
+          case MARKS -> reached.leastMark;
+          case NONE -> closed;
+        };
+    if (through > closed) {
+      delivery.close(through, terms.closing);
+      closed = through;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tallymark.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** A topic to write to, whose failures cannot go unnoticed. */
+final class Outlet {
+  private final Producer<byte[], byte[]> producer;
+  private final String topic;
+  private volatile @Nullable Exception failure;
+
+  Outlet(Producer<byte[], byte[]> producer, String topic) {
+    this.producer = producer;
+    this.topic = topic;
+  }
+
+  /** {@code headers} are names and values in turn. */
+  void send(byte @Nullable [] key, byte @Nullable [] value, String... headers) {
+    var record = new ProducerRecord<byte[], byte[]>(topic, key, value);
+    for (int i = 0; i < headers.length; i += 2) {
+      record.headers().add(headers[i], headers[i + 1].getBytes(UTF_8));
+    }
+    var _ = producer.send(record, (_, failed) -> {
+      if (failed != null) {
+        failure = failed;
+      }
+    });
+  }
+
+  /** Returns when Kafka has all that was sent before the call. */
+  void flush() {
+    producer.flush();
+    if (failure != null) {
+      throw new Stop("Kafka refused a record for " + topic + ": " + failure);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tallymark.connect;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.tallymark.client.Event;
+import dev.tallymark.client.Subscription;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Takes a program's answers to a sink. Its saved cursor is never ahead of what the sink has. */
+final class Relay {
+  private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
+  private static final long SAVE_MILLIS = 250;
+
+  /** About 100 MiB. Past this, a node that is far behind the other would bring repeats. */
+  private static final int REMEMBERED = 1_000_000;
+
+  @Option(names = "--program", required = true, paramLabel = "NAME", description = "Whose answers to send.")
+  private String program;
+
+  @Option(names = "--cursor", required = true, paramLabel = "FILE", description = "Keeps this sink's place. If the file is not there, all answers so far are sent.")
+  private Path file;
+
+  @Mixin private FleetOptions fleet;
+
+  /** Returns only if the program can have no more answers. */
+  void run(Sink sink) throws IOException, InterruptedException {
+    Optional<String> saved = Files.exists(file) ? Optional.of(Files.readString(file).strip()).filter(text -> !text.isEmpty()) : Optional.empty();
+    var options = new Subscription.Options(2, saved, REMEMBERED);
+    try (Subscription answers = fleet.tallies().subscribe(program, options, event -> take(event, sink))) {
+      for (boolean over = false; !over; ) {
+        Thread.sleep(SAVE_MILLIS);
+        Optional<IOException> failure = answers.failure();
+        over = answers.through() == Long.MAX_VALUE;
+        Optional<String> cursor = answers.cursor();
+        sink.flush();
+        if (!cursor.equals(saved)) {
+          save(cursor.orElseThrow());
+          saved = cursor;
+        }
+        if (failure.isPresent()) {
+          throw failure.get();
+        }
+      }
+    }
+    LOG.info("every depot has closed for ever, and all answers of {} are delivered", program);
+  }
+
+  private void take(Event event, Sink sink) {
+    try {
+      if (event instanceof Event.Answer answer) {
+        sink.send(program, answer);
+      } else if (event instanceof Event.Expired(long through)) {
+        LOG.error("answers of {} up to {} have expired, and this sink may not have had them all", program, through);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new Stop("Interrupted before an answer was delivered.");
+    }
+  }
+
+  private void save(String cursor) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Files.writeString(draft, cursor + "\n", StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

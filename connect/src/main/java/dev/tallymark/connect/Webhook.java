@@ -1,0 +1,78 @@
+package dev.tallymark.connect;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.tallymark.client.Event;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Posts each answer until it is taken. None is ever skipped: a page that is lost is lost silently. */
+final class Webhook implements Sink {
+  private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
+  private static final long FIRST_PAUSE_MILLIS = 100;
+  private static final long LONGEST_PAUSE_MILLIS = 30_000;
+
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final URI url;
+  private final Map<String, String> headers;
+  private final Duration patience;
+
+  Webhook(URI url, Map<String, String> headers, Duration patience) {
+    this.url = url;
+    this.headers = headers;
+    this.patience = patience;
+  }
+
+  @Override
+  public void send(String program, Event.Answer answer) throws InterruptedException {
+    var request =
+        HttpRequest.newBuilder(url)
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", '"' + answer.digest(program).toString() + '"')
+            .POST(HttpRequest.BodyPublishers.ofString(Sink.body(program, answer)));
+    headers.forEach(request::setHeader);
+    for (long most = FIRST_PAUSE_MILLIS; ; most = Math.min(2 * most, LONGEST_PAUSE_MILLIS)) {
+      long pause = ThreadLocalRandom.current().nextLong(most / 2, most);
+      if (attempt(request.build()) instanceof HttpResponse<Void> reply) {
+        int status = reply.statusCode();
+        if (status / 100 == 2) {
+          return;
+        }
+        // 409 is for a key whose first request is still under way.
+        if (status < 500 && status != 408 && status != 409 && status != 429) {
+          throw new Stop("The webhook replied " + status + ". Mend that and start again: the answer will be sent again.");
+        }
+        long asked = Partitions.time(reply.headers().firstValue("Retry-After").orElse("")).orElse(0);
+        pause = Math.max(pause, 1_000L * Math.clamp(asked, 0, 300));
+        LOG.warn("the webhook replied {}: trying again in {} ms", status, pause);
+      }
+      Thread.sleep(pause);
+    }
+  }
+
+  // A request's own timeout would not cover a reply whose body never ends.
+  private @Nullable HttpResponse<Void> attempt(HttpRequest request) throws InterruptedException {
+    var reply = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    try {
+      return reply.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("the webhook gave no reply: {}", Objects.requireNonNullElse(e.getCause(), e).toString());
+      return null;
+    } finally {
+      reply.cancel(true);
+    }
+  }
+
+  @Override
+  public void flush() {}
+}

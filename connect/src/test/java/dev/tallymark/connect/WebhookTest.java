@@ -1,0 +1,76 @@
+package dev.tallymark.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayDeque;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import com.sun.net.httpserver.HttpServer;
+import dev.tallymark.client.Event;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import tools.jackson.databind.json.JsonMapper;
+
+class WebhookTest {
+  private static final int ENDLESS_BODY = 0;
+
+  private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final List<String> keys = new CopyOnWriteArrayList<>();
+
+  WebhookTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void everyTryAtAnAnswerHasOneKeyWhateverItsSeal() throws Exception {
+    Webhook hook = replying(503, ENDLESS_BODY, 429, 200, 204, 204, 204);
+    hook.send("missing", answer("P1", "a"));
+    assertThat(keys).hasSize(4);
+    hook.send("missing", answer("P1", "b"));
+    assertThat(keys).containsOnly(keys.getFirst());
+
+    hook.send("missing", answer("P2", "a"));
+    hook.send("another", answer("P1", "a"));
+    assertThat(Set.copyOf(keys)).hasSize(3);
+  }
+
+  @Test
+  void aRefusalStopsTheSinkAndSkipsNothing() {
+    assertThatThrownBy(() -> replying(401).send("missing", answer("P1", "a"))).isInstanceOf(Stop.class).hasMessageContaining("401");
+    assertThat(keys).hasSize(1);
+  }
+
+  private Webhook replying(Integer... statuses) {
+    var script = new ArrayDeque<>(List.of(statuses));
+    server.createContext(
+        "/",
+        exchange -> {
+          keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          int status = script.remove();
+          if (status == ENDLESS_BODY) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+          } else {
+            exchange.sendResponseHeaders(status, -1);
+            exchange.close();
+          }
+        });
+    server.start();
+    return new Webhook(URI.create("http://localhost:" + server.getAddress().getPort()), Map.of(), Duration.ofSeconds(3));
+  }
+
+  private static Event.Answer answer(String parcel, String seal) {
+    return new Event.Answer("missing", JsonMapper.shared().createObjectNode().put("parcel", parcel), true, Optional.of(seal), List.of());
+  }
+}
