@@ -129,8 +129,8 @@
 
   <profiles>
     <profile>
-      <!-- Not under -Dquick, so that running a fleet fetches and builds nothing of Kafka. -->
-      <id>connectors</id>
+      <!-- Not under -Dquick, so that running a fleet fetches and builds none of this. -->
+      <id>tests</id>
       <activation>
         <property>
           <name>!quick</name>
@@ -141,6 +141,12 @@
           <groupId>dev.tallymark</groupId>
           <artifactId>tallymark-connect</artifactId>
           <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>com.networknt</groupId>
+          <artifactId>json-schema-validator</artifactId>
+          <version>3.0.9</version>
           <scope>test</scope>
         </dependency>
       </dependencies>
