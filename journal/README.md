@@ -64,6 +64,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Connections between nodes](connections-between-nodes.md): bounded queues, and noticing a dead peer cheaply.
 - [What a depot process costs](what-a-depot-process-costs.md): the memory and CPU of a nearly idle JVM.
 - [The console asks only when somebody looks](the-console-asks-only-when-somebody-looks.md): who is to blame for a wait, and what it costs to say.
+- [Metrics are read when asked for](metrics-are-read-when-asked-for.md): what a scrape costs, and why it has a role of its own.
+- [The Kafka source closes its depot](the-source-closes-its-depot.md): a clock would overtake unread records.
 
 ## Testing
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The main job from Python's standard library: three scans in, one final alert out.
 
-    bin/tallymark up --dir /tmp/fleet --schema examples/northgate/schema.dl --depots 2 --clock manual
+    bin/tallymark up --dir /tmp/fleet --schema examples/northgate/schema.dl \\
+        --static "$(mktemp -d)" --depots 2 --clock manual
     python3 examples/python/missing.py /tmp/fleet/cluster.json
 """
 import http.client

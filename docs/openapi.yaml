@@ -1,0 +1,842 @@
+openapi: 3.1.0
+info:
+  title: Tallymark
+  version: 0.1.0
+  description: >-
+    Distributed Datalog whose answers are final. docs/api.md says what each call promises.
+    The admin's token may make every call. After a 429, a 503 or no reply, send the call again, to any node of that role.
+servers:
+  - url: '{node}'
+    variables:
+      node: {default: 'http://127.0.0.1:10100', description: A node's url in cluster.json.}
+security:
+  - token: []
+tags:
+  - {name: any node}
+  - {name: depot, description: At either member of a depot.}
+  - {name: programs, description: At any tally node.}
+  - {name: fleet, description: At any tally node.}
+  - {name: tokens, description: At any tally node.}
+  - {name: console, description: At any tally node.}
+paths:
+  /v1/health:
+    get:
+      operationId: health
+      tags: [any node]
+      summary: 'Whether the node can serve'
+      security: []
+      responses:
+        '200':
+          description: 'It can.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        '503': {$ref: '#/components/responses/Problem', description: 'It cannot, and says why.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/me:
+    get:
+      operationId: me
+      tags: [any node]
+      summary: 'Whom the token stands for'
+      description: Takes any token.
+      responses:
+        '200':
+          description: 'Its bearer.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/schema:
+    get:
+      operationId: schema
+      tags: [any node]
+      summary: 'The streams and static relations'
+      description: Takes any token.
+      responses:
+        '200':
+          description: 'The schema.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Schema'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stats:
+    get:
+      operationId: stats
+      tags: [any node]
+      summary: 'What this process has sent and used'
+      description: Takes the admin's token.
+      responses:
+        '200':
+          description: 'Since it started.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Stats'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [any node]
+      summary: 'Metrics, for Prometheus'
+      description: Takes a monitor's token.
+      responses:
+        '200':
+          description: 'docs/monitoring.md lists them.'
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/facts/{stream}:
+    post:
+      operationId: appendFacts
+      tags: [depot]
+      summary: 'Store facts, all or none'
+      description: Takes this depot's token.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: late, in: query, description: 'Puts late facts into {stream}_late instead of refusing them.', schema: {enum: [keep]}}
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
+      responses:
+        '200':
+          description: 'They are durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Acked'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'That `line` is malformed.'}
+        '403': {$ref: '#/components/responses/Problem', description: 'That `line` is another depot''s.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The lines in `late` are late.'}
+        '413': {$ref: '#/components/responses/Problem', description: 'The body is over 16 MiB.'}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: auditFacts
+      tags: [depot]
+      summary: 'Read the depot''s own facts'
+      description: Takes this depot's token.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'Every fact that was acknowledged.'
+          content: {application/x-ndjson: {schema: {type: string, description: 'One Row on each line.'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/close:
+    post:
+      operationId: close
+      tags: [depot]
+      summary: 'Promise to take no new fact up to a time'
+      description: Takes this depot's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Close'}}}
+      responses:
+        '200':
+          description: 'The promise is durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Closed'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'It is malformed, or in the future of a wall clock.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs:
+    get:
+      operationId: listPrograms
+      tags: [programs]
+      summary: 'List the programs'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'By name.'
+          content: {application/json: {schema: {type: object, required: [programs], properties: {programs: {type: array, items: {$ref: '#/components/schemas/ProgramSummary'}}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}:
+    put:
+      operationId: addProgram
+      tags: [programs]
+      summary: 'Start a program'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: since, in: query, description: 'It sees facts from this time on: by default now, or 0 under a manual clock.', schema: {$ref: '#/components/schemas/TimeIn'}}
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
+      responses:
+        '201':
+          description: 'It was added.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
+        '200':
+          description: 'The same was there already.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'The name holds another program.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: getProgram
+      tags: [programs]
+      summary: 'A program, its analysis and its meters'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'The program.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: removeProgram
+      tags: [programs]
+      summary: 'Remove a program, with its answers'
+      description: Takes its author's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '204':
+          description: 'It is gone.'
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/resume:
+    post:
+      operationId: resumeProgram
+      tags: [programs]
+      summary: 'Evaluate a suspended program again'
+      description: Takes its author's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: quotas, in: query, description: 'Multiplies its quotas. For the admin.', schema: {type: integer, format: int64}}
+      responses:
+        '200':
+          description: 'It runs.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ProgramSummary'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/answers:
+    get:
+      operationId: subscribe
+      tags: [programs]
+      summary: 'All answers so far, and then each new one'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: 'Resumes after that event, at any tally node.', schema: {type: string}}
+      responses:
+        '200':
+          description: 'Server-sent events: `answer` (see Answer), `progress` and `expired` (see Through), `suspended` with a `reason`, and `resumed`.'
+          content: {text/event-stream: {schema: {type: string}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/waiting:
+    get:
+      operationId: waiting
+      tags: [programs]
+      summary: 'Who holds its answers back'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'Furthest behind first. `through` is -1 before the first close.'
+          content: {application/json: {schema: {type: object, required: [depots], properties: {depots: {type: array, items: {$ref: '#/components/schemas/Holdup'}}}}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/seals/{id}:
+    get:
+      operationId: evidence
+      tags: [programs]
+      summary: 'The evidence for an answer'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'A mark for each depot and stream that it needed.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Evidence'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'No node made this id.'}
+        '410': {$ref: '#/components/responses/Problem', description: 'Its program or answer is gone.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/drafts/analysis:
+    post:
+      operationId: analyseDraft
+      tags: [programs]
+      summary: 'Analyse a source without starting it'
+      description: Takes an analyst's token.
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string}}}
+      responses:
+        '200':
+          description: 'The analysis, if it is accepted.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Draft'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/drafts/trial:
+    post:
+      operationId: tryDraft
+      tags: [programs]
+      summary: 'Run a source on facts that are given'
+      description: Takes an analyst's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Trial'}}}
+      responses:
+        '200':
+          description: 'The answers that would be final.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/TrialResult'}}}
+        '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/fleet:
+    get:
+      operationId: fleet
+      tags: [fleet]
+      summary: 'How the depots, tally nodes and twins are doing'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'As this node sees it.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Fleet'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/fleet/programs:
+    get:
+      operationId: costs
+      tags: [fleet]
+      summary: 'Each program''s progress and cost'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'As this node sees it.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Costs'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/depots:
+    get:
+      operationId: listDepots
+      tags: [fleet]
+      summary: 'The roster'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'Every depot.'
+          content: {application/json: {schema: {type: object, required: [depots], properties: {depots: {type: array, items: {$ref: '#/components/schemas/Depot'}}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/depots/{name}:
+    put:
+      operationId: addDepot
+      tags: [fleet]
+      summary: 'Add a depot'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewDepot'}}}
+      responses:
+        '201':
+          description: 'It was added.'
+          content: {application/json: {schema: {type: object, required: [depot], properties: {depot: {type: string}}}}}
+        '200':
+          description: 'It was there already.'
+          content: {application/json: {schema: {type: object, required: [depot], properties: {depot: {type: string}}}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'A name or the token is taken.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tallies:
+    get:
+      operationId: placement
+      tags: [fleet]
+      summary: 'The tally nodes, and who runs each shard'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'The placement.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tallies/{name}:
+    put:
+      operationId: addTally
+      tags: [fleet]
+      summary: 'Add a tally node'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '201':
+          description: 'It was added.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
+        '200':
+          description: 'It was there already.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'A depot''s node has this name.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/shards/{number}:
+    put:
+      operationId: moveShard
+      tags: [fleet]
+      summary: 'Move a shard'
+      description: Takes the admin's token.
+      parameters:
+        - {name: number, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [twins], properties: {twins: {type: array, items: {type: string}}}}}}
+      responses:
+        '202':
+          description: 'The move has begun.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
+        '200':
+          description: 'It is there already.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'No such shard or nodes.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/retention:
+    get:
+      operationId: getRetention
+      tags: [fleet]
+      summary: 'How long facts and answers are kept'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'In event time.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: setRetention
+      tags: [fleet]
+      summary: 'Change that'
+      description: Takes the admin's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+      responses:
+        '200':
+          description: 'As it now is.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'The fleet has one tally node.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [tokens]
+      summary: 'List the tokens'
+      description: Takes the admin's token.
+      responses:
+        '200':
+          description: 'Without their secrets.'
+          content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: issueToken
+      tags: [tokens]
+      summary: 'Issue a token'
+      description: Takes the admin's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewToken'}}}
+      responses:
+        '201':
+          description: 'The token is shown this once.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      tags: [tokens]
+      summary: 'Revoke a token'
+      description: Takes the admin's token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '204':
+          description: 'It is revoked.'
+        '404': {$ref: '#/components/responses/Problem', description: 'No token has that id.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'It is the last admin''s token that never expires.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /:
+    get:
+      operationId: console
+      tags: [console]
+      summary: 'The console'
+      security: []
+      responses:
+        '200':
+          description: 'Its page.'
+          content: {text/html: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /assets/{file}:
+    get:
+      operationId: consoleAsset
+      tags: [console]
+      summary: 'A file of the console'
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'The file.'
+          content: {'*/*': {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Problem:
+      description: 401 without a valid token, and 403 if it may not make the call. Other refusals say what to do.
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
+  schemas:
+    Time: {type: integer, format: int64, description: Milliseconds since 1970. 9223372036854775807 is for ever.}
+    TimeOrNull: {type: [integer, 'null'], format: int64}
+    TimeIn: {type: [integer, string], description: 'Milliseconds, or ISO 8601 with an offset.'}
+    Row: {type: object, description: Values by column name., additionalProperties: {type: [string, number]}}
+    Label:
+      type: object
+      required: [text, line, column, start, end]
+      properties:
+        text: {type: string}
+        line: {type: integer, format: int64}
+        column: {type: integer, format: int64}
+        start: {type: integer, format: int64}
+        end: {type: integer, format: int64}
+    Diagnostic:
+      type: object
+      required: [severity, message]
+      properties:
+        severity: {type: string}
+        message: {type: string}
+        code: {type: string}
+        line: {type: integer, format: int64}
+        column: {type: integer, format: int64}
+        start: {type: integer, format: int64}
+        end: {type: integer, format: int64}
+        labels: {type: array, items: {$ref: '#/components/schemas/Label'}}
+        notes: {type: array, items: {type: string}}
+        help: {type: string}
+    Problem:
+      description: 'RFC 9457. It never holds a value of a fact.'
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer, format: int64}
+        detail: {type: string, description: 'What to do.'}
+        line: {type: integer, format: int64, description: 'From 0.'}
+        stream: {type: string}
+        late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
+        expired_through: {$ref: '#/components/schemas/Time'}
+        diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
+    Output:
+      type: object
+      required: [coordination, needs]
+      properties:
+        coordination: {enum: [none, depot, group, fleet]}
+        needs: {type: array, items: {type: object}}
+    Export:
+      type: object
+      required: [relation, columns, to]
+      properties:
+        relation: {type: string}
+        columns: {type: array, items: {type: string}}
+        to: {type: string}
+    ProgramSummary:
+      type: object
+      required: [name, id, since, author]
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64}
+        since: {$ref: '#/components/schemas/Time'}
+        author: {type: string}
+        suspended: {type: string, description: 'The reason.'}
+    Meters:
+      type: object
+      required: [answers]
+      properties:
+        answers: {type: integer, format: int64}
+        work: {type: integer, format: int64}
+        state_bytes: {type: integer, format: int64}
+        tuples: {type: integer, format: int64}
+        bytes_from_depots: {type: integer, format: int64}
+        undefined_results: {type: integer, format: int64}
+        backfill: {type: object, required: [depots_behind, through], properties: {depots_behind: {type: integer, format: int64}, through: {$ref: '#/components/schemas/Time'}}}
+    Stop:
+      type: object
+      required: [shard, node, reason]
+      properties:
+        shard: {type: integer, format: int64}
+        node: {type: string}
+        reason: {type: string}
+    Program:
+      description: 'Only GET gives those from `source` on.'
+      type: object
+      required: [name, id, since, author, outputs, rules, leaves, state, warnings]
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64}
+        since: {$ref: '#/components/schemas/Time'}
+        author: {type: string}
+        suspended: {type: string, description: 'The reason.'}
+        outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
+        rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
+        leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
+        state: {type: array, items: {type: object}}
+        warnings: {type: array}
+        source: {type: string}
+        quotas: {type: integer, format: int64}
+        meters: {$ref: '#/components/schemas/Meters'}
+        stopped_twins: {type: array, items: {$ref: '#/components/schemas/Stop'}}
+    Need:
+      type: object
+      required: [stream, through, depots]
+      properties:
+        stream: {type: string}
+        through: {$ref: '#/components/schemas/Time'}
+        depots: {oneOf: [{const: all}, {type: array, items: {type: string}}]}
+    Seal:
+      type: object
+      required: [id, needs]
+      properties:
+        id: {type: [string, 'null']}
+        needs: {type: array, items: {$ref: '#/components/schemas/Need'}}
+    Answer:
+      description: 'The data of an `answer` event. A relation and a row identify it.'
+      type: object
+      required: [relation, row, final, seal]
+      properties:
+        relation: {type: string}
+        row: {$ref: '#/components/schemas/Row'}
+        final: {const: true}
+        seal: {$ref: '#/components/schemas/Seal'}
+    Through:
+      description: 'The data of a `progress` or an `expired` event.'
+      type: object
+      required: [through]
+      properties:
+        through: {$ref: '#/components/schemas/Time'}
+    Column:
+      type: object
+      required: [name, type, role]
+      properties:
+        name: {type: string}
+        type: {enum: [symbol, number, unsigned, float, time]}
+        role: {enum: [plain, owner, clock, private]}
+    Relation:
+      type: object
+      required: [name, columns]
+      properties:
+        name: {type: string}
+        columns: {type: array, items: {$ref: '#/components/schemas/Column'}}
+        late: {type: boolean}
+        rows: {type: integer, format: int64}
+        reads: {type: array, items: {type: string}}
+    Token:
+      type: object
+      required: [name, role, expires]
+      properties:
+        name: {type: string}
+        role: {enum: [admin, analyst, monitor, depot]}
+        expires: {$ref: '#/components/schemas/TimeOrNull'}
+        depot: {type: string}
+        id: {type: string}
+        token: {type: string, description: 'Only when it is issued.'}
+    StreamClose:
+      type: object
+      required: [through, count, since]
+      properties:
+        through: {$ref: '#/components/schemas/TimeOrNull'}
+        count: {type: integer, format: int64}
+        since: {$ref: '#/components/schemas/Time'}
+    Depot:
+      description: 'Only /v1/fleet gives those from `closes` on.'
+      type: object
+      required: [depot, epoch, owner, replica, spares, admitted]
+      properties:
+        depot: {type: string}
+        epoch: {type: integer, format: int64}
+        owner: {type: string}
+        replica: {type: string}
+        spares: {type: array, items: {type: string}}
+        admitted: {type: boolean}
+        joined_at: {$ref: '#/components/schemas/Time'}
+        closes: {type: object, additionalProperties: {$ref: '#/components/schemas/StreamClose'}}
+        behind_ms: {$ref: '#/components/schemas/TimeOrNull'}
+        silent_ms: {type: integer, format: int64}
+        late_facts: {type: integer, format: int64}
+        backfilling: {type: integer, format: int64}
+    Shard:
+      type: object
+      required: [shard, twins, leaving]
+      properties:
+        shard: {type: integer, format: int64}
+        twins: {type: array, items: {type: string}}
+        leaving: {type: array, items: {type: string}}
+    Placement:
+      type: object
+      required: [tallies, shards]
+      properties:
+        tallies: {type: array, items: {type: string}}
+        shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+    Retention:
+      description: 'Null is for ever.'
+      type: object
+      required: [facts_ms, answers_ms]
+      properties:
+        facts_ms: {$ref: '#/components/schemas/TimeOrNull'}
+        answers_ms: {$ref: '#/components/schemas/TimeOrNull'}
+        expired_through: {$ref: '#/components/schemas/TimeOrNull'}
+    Stats:
+      type: object
+      required: [started, messages, bytes, seals, bytes_off_site, cpu_ms, pss_bytes, heap_used_bytes, heap_max_bytes, disk_bytes, disk_free_bytes, scratch_bytes]
+      properties:
+        started: {type: integer, format: int64}
+        messages: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
+        seals: {type: integer, format: int64}
+        bytes_off_site: {type: integer, format: int64}
+        cpu_ms: {type: integer, format: int64}
+        pss_bytes: {type: integer, format: int64}
+        heap_used_bytes: {type: integer, format: int64}
+        heap_max_bytes: {type: integer, format: int64}
+        disk_bytes: {type: integer, format: int64}
+        disk_free_bytes: {type: integer, format: int64}
+        scratch_bytes: {type: integer, format: int64}
+    TallyNode:
+      type: object
+      required: [node, state]
+      properties:
+        node: {type: string}
+        state: {type: string}
+        reason: {type: string}
+    Twin:
+      type: object
+      required: [shard, node, state]
+      properties:
+        shard: {type: integer, format: int64}
+        node: {type: string}
+        state: {type: string}
+        programs: {type: integer, format: int64}
+        state_bytes: {type: integer, format: int64}
+        backlog: {type: integer, format: int64}
+        entries: {type: integer, format: int64}
+        entries_known: {type: integer, format: int64}
+    Fleet:
+      type: object
+      required: [now, leading, depots, tallies, twins]
+      properties:
+        now: {$ref: '#/components/schemas/Time'}
+        leading: {type: object, additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}}
+        depots: {type: array, items: {$ref: '#/components/schemas/Depot'}}
+        tallies: {type: array, items: {$ref: '#/components/schemas/TallyNode'}}
+        twins: {type: array, items: {$ref: '#/components/schemas/Twin'}}
+    Cost:
+      type: object
+      required: [work, state_bytes, work_owed, work_quota, output_owed, output_quota]
+      properties:
+        work: {type: integer, format: int64}
+        state_bytes: {type: integer, format: int64}
+        work_owed: {type: integer, format: int64}
+        work_quota: {type: integer, format: int64}
+        output_owed: {type: integer, format: int64}
+        output_quota: {type: integer, format: int64}
+    ProgramCost:
+      type: object
+      required: [name, id, since, author, through, answers]
+      properties:
+        name: {type: string}
+        id: {type: integer, format: int64}
+        since: {$ref: '#/components/schemas/Time'}
+        author: {type: string}
+        suspended: {type: string, description: 'The reason.'}
+        through: {$ref: '#/components/schemas/TimeOrNull'}
+        answers: {type: integer, format: int64}
+        cost: {$ref: '#/components/schemas/Cost'}
+    Health:
+      type: object
+      required: [status, name, checked]
+      properties:
+        status: {const: serving}
+        name: {type: string}
+        checked: {type: boolean}
+    Schema:
+      type: object
+      required: [clock, streams, statics, types]
+      properties:
+        clock: {enum: [wall, manual]}
+        close_allowance_ms: {type: integer, format: int64}
+        streams: {type: array, items: {$ref: '#/components/schemas/Relation'}}
+        statics: {type: array, items: {$ref: '#/components/schemas/Relation'}}
+        types: {type: object, additionalProperties: {type: string}}
+    Acked:
+      type: object
+      required: [acked]
+      properties:
+        acked: {type: integer, format: int64}
+        late: {type: array, items: {type: integer, format: int64}}
+    Closed:
+      type: object
+      required: [through]
+      properties:
+        through: {$ref: '#/components/schemas/Time'}
+        already: {$ref: '#/components/schemas/Time'}
+    Close:
+      type: object
+      required: [through]
+      properties:
+        through: {$ref: '#/components/schemas/TimeIn'}
+        streams: {type: array, items: {type: string}}
+    Holdup:
+      type: object
+      required: [depot, stream, through, needed]
+      properties:
+        depot: {type: string}
+        stream: {type: string}
+        through: {$ref: '#/components/schemas/Time'}
+        needed: {$ref: '#/components/schemas/Time'}
+    Mark:
+      type: object
+      required: [depot, stream, through, count]
+      properties:
+        depot: {type: string}
+        stream: {type: string}
+        through: {$ref: '#/components/schemas/Time'}
+        count: {type: integer, format: int64}
+    Evidence:
+      type: object
+      required: [id, marks]
+      properties:
+        id: {type: string}
+        marks: {type: array, items: {$ref: '#/components/schemas/Mark'}}
+    Draft:
+      type: object
+      required: [accepted, diagnostics]
+      properties:
+        accepted: {type: boolean}
+        diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
+        relations: {type: array, items: {$ref: '#/components/schemas/Relation'}}
+        outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
+        rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
+        leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
+        state: {type: array, items: {type: object}}
+        warnings: {type: array}
+    TrialAnswer:
+      type: object
+      required: [relation, row, needs]
+      properties:
+        relation: {type: string}
+        row: {$ref: '#/components/schemas/Row'}
+        needs: {type: array, items: {$ref: '#/components/schemas/Need'}}
+    TrialResult:
+      type: object
+      required: [answers, undefined_results]
+      properties:
+        answers: {type: array, items: {$ref: '#/components/schemas/TrialAnswer'}}
+        undefined_results: {type: integer, format: int64}
+        stopped: {type: string}
+    Trial:
+      type: object
+      required: [source]
+      properties:
+        source: {type: string}
+        facts: {type: object, additionalProperties: {type: array, items: {$ref: '#/components/schemas/Row'}}}
+        since: {$ref: '#/components/schemas/TimeIn'}
+        through: {$ref: '#/components/schemas/TimeIn'}
+    Costs:
+      type: object
+      required: [now, programs]
+      properties:
+        now: {$ref: '#/components/schemas/Time'}
+        programs: {type: array, items: {$ref: '#/components/schemas/ProgramCost'}}
+    NewDepot:
+      type: object
+      required: [nodes, token_hash]
+      properties:
+        nodes: {type: array, items: {type: string}}
+        token_hash: {type: string}
+    NewToken:
+      type: object
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {enum: [admin, analyst, monitor, depot]}
+        depot: {type: string}
+        expires: {type: [integer, string, 'null'], description: 'Null is never. The default is 90 days.'}
