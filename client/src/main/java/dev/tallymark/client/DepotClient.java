@@ -31,18 +31,20 @@ public final class DepotClient {
   }
 
   /** What became of one fact. */
-public sealed interface Fate {
-/** It is durable on both members. */
-record Stored() implements Fate {}
+  public sealed interface Fate {
+    /** It is durable on both members. */
+    record Stored() implements Fate {}
 
-/** It is durable in the stream's {@code _late} companion. */
-record KeptLate() implements Fate {}
+    /** It is durable in the stream's {@code _late} companion. */
+    record KeptLate() implements Fate {}
 
-/** It is malformed, another depot's, or late and not kept. The reason has none of its values. */
-record Rejected(String why) implements Fate {}
-}
+    /**
+     * It is malformed, another depot's, or late and not kept. The reason has none of its values.
+     */
+    record Rejected(String why) implements Fate {}
+  }
 
-private final Nodes nodes;
+  private final Nodes nodes;
 
   public DepotClient(List<URI> members, String token, Patience patience) {
     this(members, token, patience, Trust.SYSTEM);
@@ -77,29 +79,30 @@ private final Nodes nodes;
   }
 
   /**
- * As {@link #append}, but a bad fact does not keep the others out, and a fact may span lines.
- *
- * @return the fate of each, in order
- */
-public List<Fate> offer(String stream, List<String> facts, Late policy) throws IOException, InterruptedException {
-return new Offer(nodes, factsPath(stream, policy), facts).settle();
-}
+   * As {@link #append}, but a bad fact does not keep the others out, and a fact may span lines.
+   *
+   * @return the fate of each, in order
+   */
+  public List<Fate> offer(String stream, List<String> facts, Late policy)
+      throws IOException, InterruptedException {
+    return new Offer(nodes, factsPath(stream, policy), facts).settle();
+  }
 
-/** For facts that come one at a time. */
-public FactWriter writer(String stream, Late policy) {
-return new FactWriter(this, stream, policy);
-}
+  /** For facts that come one at a time. */
+  public FactWriter writer(String stream, Late policy) {
+    return new FactWriter(this, stream, policy);
+  }
 
-/** The streams, and whether the depot closes by itself: {@code GET /v1/schema}. */
-public JsonNode schema() throws IOException, InterruptedException {
-return nodes.call("GET", "/v1/schema", "");
-}
+  /** The streams, and whether the depot closes by itself: {@code GET /v1/schema}. */
+  public JsonNode schema() throws IOException, InterruptedException {
+    return nodes.call("GET", "/v1/schema", "");
+  }
 
-private static String factsPath(String stream, Late policy) {
-return "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
-}
+  private static String factsPath(String stream, Late policy) {
+    return "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
+  }
 
-// One late fact gets its whole batch refused, so the others go again without it.
+  // One late fact gets its whole batch refused, so the others go again without it.
   private void send(String path, List<String> facts, List<Integer> batch, Set<Integer> late)
       throws IOException, InterruptedException {
     while (!batch.isEmpty()) {

@@ -1,16 +1,16 @@
 package dev.tallymark.client;
 
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.json.JsonMapper;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
-import java.util.UUID;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What a subscriber is told. */
 public sealed interface Event {
@@ -24,27 +24,41 @@ public sealed interface Event {
       String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs)
       implements Event {
     /** The event's data, as the HTTP interface has it. */
-public ObjectNode json() {
-ObjectNode json = JsonMapper.shared().createObjectNode().put("relation", relation).set("row", row).put("final", isFinal);
-ArrayNode list = json.putObject("seal").put("id", seal.orElse(null)).putArray("needs");
-for (Need need : needs) {
-ObjectNode one = list.addObject().put("stream", need.stream()).put("through", need.through());
-need.depots().ifPresentOrElse(names -> names.forEach(one.putArray("depots")::add), () -> one.put("depots", "all"));
-}
-return json;
-}
+    public ObjectNode json() {
+      ObjectNode json =
+          JsonMapper.shared()
+              .createObjectNode()
+              .put("relation", relation)
+              .set("row", row)
+              .put("final", isFinal);
+      ArrayNode list = json.putObject("seal").put("id", seal.orElse(null)).putArray("needs");
+      for (Need need : needs) {
+        ObjectNode one =
+            list.addObject().put("stream", need.stream()).put("through", need.through());
+        need.depots()
+            .ifPresentOrElse(
+                names -> names.forEach(one.putArray("depots")::add),
+                () -> one.put("depots", "all"));
+      }
+      return json;
+    }
 
-/** 128 bits of the SHA-256 of a scope, such as the program's name, and the answer's identity. */
-public UUID digest(String scope) {
-try {
-var hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest((scope + " " + relation + row).getBytes(StandardCharsets.UTF_8)));
-return new UUID(hash.getLong(), hash.getLong());
-} catch (NoSuchAlgorithmException e) {
-throw new IllegalStateException(e);
-}
-}
+    /**
+     * 128 bits of the SHA-256 of a scope, such as the program's name, and the answer's identity.
+     */
+    public UUID digest(String scope) {
+      try {
+        var hash =
+            ByteBuffer.wrap(
+                MessageDigest.getInstance("SHA-256")
+                    .digest((scope + " " + relation + row).getBytes(StandardCharsets.UTF_8)));
+        return new UUID(hash.getLong(), hash.getLong());
+      } catch (NoSuchAlgorithmException e) {
+        throw new IllegalStateException(e);
+      }
+    }
 
-/** The row's values as text, in the order of its columns. */
+    /** The row's values as text, in the order of its columns. */
     public List<String> values() {
       return row.valueStream().map(JsonNode::asString).toList();
     }

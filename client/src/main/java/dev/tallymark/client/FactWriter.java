@@ -1,7 +1,7 @@
 package dev.tallymark.client;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -35,7 +35,8 @@ public final class FactWriter implements AutoCloseable {
    * Waits only if too many facts are queued. The future fails if the outcome is unknown, or if the
    * call itself was refused. Close a time only once the futures of its facts have succeeded.
    */
-  public synchronized CompletableFuture<DepotClient.Fate> add(String fact) throws InterruptedException {
+  public synchronized CompletableFuture<DepotClient.Fate> add(String fact)
+      throws InterruptedException {
     if (closed) {
       throw new IllegalStateException("the writer is closed");
     }
@@ -71,7 +72,8 @@ public final class FactWriter implements AutoCloseable {
 
   private void send(List<Queued> batch) {
     try {
-      List<DepotClient.Fate> fates = depot.offer(stream, batch.stream().map(Queued::fact).toList(), policy);
+      List<DepotClient.Fate> fates =
+          depot.offer(stream, batch.stream().map(Queued::fact).toList(), policy);
       for (int i = 0; i < batch.size(); i++) {
         batch.get(i).fate.complete(fates.get(i));
       }

@@ -1,12 +1,12 @@
 package dev.tallymark.client;
 
+import dev.tallymark.client.DepotClient.Fate;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Deque;
-import java.io.IOException;
 import java.util.List;
-import dev.tallymark.client.DepotClient.Fate;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Finds each fact's fate, though a depot takes a batch whole and names only its first bad line. */
@@ -53,7 +53,10 @@ final class Offer {
 
   private void send(List<Integer> batch) throws IOException, InterruptedException {
     // A return is white space wherever a newline is, and like it is not allowed inside a string.
-    String body = batch.stream().map(i -> facts.get(i).replace('\n', '\r')).collect(Collectors.joining("\n", "", "\n"));
+    String body =
+        batch.stream()
+            .map(i -> facts.get(i).replace('\n', '\r'))
+            .collect(Collectors.joining("\n", "", "\n"));
     try {
       JsonNode reply = nodes.call("POST", path, body);
       batch.forEach(i -> fates[i] = new Fate.Stored());
@@ -64,11 +67,20 @@ final class Offer {
         int line = problem.get("line").intValue();
         // The line's number means nothing to the caller.
         fates[batch.get(line)] =
-            new Fate.Rejected(problem.path("detail").asString().replaceFirst("^Line .*?\\)", "It").replace(" Nothing was stored.", ""));
+            new Fate.Rejected(
+                problem
+                    .path("detail")
+                    .asString()
+                    .replaceFirst("^Line .*?\\)", "It")
+                    .replace(" Nothing was stored.", ""));
         batches.push(batch.subList(line + 1, batch.size()));
         batches.push(batch.subList(0, line));
       } else if (e.status() == 409 && !problem.path("late").isEmpty()) {
-        problem.get("late").forEach(line -> fates[batch.get(line.intValue())] = new Fate.Rejected("Its time is closed."));
+        problem
+            .get("late")
+            .forEach(
+                line ->
+                    fates[batch.get(line.intValue())] = new Fate.Rejected("Its time is closed."));
         batches.push(batch);
       } else {
         throw e;

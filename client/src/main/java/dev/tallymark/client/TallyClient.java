@@ -121,13 +121,17 @@ public final class TallyClient {
    * no time when one of them stalls.
    */
   public Subscription subscribe(String program, int attachments, Consumer<Event> listener) {
-    return subscribe(program, new Subscription.Options(attachments, Optional.empty(), Integer.MAX_VALUE), listener);
-}
+    return subscribe(
+        program,
+        new Subscription.Options(attachments, Optional.empty(), Integer.MAX_VALUE),
+        listener);
+  }
 
-/** The same, from a cursor or in bounded memory. */
-public Subscription subscribe(String program, Subscription.Options options, Consumer<Event> listener) {
-return new Subscription(nodes, path(program) + "/answers", options, listener);
-}
+  /** The same, from a cursor or in bounded memory. */
+  public Subscription subscribe(
+      String program, Subscription.Options options, Consumer<Event> listener) {
+    return new Subscription(nodes, path(program) + "/answers", options, listener);
+  }
 
   /** One connection, from the first answer or from another's {@link Connection#cursor}. */
   public Connection connect(String program, Optional<String> cursor)

@@ -1,7 +1,5 @@
 package dev.tallymark.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,48 +116,72 @@ class ClientTest {
   }
 
   @Test
-void aBadFactDoesNotKeepTheOthersOut() throws Exception {
-URI a = node("a", new Reply(400, "{\"line\": 1, \"detail\": \"Line 1 (counting from 0) is bad. Nothing was stored.\"}"),
- new Reply(200, "{\"late\": [0]}"), new Reply(409, "{\"late\": [0]}"), new Reply(200, "{}"));
-assertThat(new DepotClient(List.of(a), "token", PATIENCE).offer("scan", List.of("late", "bad", " ", "expired", "go\nod"), DepotClient.Late.KEEP))
- .containsExactly(new DepotClient.Fate.KeptLate(), new DepotClient.Fate.Rejected("It is bad."), new DepotClient.Fate.Rejected("It is empty."),
-  new DepotClient.Fate.Rejected("Its time is closed."), new DepotClient.Fate.Stored());
-assertThat(requests).containsExactly("a late\nbad\nexpired\ngo\rod\n", "a late\n", "a expired\ngo\rod\n", "a go\rod\n");
-}
+  void aBadFactDoesNotKeepTheOthersOut() throws Exception {
+    URI a =
+        node(
+            "a",
+            new Reply(
+                400,
+                "{\"line\": 1, \"detail\": \"Line 1 (counting from 0) is bad. Nothing was stored.\"}"),
+            new Reply(200, "{\"late\": [0]}"),
+            new Reply(409, "{\"late\": [0]}"),
+            new Reply(200, "{}"));
+    assertThat(
+            new DepotClient(List.of(a), "token", PATIENCE)
+                .offer(
+                    "scan",
+                    List.of("late", "bad", " ", "expired", "go\nod"),
+                    DepotClient.Late.KEEP))
+        .containsExactly(
+            new DepotClient.Fate.KeptLate(),
+            new DepotClient.Fate.Rejected("It is bad."),
+            new DepotClient.Fate.Rejected("It is empty."),
+            new DepotClient.Fate.Rejected("Its time is closed."),
+            new DepotClient.Fate.Stored());
+    assertThat(requests)
+        .containsExactly(
+            "a late\nbad\nexpired\ngo\rod\n", "a late\n", "a expired\ngo\rod\n", "a go\rod\n");
+  }
 
-@Test
-void aWriterSendsEachFactOnceAndInOrder() throws Exception {
-int count = 200;
-URI a = node("a", Collections.nCopies(count, new Reply(200, "{}")).toArray(Reply[]::new));
-var fates = new ArrayList<CompletableFuture<DepotClient.Fate>>();
-var all = new StringBuilder();
-try (FactWriter writer = new DepotClient(List.of(a), "token", PATIENCE).writer("scan", DepotClient.Late.KEEP)) {
-for (int i = 0; i < count; i++) {
-fates.add(writer.add("f" + i));
-all.append("f").append(i).append('\n');
-}
-}
-assertThat(fates).allMatch(fate -> fate.resultNow() instanceof DepotClient.Fate.Stored);
-assertThat(String.join("", requests).replace("a ", "")).isEqualTo(all.toString());
-assertThat(requests).hasSizeLessThan(count);
-}
+  @Test
+  void aWriterSendsEachFactOnceAndInOrder() throws Exception {
+    int count = 200;
+    URI a = node("a", Collections.nCopies(count, new Reply(200, "{}")).toArray(Reply[]::new));
+    var fates = new ArrayList<CompletableFuture<DepotClient.Fate>>();
+    var all = new StringBuilder();
+    try (FactWriter writer =
+        new DepotClient(List.of(a), "token", PATIENCE).writer("scan", DepotClient.Late.KEEP)) {
+      for (int i = 0; i < count; i++) {
+        fates.add(writer.add("f" + i));
+        all.append("f").append(i).append('\n');
+      }
+    }
+    assertThat(fates).allMatch(fate -> fate.resultNow() instanceof DepotClient.Fate.Stored);
+    assertThat(String.join("", requests).replace("a ", "")).isEqualTo(all.toString());
+    assertThat(requests).hasSizeLessThan(count);
+  }
 
-@Test
-void theCursorNeverPassesAnAnswerThatTheListenerDidNotTake() throws Exception {
-var both = new Reply(200, answer("1", "P1") + answer("2", "P2") + answer("3", "P3"), true);
-var tally = new TallyClient(List.of(node("a", both), node("b", both)), "token", PATIENCE);
-try (Subscription subscription = tally.subscribe("p", new Subscription.Options(2, Optional.of("0"), 10), event -> {
-if (((Event.Answer) event).values().contains("P2")) {
-throw new IllegalStateException("the pager is away");
-}
-})) {
-assertThatThrownBy(() -> subscription.await(1, LONG)).hasRootCauseMessage("the pager is away");
-assertThat(subscription.cursor()).hasValue("1");
-}
-assertThat(requests).allMatch(request -> request.endsWith("after 0"));
-}
+  @Test
+  void theCursorNeverPassesAnAnswerThatTheListenerDidNotTake() throws Exception {
+    var both = new Reply(200, answer("1", "P1") + answer("2", "P2") + answer("3", "P3"), true);
+    var tally = new TallyClient(List.of(node("a", both), node("b", both)), "token", PATIENCE);
+    try (Subscription subscription =
+        tally.subscribe(
+            "p",
+            new Subscription.Options(2, Optional.of("0"), 10),
+            event -> {
+              if (((Event.Answer) event).values().contains("P2")) {
+                throw new IllegalStateException("the pager is away");
+              }
+            })) {
+      assertThatThrownBy(() -> subscription.await(1, LONG))
+          .hasRootCauseMessage("the pager is away");
+      assertThat(subscription.cursor()).hasValue("1");
+    }
+    assertThat(requests).allMatch(request -> request.endsWith("after 0"));
+  }
 
-private static String answer(String id, String parcel) {
+  private static String answer(String id, String parcel) {
     return "event: answer\nid: "
         + id
         + "\ndata: {\"relation\": \"r\", \"row\": {\"p\": \""

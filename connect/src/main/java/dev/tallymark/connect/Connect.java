@@ -8,7 +8,8 @@ import picocli.CommandLine.Command;
 /** {@code tallymark connect}. It is a program of its own, so that no node loads Kafka's jars. */
 @Command(
     name = "tallymark connect",
-    description = "Connects a fleet to Kafka and to webhooks. Each runs until it is killed, which is always safe.",
+    description =
+        "Connects a fleet to Kafka and to webhooks. Each runs until it is killed, which is always safe.",
     mixinStandardHelpOptions = true,
     version = "tallymark 0.1.0",
     scope = CommandLine.ScopeType.INHERIT,
@@ -18,7 +19,8 @@ public final class Connect {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
@@ -39,10 +41,15 @@ public final class Connect {
         : Duration.parse("PT" + text);
   }
 
-  private static int failed(Exception failure, CommandLine command, CommandLine.ParseResult parsed) {
+  private static int failed(
+      Exception failure, CommandLine command, CommandLine.ParseResult parsed) {
     var text = new StringBuilder("error");
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      text.append(": ").append(cause instanceof Stop || cause.getClass() == IOException.class ? cause.getMessage() : cause);
+      text.append(": ")
+          .append(
+              cause instanceof Stop || cause.getClass() == IOException.class
+                  ? cause.getMessage()
+                  : cause);
     }
     command.getErr().println(text);
     return CommandLine.ExitCode.SOFTWARE;

@@ -1,20 +1,23 @@
 package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
-import java.util.Optional;
+
 import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Refused;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Gives records to the depot. Each ends up there or among the rejects, or else the source stops. */
+/**
+ * Gives records to the depot. Each ends up there or among the rejects, or else the source stops.
+ */
 final class Delivery {
   @FunctionalInterface
   interface Call<T> {
@@ -37,7 +40,8 @@ final class Delivery {
   }
 
   /** Returns when all are durable in the one place or the other. */
-  void deliver(String stream, List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+  void deliver(String stream, List<ConsumerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
     var sent = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     var facts = new ArrayList<String>();
     for (var record : records) {
@@ -64,16 +68,25 @@ final class Delivery {
   void reject(ConsumerRecord<byte[], byte[]> record, String why) {
     String origin = record.topic() + "/" + record.partition() + "/" + record.offset();
     rejects
-        .orElseThrow(() -> new Stop("The record " + origin + " was refused. " + why + " To set such records aside, give --rejects TOPIC."))
+        .orElseThrow(
+            () ->
+                new Stop(
+                    "The record "
+                        + origin
+                        + " was refused. "
+                        + why
+                        + " To set such records aside, give --rejects TOPIC."))
         .send(record.key(), record.value(), "tallymark-origin", origin, "tallymark-reason", why);
     rejected++;
   }
 
   void close(long through, List<String> streams) throws InterruptedException {
-    var _ = insist(() -> {
-      depot.closeThrough(through, streams.toArray(String[]::new));
-      return through;
-    });
+    var _ =
+        insist(
+            () -> {
+              depot.closeThrough(through, streams.toArray(String[]::new));
+              return through;
+            });
   }
 
   static <T> T insist(Call<T> call) throws InterruptedException {

@@ -1,18 +1,18 @@
 package dev.tallymark.connect;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.tallymark.client.DepotClient;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.TallyClient;
 import dev.tallymark.client.Trust;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -24,29 +24,52 @@ final class FleetOptions {
   private static final Patience PATIENCE =
       new Patience(Patience.DEFAULT.attempt(), Duration.ofSeconds(15), Patience.DEFAULT.silence());
 
-  @Option(names = {"-c", "--cluster"}, paramLabel = "PATH", description = "The fleet's cluster.json, or its directory.")
+  @Option(
+      names = {"-c", "--cluster"},
+      paramLabel = "PATH",
+      description = "The fleet's cluster.json, or its directory.")
   private @Nullable Path cluster;
 
-  @Option(names = "--url", paramLabel = "URL", split = ",", description = "The nodes to call, instead.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description = "The nodes to call, instead.")
   private List<URI> urls = new ArrayList<>();
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "Holds the token. Default: TALLYMARK_TOKEN, or that in cluster.json.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Holds the token. Default: TALLYMARK_TOKEN, or that in cluster.json.")
   private @Nullable Path tokenFile;
 
-  @Option(names = "--authority", paramLabel = "FILE", description = "The fleet's authority.pem, for TLS. Default: that in cluster.json.")
+  @Option(
+      names = "--authority",
+      paramLabel = "FILE",
+      description = "The fleet's authority.pem, for TLS. Default: that in cluster.json.")
   private @Nullable Path authority;
 
   DepotClient depot(String name) throws IOException {
     JsonNode file = file();
-    List<JsonNode> nodes = file.path("nodes").valueStream().filter(node -> node.path("depot").asString("").equals(name)).toList();
-    Optional<String> own = nodes.stream().findFirst().flatMap(node -> node.path("token").stringValueOpt());
+    List<JsonNode> nodes =
+        file.path("nodes")
+            .valueStream()
+            .filter(node -> node.path("depot").asString("").equals(name))
+            .toList();
+    Optional<String> own =
+        nodes.stream().findFirst().flatMap(node -> node.path("token").stringValueOpt());
     return new DepotClient(urls(nodes, "depot " + name), token(own), PATIENCE, trust(file));
   }
 
   TallyClient tallies() throws IOException {
     JsonNode file = file();
-    List<JsonNode> nodes = file.path("nodes").valueStream().filter(node -> !node.has("depot")).toList();
-    return new TallyClient(urls(nodes, "the tally nodes"), token(file.path("analyst_token").stringValueOpt()), PATIENCE, trust(file));
+    List<JsonNode> nodes =
+        file.path("nodes").valueStream().filter(node -> !node.has("depot")).toList();
+    return new TallyClient(
+        urls(nodes, "the tally nodes"),
+        token(file.path("analyst_token").stringValueOpt()),
+        PATIENCE,
+        trust(file));
   }
 
   private JsonNode file() throws IOException {
@@ -54,7 +77,10 @@ final class FleetOptions {
       return JsonMapper.shared().createObjectNode();
     }
     try {
-      return JsonMapper.shared().readTree(Files.readString(Files.isDirectory(cluster) ? cluster.resolve("cluster.json") : cluster));
+      return JsonMapper.shared()
+          .readTree(
+              Files.readString(
+                  Files.isDirectory(cluster) ? cluster.resolve("cluster.json") : cluster));
     } catch (JacksonException _) {
       // Its message would quote the file, which has tokens.
       throw new Stop(cluster + " is not a cluster.json.");
@@ -65,18 +91,26 @@ final class FleetOptions {
     if (urls.isEmpty() && listed.isEmpty()) {
       throw new Stop("Give --url, or a --cluster that lists " + what + ".");
     }
-    return urls.isEmpty() ? listed.stream().map(node -> URI.create(node.path("url").asString())).toList() : urls;
+    return urls.isEmpty()
+        ? listed.stream().map(node -> URI.create(node.path("url").asString())).toList()
+        : urls;
   }
 
   private String token(Optional<String> listed) throws IOException {
-    return (tokenFile != null ? Optional.of(Files.readString(tokenFile)) : Optional.ofNullable(System.getenv("TALLYMARK_TOKEN")))
+    return (tokenFile != null
+            ? Optional.of(Files.readString(tokenFile))
+            : Optional.ofNullable(System.getenv("TALLYMARK_TOKEN")))
         .or(() -> listed)
         .map(String::strip)
         .filter(token -> token.matches("\\p{Graph}+"))
-        .orElseThrow(() -> new Stop("Give a token, alone on one line, in --token-file or TALLYMARK_TOKEN."));
+        .orElseThrow(
+            () -> new Stop("Give a token, alone on one line, in --token-file or TALLYMARK_TOKEN."));
   }
 
   private Trust trust(JsonNode file) throws IOException {
-    return Trust.of(authority != null ? Optional.of(Files.readString(authority)) : file.path("authority").stringValueOpt());
+    return Trust.of(
+        authority != null
+            ? Optional.of(Files.readString(authority))
+            : file.path("authority").stringValueOpt());
   }
 }

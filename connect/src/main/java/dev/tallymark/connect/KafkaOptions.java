@@ -1,8 +1,7 @@
 package dev.tallymark.connect;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
@@ -11,14 +10,22 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Kafka's clients. The settings that the promises rest on come last, so no file can undo them. */
 final class KafkaOptions {
-  @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT[,...]", description = "Kafka's bootstrap servers.")
+  @Option(
+      names = "--brokers",
+      required = true,
+      paramLabel = "HOST:PORT[,...]",
+      description = "Kafka's bootstrap servers.")
   private String brokers;
 
-  @Option(names = "--kafka-config", paramLabel = "FILE", description = "More properties for Kafka's clients, such as for TLS and SASL.")
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "More properties for Kafka's clients, such as for TLS and SASL.")
   private @Nullable Path file;
 
   Admin admin() throws IOException {

@@ -1,17 +1,26 @@
 package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
+
 import dev.tallymark.client.Event;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tallymark connect kafka-sink}. */
-@Command(name = "kafka-sink", sortOptions = false, description = "Writes a program's answers to a topic, keyed by their identity, with the seal in a header.")
+@Command(
+    name = "kafka-sink",
+    sortOptions = false,
+    description =
+        "Writes a program's answers to a topic, keyed by their identity, with the seal in a header.")
 final class KafkaSinkCommand implements Callable<Integer> {
-  @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "Where the answers go. Compact it to be rid of repeats.")
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "TOPIC",
+      description = "Where the answers go. Compact it to be rid of repeats.")
   private String topic;
 
   @Mixin private Relay relay;

@@ -1,24 +1,26 @@
 package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.OptionalLong;
+
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Feeds a depot from Kafka, and closes it. It has one thread, which does nothing else between reading
- * records and their acknowledgement. So wherever it commits or closes, all that was read is durable.
+ * Feeds a depot from Kafka, and closes it. It has one thread, which does nothing else between
+ * reading records and their acknowledgement. So wherever it commits or closes, all that was read is
+ * durable.
  */
 final class KafkaSource {
   static final String MARK = "tallymark-close";
@@ -36,13 +38,19 @@ final class KafkaSource {
    * @param streams by topic
    * @param grace after Kafka has been away, for the producers to hand over their backlog
    */
-  record Terms(Map<String, String> streams, Closes closes, List<String> closing, Duration allowance, Duration grace) {}
+  record Terms(
+      Map<String, String> streams,
+      Closes closes,
+      List<String> closing,
+      Duration allowance,
+      Duration grace) {}
 
   /**
- * All that was in Kafka at this time lies before these ends.
- *
- * @param leastMark of marks that were read before it, so no partition that is older than they are is left out
- */
+   * All that was in Kafka at this time lies before these ends.
+   *
+   * @param leastMark of marks that were read before it, so no partition that is older than they are
+   *     is left out
+   */
   private record Survey(Instant at, Map<TopicPartition, Long> ends, long leastMark, boolean calm) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
@@ -104,20 +112,29 @@ final class KafkaSource {
     }
     // Under a backlog, the earlier survey is the one that can be reached.
     if (survey == null) {
-      survey = new Survey(at, ends, partitions.leastMark(), roundAt - troubleAt >= terms.grace.toNanos());
+      survey =
+          new Survey(
+              at, ends, partitions.leastMark(), roundAt - troubleAt >= terms.grace.toNanos());
     }
     partitions.commit();
     if (roundAt - reportAt >= REPORT_NANOS) {
       reportAt = roundAt;
-      LOG.info("{}; closed through {}", delivery, closed == Long.MIN_VALUE ? "nothing" : Instant.ofEpochMilli(closed));
+      LOG.info(
+          "{}; closed through {}",
+          delivery,
+          closed == Long.MIN_VALUE ? "nothing" : Instant.ofEpochMilli(closed));
     }
   }
 
-  private void take(String stream, Iterable<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+  private void take(String stream, Iterable<ConsumerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
     var facts = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     for (var record : records) {
       if (record.headers().lastHeader(MARK) instanceof Header header) {
-        mark(record, Partitions.time(new String(Objects.requireNonNullElse(header.value(), new byte[0]), UTF_8)));
+        mark(
+            record,
+            Partitions.time(
+                new String(Objects.requireNonNullElse(header.value(), new byte[0]), UTF_8)));
       } else {
         facts.add(record);
       }
@@ -127,7 +144,8 @@ final class KafkaSource {
 
   private void mark(ConsumerRecord<byte[], byte[]> record, OptionalLong time) {
     if (time.isEmpty() || (record.value() != null && record.value().length > 0)) {
-      delivery.reject(record, "A mark has no value, and its header is a time in decimal milliseconds.");
+      delivery.reject(
+          record, "A mark has no value, and its header is a time in decimal milliseconds.");
     } else {
       partitions.mark(new TopicPartition(record.topic(), record.partition()), time.getAsLong());
     }

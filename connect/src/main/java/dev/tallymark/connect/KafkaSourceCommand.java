@@ -1,55 +1,93 @@
 package dev.tallymark.connect;
 
-import java.util.ArrayList;
+import dev.tallymark.client.DepotClient;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
-import dev.tallymark.client.DepotClient;
-import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark connect kafka-source}. */
-@Command(name = "kafka-source", sortOptions = false, description = "Feeds one depot from Kafka at its site, and closes it behind what it has read.")
+@Command(
+    name = "kafka-source",
+    sortOptions = false,
+    description = "Feeds one depot from Kafka at its site, and closes it behind what it has read.")
 final class KafkaSourceCommand implements Callable<Integer> {
   enum Late {
     KEEP,
     REJECT
   }
 
-  @Option(names = "--depot", required = true, paramLabel = "NAME", description = "The depot to feed.")
+  @Option(
+      names = "--depot",
+      required = true,
+      paramLabel = "NAME",
+      description = "The depot to feed.")
   private String depot;
 
-  @Option(names = "--topic", required = true, paramLabel = "TOPIC=STREAM", description = "A topic whose records are facts of that stream, as JSON. May be repeated.")
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "TOPIC=STREAM",
+      description = "A topic whose records are facts of that stream, as JSON. May be repeated.")
   private Map<String, String> streams = new LinkedHashMap<>();
 
-  @Option(names = "--closes", required = true, paramLabel = "HOW", description = "clock: through the time less the allowance, once all that Kafka then had is in the depot. marks: through the least of the partitions' last marks. none: somebody else closes.")
+  @Option(
+      names = "--closes",
+      required = true,
+      paramLabel = "HOW",
+      description =
+          "clock: through the time less the allowance, once all that Kafka then had is in the depot. marks: through the least of the partitions' last marks. none: somebody else closes.")
   private KafkaSource.Closes closes;
 
-  @Option(names = "--allowance", paramLabel = "SPAN", description = "How long after its clock a fact may reach Kafka (default: 5s).")
+  @Option(
+      names = "--allowance",
+      paramLabel = "SPAN",
+      description = "How long after its clock a fact may reach Kafka (default: 5s).")
   private Duration allowance = Duration.ofSeconds(5);
 
-  @Option(names = "--grace", paramLabel = "SPAN", description = "How long closes by the clock wait for the producers after a start, or trouble with Kafka (default: 15s).")
+  @Option(
+      names = "--grace",
+      paramLabel = "SPAN",
+      description =
+          "How long closes by the clock wait for the producers after a start, or trouble with Kafka (default: 15s).")
   private Duration grace = Duration.ofSeconds(15);
 
-  @Option(names = "--also-close", paramLabel = "STREAM", split = ",", description = "Streams that nobody feeds at this depot, to be closed with the others.")
+  @Option(
+      names = "--also-close",
+      paramLabel = "STREAM",
+      split = ",",
+      description = "Streams that nobody feeds at this depot, to be closed with the others.")
   private List<String> others = new ArrayList<>();
 
-  @Option(names = "--late", paramLabel = "WHAT", description = "keep (the default): a late fact goes to STREAM_late. reject: it is treated as a malformed one is.")
+  @Option(
+      names = "--late",
+      paramLabel = "WHAT",
+      description =
+          "keep (the default): a late fact goes to STREAM_late. reject: it is treated as a malformed one is.")
   private Late late = Late.KEEP;
 
-  @Option(names = "--rejects", paramLabel = "TOPIC", description = "Takes the records that the depot refuses. Without it the source stops at the first.")
+  @Option(
+      names = "--rejects",
+      paramLabel = "TOPIC",
+      description =
+          "Takes the records that the depot refuses. Without it the source stops at the first.")
   private @Nullable String rejects;
 
-  @Option(names = "--group", paramLabel = "ID", description = "Where Kafka keeps the offsets (default: tallymark-DEPOT).")
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      description = "Where Kafka keeps the offsets (default: tallymark-DEPOT).")
   private @Nullable String group;
 
   @Mixin private KafkaOptions kafka;
@@ -58,23 +96,37 @@ final class KafkaSourceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     DepotClient client = fleet.depot(depot);
-    List<String> named = Stream.concat(streams.values().stream(), others.stream()).distinct().toList();
+    List<String> named =
+        Stream.concat(streams.values().stream(), others.stream()).distinct().toList();
     check(Delivery.insist(client::schema), named);
     var delivery =
         new Delivery(
             client,
             late == Late.KEEP ? DepotClient.Late.KEEP : DepotClient.Late.DROP,
-            rejects == null ? Optional.empty() : Optional.of(new Outlet(kafka.producer(), rejects)));
+            rejects == null
+                ? Optional.empty()
+                : Optional.of(new Outlet(kafka.producer(), rejects)));
     var partitions =
-        new Partitions(kafka.admin(), kafka.consumer(Objects.requireNonNullElse(group, "tallymark-" + depot)), List.copyOf(streams.keySet()));
-    List<String> closing = named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
-    new KafkaSource(partitions, delivery, new KafkaSource.Terms(streams, closes, closing, allowance, grace)).run();
+        new Partitions(
+            kafka.admin(),
+            kafka.consumer(Objects.requireNonNullElse(group, "tallymark-" + depot)),
+            List.copyOf(streams.keySet()));
+    List<String> closing =
+        named.stream().flatMap(stream -> Stream.of(stream, stream + "_late")).toList();
+    new KafkaSource(
+            partitions, delivery, new KafkaSource.Terms(streams, closes, closing, allowance, grace))
+        .run();
     return 0;
   }
 
   private void check(JsonNode schema, List<String> named) {
     List<String> known =
-        schema.path("streams").valueStream().filter(one -> !one.path("late").asBoolean(false)).map(one -> one.path("name").asString()).toList();
+        schema
+            .path("streams")
+            .valueStream()
+            .filter(one -> !one.path("late").asBoolean(false))
+            .map(one -> one.path("name").asString())
+            .toList();
     if (!known.containsAll(named)) {
       throw new Stop("Not all of " + named + " are streams. The schema has " + known + ".");
     }

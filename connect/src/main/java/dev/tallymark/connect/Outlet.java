@@ -1,9 +1,10 @@
 package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
+
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A topic to write to, whose failures cannot go unnoticed. */
 final class Outlet {
@@ -22,11 +23,14 @@ final class Outlet {
     for (int i = 0; i < headers.length; i += 2) {
       record.headers().add(headers[i], headers[i + 1].getBytes(UTF_8));
     }
-    var _ = producer.send(record, (_, failed) -> {
-      if (failed != null) {
-        failure = failed;
-      }
-    });
+    var _ =
+        producer.send(
+            record,
+            (_, failed) -> {
+              if (failed != null) {
+                failure = failed;
+              }
+            });
   }
 
   /** Returns when Kafka has all that was sent before the call. */

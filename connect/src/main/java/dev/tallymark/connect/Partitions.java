@@ -1,12 +1,12 @@
 package dev.tallymark.connect;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -41,22 +41,30 @@ final class Partitions {
   }
 
   /**
-   * Where each partition ends now, new ones too. That is past open transactions, which the consumer's
-   * own idea of the end is not.
+   * Where each partition ends now, new ones too. That is past open transactions, which the
+   * consumer's own idea of the end is not.
    */
   Map<TopicPartition, Long> survey() throws InterruptedException {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
     for (TopicDescription topic : await(admin.describeTopics(topics).allTopicNames()).values()) {
       if (!ids.computeIfAbsent(topic.name(), _ -> topic.topicId()).equals(topic.topicId())) {
-        throw new Stop(topic.name() + " was deleted and made again. Start again to read it from its beginning.");
+        throw new Stop(
+            topic.name()
+                + " was deleted and made again. Start again to read it from its beginning.");
       }
-      topic.partitions().forEach(one -> asked.put(new TopicPartition(topic.name(), one.partition()), OffsetSpec.latest()));
+      topic
+          .partitions()
+          .forEach(
+              one ->
+                  asked.put(
+                      new TopicPartition(topic.name(), one.partition()), OffsetSpec.latest()));
     }
     adopt(asked.keySet());
     // A broker whose news is old may leave out a partition that is known already.
     marks.keySet().forEach(known -> asked.put(known, OffsetSpec.latest()));
     var ends = new HashMap<TopicPartition, Long>();
-    await(admin.listOffsets(asked).all()).forEach((partition, end) -> ends.put(partition, end.offset()));
+    await(admin.listOffsets(asked).all())
+        .forEach((partition, end) -> ends.put(partition, end.offset()));
     return ends;
   }
 
@@ -91,7 +99,8 @@ final class Partitions {
 
   /** Whether {@link #poll} has handed over all that lies before these ends. */
   boolean hasRead(Map<TopicPartition, Long> ends) {
-    return ends.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+    return ends.entrySet().stream()
+        .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
   }
 
   void mark(TopicPartition partition, long time) {
@@ -106,7 +115,10 @@ final class Partitions {
   /** Only when the depot has acknowledged all that {@link #poll} has handed over. */
   void commit() {
     var now = new HashMap<TopicPartition, OffsetAndMetadata>();
-    marks.forEach((partition, mark) -> now.put(partition, new OffsetAndMetadata(consumer.position(partition), mark.toString())));
+    marks.forEach(
+        (partition, mark) ->
+            now.put(
+                partition, new OffsetAndMetadata(consumer.position(partition), mark.toString())));
     if (!now.equals(committed)) {
       consumer.commitSync(now);
       committed = now;

@@ -1,15 +1,15 @@
 package dev.tallymark.connect;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.tallymark.client.Event;
 import dev.tallymark.client.Subscription;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,19 +21,32 @@ final class Relay {
   /** About 100 MiB. Past this, a node that is far behind the other would bring repeats. */
   private static final int REMEMBERED = 1_000_000;
 
-  @Option(names = "--program", required = true, paramLabel = "NAME", description = "Whose answers to send.")
+  @Option(
+      names = "--program",
+      required = true,
+      paramLabel = "NAME",
+      description = "Whose answers to send.")
   private String program;
 
-  @Option(names = "--cursor", required = true, paramLabel = "FILE", description = "Keeps this sink's place. If the file is not there, all answers so far are sent.")
+  @Option(
+      names = "--cursor",
+      required = true,
+      paramLabel = "FILE",
+      description =
+          "Keeps this sink's place. If the file is not there, all answers so far are sent.")
   private Path file;
 
   @Mixin private FleetOptions fleet;
 
   /** Returns only if the program can have no more answers. */
   void run(Sink sink) throws IOException, InterruptedException {
-    Optional<String> saved = Files.exists(file) ? Optional.of(Files.readString(file).strip()).filter(text -> !text.isEmpty()) : Optional.empty();
+    Optional<String> saved =
+        Files.exists(file)
+            ? Optional.of(Files.readString(file).strip()).filter(text -> !text.isEmpty())
+            : Optional.empty();
     var options = new Subscription.Options(2, saved, REMEMBERED);
-    try (Subscription answers = fleet.tallies().subscribe(program, options, event -> take(event, sink))) {
+    try (Subscription answers =
+        fleet.tallies().subscribe(program, options, event -> take(event, sink))) {
       for (boolean over = false; !over; ) {
         Thread.sleep(SAVE_MILLIS);
         Optional<IOException> failure = answers.failure();
@@ -57,7 +70,10 @@ final class Relay {
       if (event instanceof Event.Answer answer) {
         sink.send(program, answer);
       } else if (event instanceof Event.Expired(long through)) {
-        LOG.error("answers of {} up to {} have expired, and this sink may not have had them all", program, through);
+        LOG.error(
+            "answers of {} up to {} have expired, and this sink may not have had them all",
+            program,
+            through);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -67,7 +83,12 @@ final class Relay {
 
   private void save(String cursor) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    Files.writeString(draft, cursor + "\n", StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+    Files.writeString(
+        draft,
+        cursor + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

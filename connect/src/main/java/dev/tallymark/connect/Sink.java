@@ -16,6 +16,12 @@ interface Sink {
 
   /** The same for every copy of an answer, whichever node it came from and whatever its seal. */
   static String identity(String program, Event.Answer answer) {
-    return answer.json().objectNode().put("program", program).put("relation", answer.relation()).set("row", answer.row()).toString();
+    return answer
+        .json()
+        .objectNode()
+        .put("program", program)
+        .put("relation", answer.relation())
+        .set("row", answer.row())
+        .toString();
   }
 }

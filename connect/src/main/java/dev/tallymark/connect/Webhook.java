@@ -1,28 +1,31 @@
 package dev.tallymark.connect;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.tallymark.client.Event;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Posts each answer until it is taken. None is ever skipped: a page that is lost is lost silently. */
+/**
+ * Posts each answer until it is taken. None is ever skipped: a page that is lost is lost silently.
+ */
 final class Webhook implements Sink {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final URI url;
   private final Map<String, String> headers;
   private final Duration patience;
@@ -50,9 +53,13 @@ final class Webhook implements Sink {
         }
         // 409 is for a key whose first request is still under way.
         if (status < 500 && status != 408 && status != 409 && status != 429) {
-          throw new Stop("The webhook replied " + status + ". Mend that and start again: the answer will be sent again.");
+          throw new Stop(
+              "The webhook replied "
+                  + status
+                  + ". Mend that and start again: the answer will be sent again.");
         }
-        long asked = Partitions.time(reply.headers().firstValue("Retry-After").orElse("")).orElse(0);
+        long asked =
+            Partitions.time(reply.headers().firstValue("Retry-After").orElse("")).orElse(0);
         pause = Math.max(pause, 1_000L * Math.clamp(asked, 0, 300));
         LOG.warn("the webhook replied {}: trying again in {} ms", status, pause);
       }
@@ -66,7 +73,8 @@ final class Webhook implements Sink {
     try {
       return reply.get(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      LOG.warn("the webhook gave no reply: {}", Objects.requireNonNullElse(e.getCause(), e).toString());
+      LOG.warn(
+          "the webhook gave no reply: {}", Objects.requireNonNullElse(e.getCause(), e).toString());
       return null;
     } finally {
       reply.cancel(true);

@@ -2,27 +2,29 @@ package dev.tallymark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.ArrayDeque;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
+
 import com.sun.net.httpserver.HttpServer;
 import dev.tallymark.client.Event;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class WebhookTest {
   private static final int ENDLESS_BODY = 0;
 
-  private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final List<String> keys = new CopyOnWriteArrayList<>();
 
   WebhookTest() throws IOException {}
@@ -47,7 +49,9 @@ class WebhookTest {
 
   @Test
   void aRefusalStopsTheSinkAndSkipsNothing() {
-    assertThatThrownBy(() -> replying(401).send("missing", answer("P1", "a"))).isInstanceOf(Stop.class).hasMessageContaining("401");
+    assertThatThrownBy(() -> replying(401).send("missing", answer("P1", "a")))
+        .isInstanceOf(Stop.class)
+        .hasMessageContaining("401");
     assertThat(keys).hasSize(1);
   }
 
@@ -67,10 +71,18 @@ class WebhookTest {
           }
         });
     server.start();
-    return new Webhook(URI.create("http://localhost:" + server.getAddress().getPort()), Map.of(), Duration.ofSeconds(3));
+    return new Webhook(
+        URI.create("http://localhost:" + server.getAddress().getPort()),
+        Map.of(),
+        Duration.ofSeconds(3));
   }
 
   private static Event.Answer answer(String parcel, String seal) {
-    return new Event.Answer("missing", JsonMapper.shared().createObjectNode().put("parcel", parcel), true, Optional.of(seal), List.of());
+    return new Event.Answer(
+        "missing",
+        JsonMapper.shared().createObjectNode().put("parcel", parcel),
+        true,
+        Optional.of(seal),
+        List.of());
   }
 }

@@ -1,17 +1,16 @@
 package dev.tallymark.server;
 
-import dev.tallymark.server.log.JsonLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Presence;
+import dev.tallymark.server.log.JsonLog;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

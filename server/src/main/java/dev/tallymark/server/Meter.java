@@ -23,7 +23,7 @@ final class Meter {
   private final boolean atDepot;
   private final Path data;
   private final long started = System.currentTimeMillis();
-private long messages;
+  private long messages;
   private long bytes;
   private long seals;
   private long bytesOffSite;
@@ -45,7 +45,7 @@ private long messages;
     ObjectNode json =
         Json.object()
             .put("started", started)
-.put("messages", messages)
+            .put("messages", messages)
             .put("bytes", bytes)
             .put("seals", seals)
             .put("bytes_off_site", bytesOffSite);
@@ -62,8 +62,8 @@ private long messages;
                 .put("disk_bytes", bytesUnder(data.toFile()) + MappedScratch.bytesOfProcess())
                 .put("scratch_bytes", MappedScratch.bytesOfProcess())
                 .put("disk_free_bytes", data.toFile().getUsableSpace())
-.put("heap_max_bytes", Runtime.getRuntime().maxMemory())
-.put("pss_bytes", proportionalBytes())
+                .put("heap_max_bytes", Runtime.getRuntime().maxMemory())
+                .put("pss_bytes", proportionalBytes())
                 .put(
                     "heap_used_bytes",
                     Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));

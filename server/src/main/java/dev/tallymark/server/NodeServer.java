@@ -45,8 +45,8 @@ final class NodeServer {
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
     config = dir.config();
     self = config.process(name);
-genesis = Inputs.genesis(dir, config, self);
-this.data = data;
+    genesis = Inputs.genesis(dir, config, self);
+    this.data = data;
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
     var addresses = new HashMap<String, Address>();
@@ -65,8 +65,8 @@ this.data = data;
       String depot = self.depot().get();
       var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis));
       Routes routes = Api.depot(loop, self.name(), depot, genesis, supervisor, access);
-Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
-listen(supervisor, routes);
+      Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
+      listen(supervisor, routes);
       if (!genesis.fleet().sites().containsKey(depot)) {
         // A depot that has joined talks only with its own site and the tally nodes, so it calls
         // them, and nobody has to learn its address.
@@ -76,8 +76,8 @@ listen(supervisor, routes);
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
-Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
-listen(supervisor, routes);
+      Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
+      listen(supervisor, routes);
       if (!genesis.fleet().tallies().contains(self.name())) {
         // The same for a tally node that has joined, which talks with everyone.
         loop.execute(
@@ -96,7 +96,7 @@ listen(supervisor, routes);
   }
 
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
-    
+
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     supervisor.start();

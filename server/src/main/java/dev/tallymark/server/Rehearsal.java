@@ -1,6 +1,5 @@
 package dev.tallymark.server;
 
-import dev.tallymark.server.log.JsonLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Presence;
 import dev.tallymark.server.config.Tokens;
+import dev.tallymark.server.log.JsonLog;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Loop;
 import io.vertx.core.buffer.Buffer;
@@ -69,7 +69,7 @@ public final class Rehearsal {
   /** An empty directory to work in. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     JsonLog.install("rehearsal");
-int status = 1;
+    int status = 1;
     try {
       new Rehearsal().play(new FleetDir(Path.of(arguments[0])));
       status = 0;
@@ -103,7 +103,7 @@ int status = 1;
     call(depot, "POST /v1/facts/scan", FACT, "acked");
     call(depot, "POST /v1/close", "{\"through\": 86400000}", "\"through\"");
     call(config.process("d000-a"), "GET /metrics", "", "tallymark_sent_off_site_bytes_total");
-call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
+    call(tally, "GET /v1/programs/p/answers", "", "\"missing\"");
   }
 
   private static SocketFactory trusting(String authority) throws IOException {

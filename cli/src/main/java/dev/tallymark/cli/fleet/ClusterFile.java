@@ -1,7 +1,5 @@
 package dev.tallymark.cli.fleet;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.net.URI;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.Json;
@@ -12,7 +10,9 @@ import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.config.Tokens;
 import dev.tallymark.server.wire.Transport;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -58,24 +58,29 @@ final class ClusterFile {
           .ifPresent(lines -> describeProcess(entry, node, lines));
     }
     FleetDir.writeJson(dir.clusterFile(), json);
-writeTargets(dir, config, keys);
+    writeTargets(dir, config, keys);
   }
 
   /** For Prometheus's {@code file_sd_configs}. It holds no secret, so anyone may read it. */
-private static void writeTargets(FleetDir dir, FleetConfig config, Keys keys) throws IOException {
-ArrayNode targets = Json.MAPPER.createArrayNode();
-for (Endpoint node : config.nodes()) {
-URI url = URI.create(keys.url(node));
-ObjectNode target = targets.addObject();
-target.putArray("targets").add(url.getRawAuthority());
-ObjectNode labels = target.putObject("labels").put("__scheme__", url.getScheme()).put("node", node.name()).put("role", StartLines.role(node));
-node.depot().ifPresent(depot -> labels.put("depot", depot));
-}
-FleetDir.writeJson(dir.targetsFile(), targets);
-Files.setPosixFilePermissions(dir.targetsFile(), PosixFilePermissions.fromString("rw-r--r--"));
-}
+  private static void writeTargets(FleetDir dir, FleetConfig config, Keys keys) throws IOException {
+    ArrayNode targets = Json.MAPPER.createArrayNode();
+    for (Endpoint node : config.nodes()) {
+      URI url = URI.create(keys.url(node));
+      ObjectNode target = targets.addObject();
+      target.putArray("targets").add(url.getRawAuthority());
+      ObjectNode labels =
+          target
+              .putObject("labels")
+              .put("__scheme__", url.getScheme())
+              .put("node", node.name())
+              .put("role", StartLines.role(node));
+      node.depot().ifPresent(depot -> labels.put("depot", depot));
+    }
+    FleetDir.writeJson(dir.targetsFile(), targets);
+    Files.setPosixFilePermissions(dir.targetsFile(), PosixFilePermissions.fromString("rw-r--r--"));
+  }
 
-private static void describeProcess(ObjectNode entry, Endpoint node, StartLines lines) {
+  private static void describeProcess(ObjectNode entry, Endpoint node, StartLines lines) {
     FleetDir dir = lines.dir();
     entry
         .put("data", lines.share().dataOf(dir, node.name()).toString())

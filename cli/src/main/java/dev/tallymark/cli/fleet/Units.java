@@ -1,14 +1,12 @@
 package dev.tallymark.cli.fleet;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import dev.tallymark.cli.Tallymark;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.server.config.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** A systemd service for each process of this host, and a target that has them all. */
 final class Units {
@@ -69,9 +67,12 @@ final class Units {
               quote(lines.dir().root().toString()),
               quote(lines.share().dataOf(lines.dir(), process.name()).toString()),
               System.getProperty("user.name"),
-              lines.of(process).stream().map(word -> quote(word.replace("$", "$$"))).collect(Collectors.joining(" "))));
+              lines.of(process).stream()
+                  .map(word -> quote(word.replace("$", "$$")))
+                  .collect(Collectors.joining(" "))));
     }
-    Files.writeString(directory.resolve("tallymark.target"), TARGET.formatted(String.join(" ", names)));
+    Files.writeString(
+        directory.resolve("tallymark.target"), TARGET.formatted(String.join(" ", names)));
   }
 
   private static String quote(String word) {

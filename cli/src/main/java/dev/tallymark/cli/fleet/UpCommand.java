@@ -74,16 +74,20 @@ public final class UpCommand extends FleetCommand {
       description = "Returns once the nodes listen, for starting hosts one after another.")
   private boolean noWait;
 
-  @Option(names = "--systemd", paramLabel = "DIR", description = "Starts nothing, and writes a systemd unit for each process there instead.")
-private @Nullable Path units;
+  @Option(
+      names = "--systemd",
+      paramLabel = "DIR",
+      description = "Starts nothing, and writes a systemd unit for each process there instead.")
+  private @Nullable Path units;
 
-@Override
+  @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var launch = start(dir);
-if (units != null) {
-System.out.printf("Wrote %s services and tallymark.target to %s%n", launch.processes().size(), units);
-return;
-}
+    if (units != null) {
+      System.out.printf(
+          "Wrote %s services and tallymark.target to %s%n", launch.processes().size(), units);
+      return;
+    }
     if (!noWait) {
       launch.launcher().awaitServing(launch.processes());
     }
@@ -111,10 +115,10 @@ return;
       ClusterFile.write(dir, config, Optional.of(lines));
       var launcher = new Launcher(lines, Duration.ofSeconds(patienceSeconds));
       if (units != null) {
-Units.write(units, lines, processes);
-return new Launch(launcher, processes, 0);
-}
-return new Launch(launcher, processes, launcher.start(processes));
+        Units.write(units, lines, processes);
+        return new Launch(launcher, processes, 0);
+      }
+      return new Launch(launcher, processes, launcher.start(processes));
     }
   }
 

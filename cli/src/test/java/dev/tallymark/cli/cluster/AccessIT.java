@@ -66,7 +66,7 @@ class AccessIT {
     roles.put(
         "other-depot", issue("far", "\"depot\", \"depot\": \"d001\"").get("token").asString());
     roles.put("monitor", issue("prometheus", "\"monitor\"").get("token").asString());
-roles.put("analyst", cluster.analystToken());
+    roles.put("analyst", cluster.analystToken());
     roles.put("analyst by sign-in", provider.sign(provider.claims("ann", "tallymark-analyst")));
     roles.put("admin", cluster.adminToken());
     roles.put("admin by sign-in", provider.sign(provider.claims("root", "tallymark-admin")));

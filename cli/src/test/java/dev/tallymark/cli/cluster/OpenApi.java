@@ -1,15 +1,16 @@
 package dev.tallymark.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Locale;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.TreeSet;
+
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -17,7 +18,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** Makes calls, and holds what is sent and what comes back to {@code docs/openapi.yaml}. */
 final class OpenApi {
   private final JsonNode document;
-  private final SchemaRegistry schemas = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+  private final SchemaRegistry schemas =
+      SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
   private final Set<String> succeeded = new TreeSet<>();
 
   OpenApi() throws IOException {
@@ -28,7 +30,13 @@ final class OpenApi {
   /** Such as {@code GET /v1/seals/{id}}. */
   Set<String> operations() {
     var all = new TreeSet<String>();
-    document.get("paths").forEachEntry((path, methods) -> methods.propertyNames().forEach(method -> all.add(method.toUpperCase(Locale.ROOT) + " " + path)));
+    document
+        .get("paths")
+        .forEachEntry(
+            (path, methods) ->
+                methods
+                    .propertyNames()
+                    .forEach(method -> all.add(method.toUpperCase(Locale.ROOT) + " " + path)));
     return all;
   }
 
@@ -38,21 +46,41 @@ final class OpenApi {
 
   Reply call(Node node, String method, String target, String body, int status) throws Exception {
     String[] parts = target.split("[?&]", -1);
-    String name = operations().stream().filter(one -> (method + " " + parts[0]).matches(one.replaceAll("\\{\\w+}", "[^/]+"))).findFirst().orElseThrow();
+    String name =
+        operations().stream()
+            .filter(one -> (method + " " + parts[0]).matches(one.replaceAll("\\{\\w+}", "[^/]+")))
+            .findFirst()
+            .orElseThrow();
     JsonNode operation = operation(name);
-    assertThat(operation.path("parameters").findValuesAsString("name")).as(name).containsAll(Stream.of(parts).skip(1).map(pair -> pair.replaceAll("=.*", "")).toList());
+    assertThat(operation.path("parameters").findValuesAsString("name"))
+        .as(name)
+        .containsAll(Stream.of(parts).skip(1).map(pair -> pair.replaceAll("=.*", "")).toList());
     if (status < 400 && operation.at("/requestBody/content").has("application/json")) {
-      check(operation.at("/requestBody/content/application~1json/schema"), Json.MAPPER.readTree(body), name);
+      check(
+          operation.at("/requestBody/content/application~1json/schema"),
+          Json.MAPPER.readTree(body),
+          name);
     }
     Reply reply = node.insist(method, target, body).is(status);
-    check(name, status, reply.response().headers().firstValue("Content-Type").orElse(""), reply.text());
+    check(
+        name,
+        status,
+        reply.response().headers().firstValue("Content-Type").orElse(""),
+        reply.text());
     return reply;
   }
 
   void check(String name, int status, String contentType, String body) {
-    JsonNode response = operation(name).get("responses").path(status == 401 ? "default" : Integer.toString(status));
-    assertThat(response.isMissingNode()).as("%s gave %s, which is not listed", name, status).isFalse();
-    JsonNode content = (response.has("$ref") ? document.at(response.get("$ref").asString().substring(1)) : response).path("content");
+    JsonNode response =
+        operation(name).get("responses").path(status == 401 ? "default" : Integer.toString(status));
+    assertThat(response.isMissingNode())
+        .as("%s gave %s, which is not listed", name, status)
+        .isFalse();
+    JsonNode content =
+        (response.has("$ref")
+                ? document.at(response.get("$ref").asString().substring(1))
+                : response)
+            .path("content");
     String type = contentType.replaceAll(";.*", "");
     if (content.isMissingNode()) {
       assertThat(body).as(name).isEmpty();
@@ -72,7 +100,8 @@ final class OpenApi {
   }
 
   private void check(JsonNode schema, JsonNode value, String what) {
-    ObjectNode whole = ((ObjectNode) schema).deepCopy().set("components", document.get("components"));
+    ObjectNode whole =
+        ((ObjectNode) schema).deepCopy().set("components", document.get("components"));
     assertThat(schemas.getSchema(whole).validate(value)).as("%s: %s", what, value).isEmpty();
   }
 

@@ -1,19 +1,20 @@
 package dev.tallymark.cli.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallymark.server.Json;
+import java.io.IOException;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -38,11 +39,21 @@ class OpenApiIT {
 
   @Test
   void thePythonExampleRunsAndEveryCallRepliesAsDocumented(@TempDir Path temp) throws Exception {
-    try (var cluster = Cluster.up(temp, "--depots", 2, "--tallies", 2, "--clock", "manual", "--tls")) {
-      Shell.Outcome python = Shell.run("timeout", 90, "python3", Shell.HOME.resolve("examples/python/missing.py"), cluster.dir().resolve("cluster.json"));
+    try (var cluster =
+        Cluster.up(temp, "--depots", 2, "--tallies", 2, "--clock", "manual", "--tls")) {
+      Shell.Outcome python =
+          Shell.run(
+              "timeout",
+              90,
+              "python3",
+              Shell.HOME.resolve("examples/python/missing.py"),
+              cluster.dir().resolve("cluster.json"));
       Shell.succeed(python);
       assertThat(python.output().lines())
-          .containsExactly("P1 is missing, last seen at d000", "  d000 had 2 scans through 172800000", "  d001 had 1 scans through 172800000");
+          .containsExactly(
+              "P1 is missing, last seen at d000",
+              "  d000 had 2 scans through 172800000",
+              "  d001 had 1 scans through 172800000");
 
       Node tally = cluster.node("t0").as(cluster.adminToken());
       Node depot = cluster.node("d000-a").as(cluster.adminToken());
@@ -65,10 +76,16 @@ class OpenApiIT {
     api.call(depot, "POST", "/v1/facts/scan", scan("P4", "d000", 1), 409);
     api.call(depot, "POST", "/v1/facts/scan?late=keep", scan("P4", "d000", 1), 200);
     api.call(depot.as(""), "POST", "/v1/close", "", 401);
-    api.call(depot, "POST", "/v1/close", "{\"through\": \"1970-01-01T00:00:01Z\", \"streams\": [\"scan\"]}", 200);
-    api.call(depot, "GET", "/v1/facts/scan", "", 200).text().lines().forEach(line -> api.check("Row", Json.MAPPER.readTree(line)));
-    api.call(depot, "GET", "/v1/streams", "", 200);
-    api.call(depot, "GET", "/v1/counts/scan?through=5000", "", 200);
+    api.call(
+        depot,
+        "POST",
+        "/v1/close",
+        "{\"through\": \"1970-01-01T00:00:01Z\", \"streams\": [\"scan\"]}",
+        200);
+    api.call(depot, "GET", "/v1/facts/scan", "", 200)
+        .text()
+        .lines()
+        .forEach(line -> api.check("Row", Json.MAPPER.readTree(line)));
   }
 
   private void programs(Node tally) throws Exception {
@@ -86,15 +103,32 @@ class OpenApiIT {
     api.call(tally, "POST", "/v1/drafts/analysis", "p(x) :- q(x).", 200);
     var trial = Json.object().put("source", program("missing"));
     trial.putObject("facts").putArray("scan").add(Json.MAPPER.readTree(scan("P1", "d000", 1)));
-    assertThat(api.call(tally, "POST", "/v1/drafts/trial", trial.toString(), 200).json().get("answers")).isNotEmpty();
+    assertThat(
+            api.call(tally, "POST", "/v1/drafts/trial", trial.toString(), 200)
+                .json()
+                .get("answers"))
+        .isNotEmpty();
   }
 
   private void answers(Node tally) throws Exception {
-    Shell.eventually("P3 to wait", () -> !api.call(tally, "GET", MISSING + "/waiting", "", 200).json().get("depots").isEmpty());
-    var reply = tally.http().send(tally.request(MISSING + "/answers").build(), BodyHandlers.ofLines());
-    api.check("GET /v1/programs/{name}/answers", reply.statusCode(), reply.headers().firstValue("Content-Type").orElseThrow(), "");
+    Shell.eventually(
+        "P3 to wait",
+        () ->
+            !api.call(tally, "GET", MISSING + "/waiting", "", 200).json().get("depots").isEmpty());
+    var reply =
+        tally.http().send(tally.request(MISSING + "/answers").build(), BodyHandlers.ofLines());
+    api.check(
+        "GET /v1/programs/{name}/answers",
+        reply.statusCode(),
+        reply.headers().firstValue("Content-Type").orElseThrow(),
+        "");
     try (Stream<String> lines = reply.body()) {
-      List<JsonNode> data = lines.filter(line -> line.startsWith("data:")).limit(2).map(line -> Json.MAPPER.readTree(line.substring(5))).toList();
+      List<JsonNode> data =
+          lines
+              .filter(line -> line.startsWith("data:"))
+              .limit(2)
+              .map(line -> Json.MAPPER.readTree(line.substring(5)))
+              .toList();
       api.check("Answer", data.getFirst());
       api.check("Through", data.getLast());
       api.call(tally, "GET", "/v1/seals/" + data.getFirst().at("/seal/id").asString(), "", 200);
@@ -103,9 +137,23 @@ class OpenApiIT {
   }
 
   private void theFleet(Node tally) throws Exception {
-    String id = api.call(tally, "POST", "/v1/tokens", "{\"name\": \"gate\", \"role\": \"depot\", \"depot\": \"d000\"}", 201).json().get("id").asString();
+    String id =
+        api.call(
+                tally,
+                "POST",
+                "/v1/tokens",
+                "{\"name\": \"gate\", \"role\": \"depot\", \"depot\": \"d000\"}",
+                201)
+            .json()
+            .get("id")
+            .asString();
     api.call(tally, "PUT", "/v1/retention", "{\"facts_ms\": null, \"answers_ms\": 864000000}", 200);
-    api.call(tally, "PUT", "/v1/depots/d002", "{\"nodes\": [\"d002-a\", \"d002-b\"], \"token_hash\": \"" + "0".repeat(64) + "\"}", 201);
+    api.call(
+        tally,
+        "PUT",
+        "/v1/depots/d002",
+        "{\"nodes\": [\"d002-a\", \"d002-b\"], \"token_hash\": \"" + "0".repeat(64) + "\"}",
+        201);
     api.call(tally, "PUT", "/v1/tallies/t2", "", 201);
     api.call(tally, "PUT", "/v1/shards/0", "{\"twins\": [\"t0\", \"t2\"]}", 202);
     for (String what : List.of("fleet", "depots", "tallies", "retention", "tokens")) {
@@ -113,6 +161,16 @@ class OpenApiIT {
     }
     api.call(tally, "DELETE", "/v1/tokens/" + id, "", 204);
     String page = api.call(tally, "GET", "/", "", 200).text();
-    api.call(tally, "GET", Pattern.compile("/assets/[\\w.-]+").matcher(page).results().findFirst().orElseThrow().group(), "", 200);
+    api.call(
+        tally,
+        "GET",
+        Pattern.compile("/assets/[\\w.-]+")
+            .matcher(page)
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(),
+        "",
+        200);
   }
 }

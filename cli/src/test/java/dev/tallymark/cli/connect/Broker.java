@@ -1,18 +1,19 @@
 package dev.tallymark.cli.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
+
 import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.cli.fleet.Jvm;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -51,8 +52,15 @@ final class Broker implements AutoCloseable {
 
   Broker(Path directory) throws Exception {
     this.directory = Files.createDirectories(directory);
-    Files.writeString(settings(), SETTINGS.formatted(address, freeAddress(), directory.resolve("data")));
-    assertThat(java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + settings()).waitFor())
+    Files.writeString(
+        settings(), SETTINGS.formatted(address, freeAddress(), directory.resolve("data")));
+    assertThat(
+            java(
+                    "kafka.tools.StorageTool",
+                    "format",
+                    "--cluster-id=" + Uuid.randomUuid(),
+                    "--config=" + settings())
+                .waitFor())
         .as(Files.readString(directory.resolve("log")))
         .isZero();
     process = java("kafka.Kafka", settings().toString());
@@ -75,8 +83,15 @@ final class Broker implements AutoCloseable {
 
   /** All that a topic holds now. */
   List<ConsumerRecord<String, String>> read(String topic) throws Exception {
-    try (var consumer = new KafkaConsumer<>(Map.of("bootstrap.servers", address, "fetch.max.wait.ms", 10), new StringDeserializer(), new StringDeserializer())) {
-      var partitions = consumer.partitionsFor(topic).stream().map(one -> new TopicPartition(topic, one.partition())).toList();
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", address, "fetch.max.wait.ms", 10),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      var partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(one -> new TopicPartition(topic, one.partition()))
+              .toList();
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
@@ -85,7 +100,8 @@ final class Broker implements AutoCloseable {
           "the end of " + topic,
           () -> {
             consumer.poll(Duration.ofMillis(50)).forEach(records::add);
-            return ends.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+            return ends.entrySet().stream()
+                .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
           });
       return records;
     }
@@ -93,7 +109,14 @@ final class Broker implements AutoCloseable {
 
   /** The sum of a group's offsets. */
   long committed(String group) throws ExecutionException, InterruptedException {
-    return admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().values().stream().mapToLong(offset -> offset.offset()).sum();
+    return admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(offset -> offset.offset())
+        .sum();
   }
 
   @Override
@@ -108,9 +131,20 @@ final class Broker implements AutoCloseable {
 
   private Process java(String... arguments) throws IOException {
     String jars = Files.readString(Shell.HOME.resolve("connect/target/broker.classpath"));
-    var command = new ArrayList<>(List.of(Jvm.java(), "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", jars));
+    var command =
+        new ArrayList<>(
+            List.of(
+                Jvm.java(),
+                "-Xmx512m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                jars));
     command.addAll(List.of(arguments));
-    return new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile())).start();
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile()))
+        .start();
   }
 
   private static String freeAddress() throws IOException {

@@ -1,11 +1,12 @@
 package dev.tallymark.cli.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
+
+import dev.tallymark.cli.cluster.Shell;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import dev.tallymark.cli.cluster.Shell;
 
 /** One {@code tallymark connect} process, which can be killed and started again. */
 final class Connector implements AutoCloseable {
@@ -16,7 +17,12 @@ final class Connector implements AutoCloseable {
   Connector(Path directory, Object... arguments) throws IOException {
     log = Files.createTempFile(directory, "connector", ".log");
     builder =
-        new ProcessBuilder(Stream.concat(Stream.of(Shell.HOME.resolve("bin/tallymark"), "connect"), Stream.of(arguments)).map(String::valueOf).toList())
+        new ProcessBuilder(
+                Stream.concat(
+                        Stream.of(Shell.HOME.resolve("bin/tallymark"), "connect"),
+                        Stream.of(arguments))
+                    .map(String::valueOf)
+                    .toList())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().put("TALLYMARK_NO_BUILD", "1");

@@ -1,32 +1,33 @@
 package dev.tallymark.cli.connect;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.net.httpserver.HttpServer;
 import dev.tallymark.cli.cluster.Node;
 import dev.tallymark.server.Json;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Scans go from Kafka through a fleet to Kafka and a pager, while each part is killed. A parcel is
- * picked up on one partition and delivered on another, which lags by more than a day. So a close that
- * overtook a record, or a record that was lost, would raise an alert that is false.
+ * picked up on one partition and delivered on another, which lags by more than a day. So a close
+ * that overtook a record, or a record that was lost, would raise an alert that is false.
  */
 class KafkaCrashIT {
   private static final long HOUR = 3_600_000;
@@ -47,8 +48,15 @@ class KafkaCrashIT {
       site.topic("alerts", 2);
       site.cluster.node("t0").call("PUT", "/v1/programs/missing", program("missing")).is(201);
       Connector source = site.start("kafka-source --depot d000 --topic scans=scan --closes marks");
-      Connector sink = site.start("kafka-sink --program missing --topic alerts --cursor " + temp.resolve("sink"));
-      Connector hook = site.start("webhook --program missing --to http://127.0.0.1:" + pager.getAddress().getPort() + " --cursor " + temp.resolve("hook"));
+      Connector sink =
+          site.start(
+              "kafka-sink --program missing --topic alerts --cursor " + temp.resolve("sink"));
+      Connector hook =
+          site.start(
+              "webhook --program missing --to http://127.0.0.1:"
+                  + pager.getAddress().getPort()
+                  + " --cursor "
+                  + temp.resolve("hook"));
       var traffic = new FutureTask<>(() -> play(site));
       Thread.ofPlatform().daemon().start(traffic);
 
@@ -81,11 +89,14 @@ class KafkaCrashIT {
       long records = traffic.get();
       Site.eventually(sink, "every alert in Kafka", () -> alerts(site).containsAll(lost));
       Site.eventually(hook, "every page", () -> pagesByKey.values().containsAll(lost));
-      Site.eventually(source, "the offsets", () -> site.broker.committed("tallymark-d000") == records);
+      Site.eventually(
+          source, "the offsets", () -> site.broker.committed("tallymark-d000") == records);
 
       assertThat(alerts(site)).isEqualTo(lost);
-      assertThat(pagesByKey.values().stream().sorted().toList()).isEqualTo(lost.stream().sorted().toList());
-      assertThat(site.parcels("d000", "scan").stream().sorted().toList()).isEqualTo(scanned.stream().sorted().toList());
+      assertThat(pagesByKey.values().stream().sorted().toList())
+          .isEqualTo(lost.stream().sorted().toList());
+      assertThat(site.parcels("d000", "scan").stream().sorted().toList())
+          .isEqualTo(scanned.stream().sorted().toList());
       assertThat(site.parcels("d000", "scan_late")).isEmpty();
 
       var alert = site.broker.read("alerts").getFirst();
@@ -104,7 +115,9 @@ class KafkaCrashIT {
     int now = 0;
     for (; playing; now = hour.incrementAndGet()) {
       for (int i = 0; i < PARCELS_AN_HOUR; i++) {
-        sent.add(site.producer.send(Site.record("scans", i % 2, scan(parcel(now, i), "d000", now * HOUR + 1 + i))));
+        sent.add(
+            site.producer.send(
+                Site.record("scans", i % 2, scan(parcel(now, i), "d000", now * HOUR + 1 + i))));
         scanned.add(parcel(now, i));
       }
       sent.add(site.producer.send(Site.mark("scans", 0, (now + 1) * HOUR)));
@@ -130,7 +143,8 @@ class KafkaCrashIT {
     }
     lost.add(parcel(then, 0));
     for (int i = 1; i < PARCELS_AN_HOUR; i++) {
-      String delivered = scan(parcel(then, i), "d000", then * HOUR + 1_000 + i).replace("arrive", "delivered");
+      String delivered =
+          scan(parcel(then, i), "d000", then * HOUR + 1_000 + i).replace("arrive", "delivered");
       sent.add(site.producer.send(Site.record("scans", 2, delivered)));
       scanned.add(parcel(then, i));
     }
@@ -144,12 +158,20 @@ class KafkaCrashIT {
   /** Until both sinks have an alert that needs a mark which has not been written yet. */
   private void awaitMoreAlerts(Site site, Connector source) throws Exception {
     String next = parcel(Math.max(0, hour.get() - LAG_HOURS - 23), 0);
-    Site.eventually(source, "the alert for " + next, () -> pagesByKey.containsValue(next) && alerts(site).contains(next));
+    Site.eventually(
+        source,
+        "the alert for " + next,
+        () -> pagesByKey.containsValue(next) && alerts(site).contains(next));
   }
 
   private static Set<String> alerts(Site site) throws Exception {
     var byKey = new HashMap<String, String>();
-    site.broker.read("alerts").forEach(one -> byKey.put(one.key(), Json.MAPPER.readTree(one.value()).at("/row/parcel").asString()));
+    site.broker
+        .read("alerts")
+        .forEach(
+            one ->
+                byKey.put(
+                    one.key(), Json.MAPPER.readTree(one.value()).at("/row/parcel").asString()));
     assertThat(byKey.values()).doesNotHaveDuplicates();
     return Set.copyOf(byKey.values());
   }
@@ -157,13 +179,16 @@ class KafkaCrashIT {
   /** It fails one call in ten. */
   private HttpServer pager() throws IOException {
     var calls = new AtomicInteger();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
           boolean fails = calls.incrementAndGet() % 10 == 0;
           if (!fails) {
-            pagesByKey.put(exchange.getRequestHeaders().getFirst("Idempotency-Key"), Json.MAPPER.readTree(exchange.getRequestBody()).at("/row/parcel").asString());
+            pagesByKey.put(
+                exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+                Json.MAPPER.readTree(exchange.getRequestBody()).at("/row/parcel").asString());
           }
           exchange.sendResponseHeaders(fails ? 503 : 204, -1);
           exchange.close();

@@ -1,22 +1,21 @@
 package dev.tallymark.cli.connect;
 
+import static dev.tallymark.cli.cluster.Cluster.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import static dev.tallymark.cli.cluster.Cluster.program;
-import static dev.tallymark.cli.cluster.Cluster.scan;
-import dev.tallymark.cli.cluster.Shell;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +27,9 @@ class KafkaSourceIT {
 
   @BeforeAll
   void up(@TempDir Path temp) throws Exception {
-    Files.writeString(Files.createDirectories(temp.resolve("a fleet/config")).resolve("manual-depots.txt"), "d000\nd001\n");
+    Files.writeString(
+        Files.createDirectories(temp.resolve("a fleet/config")).resolve("manual-depots.txt"),
+        "d000\nd001\n");
     site = new Site(temp, "--depots", 3, "--tallies", 1);
   }
 
@@ -45,7 +46,9 @@ class KafkaSourceIT {
       var _ = site.producer.send(Site.record("old", i % 2, scan("P" + i, "d000", 1 + i)));
     }
     site.producer.flush();
-    Connector source = site.start("kafka-source --depot d000 --topic old=scan --closes clock --allowance 4s --grace 0s");
+    Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic old=scan --closes clock --allowance 4s --grace 0s");
     Site.eventually(source, "a close", () -> site.closed("d000") > 0);
     assertThat(site.parcels("d000", "scan")).hasSize(backlog);
 
@@ -76,20 +79,36 @@ class KafkaSourceIT {
     site.topic("mixed", 1);
     site.topic("rejects", 1);
     site.cluster.node("d001-a").insist("POST", "/v1/close", "{\"through\": 100}").is(200);
-    for (String value : List.of(scan("good", "d001", 200), "{\"signer\": \"Jane", scan("late", "d001", 50), scan("foreign", "d000", 200),
-        scan("pretty", "d001", 200).replace(",", ",\n  "), scan("two\nlines", "d001", 200).replace("\\n", "\n"), "")) {
+    for (String value :
+        List.of(
+            scan("good", "d001", 200),
+            "{\"signer\": \"Jane",
+            scan("late", "d001", 50),
+            scan("foreign", "d000", 200),
+            scan("pretty", "d001", 200).replace(",", ",\n  "),
+            scan("two\nlines", "d001", 200).replace("\\n", "\n"),
+            "")) {
       site.producer.send(Site.record("mixed", 0, value)).get();
     }
-    site.producer.send(new ProducerRecord<>("mixed", scan("é", "d001", 200).getBytes(StandardCharsets.ISO_8859_1))).get();
+    site.producer
+        .send(
+            new ProducerRecord<>(
+                "mixed", scan("é", "d001", 200).getBytes(StandardCharsets.ISO_8859_1)))
+        .get();
     site.producer.send(Site.mark("mixed", 0, 300)).get();
     String line = "kafka-source --depot d001 --topic mixed=scan --closes marks";
 
-    assertThat(site.start(line).lastWords()).contains("mixed/0/", "--rejects").doesNotContain("Jane");
+    assertThat(site.start(line).lastWords())
+        .contains("mixed/0/", "--rejects")
+        .doesNotContain("Jane");
     assertThat(site.broker.committed("tallymark-d001")).isZero();
     assertThat(site.closed("d001")).isEqualTo(100);
 
     try (Connector source = site.start(line + " --rejects rejects")) {
-      Site.eventually(source, "the close", () -> site.closed("d001") == 300 && site.broker.committed("tallymark-d001") == 9);
+      Site.eventually(
+          source,
+          "the close",
+          () -> site.closed("d001") == 300 && site.broker.committed("tallymark-d001") == 9);
     }
     assertThat(site.parcels("d001", "scan")).containsExactlyInAnyOrder("good", "pretty");
     assertThat(site.parcels("d001", "scan_late")).containsExactly("late");
@@ -99,13 +118,18 @@ class KafkaSourceIT {
 
     site.producer.send(Site.record("mixed", 0, scan("deleted unread", "d001", 400))).get();
     site.producer.send(Site.mark("mixed", 0, 500)).get();
-    site.broker.admin.deleteRecords(Map.of(new TopicPartition("mixed", 0), RecordsToDelete.beforeOffset(10))).all().get();
+    site.broker
+        .admin
+        .deleteRecords(Map.of(new TopicPartition("mixed", 0), RecordsToDelete.beforeOffset(10)))
+        .all()
+        .get();
     assertThat(site.start(line).lastWords()).contains("no longer has");
     assertThat(site.closed("d001")).isEqualTo(300);
   }
 
   @Test
   void aDepotThatClosesByItselfIsRefused() throws Exception {
-    assertThat(site.start("kafka-source --depot d002 --topic any=scan --closes clock").lastWords()).contains("manual-depots.txt");
+    assertThat(site.start("kafka-source --depot d002 --topic any=scan --closes clock").lastWords())
+        .contains("manual-depots.txt");
   }
 }

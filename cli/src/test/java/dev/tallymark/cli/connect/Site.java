@@ -1,13 +1,14 @@
 package dev.tallymark.cli.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
+
 import dev.tallymark.cli.cluster.Cluster;
 import dev.tallymark.cli.cluster.Shell;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -61,17 +62,29 @@ final class Site implements AutoCloseable {
 
   /** The parcels that a depot holds in a stream. */
   List<String> parcels(String depot, String stream) throws Exception {
-    return cluster.node(depot + "-b").insist("GET", "/v1/facts/" + stream, "").is(200).text().lines()
+    return cluster
+        .node(depot + "-b")
+        .insist("GET", "/v1/facts/" + stream, "")
+        .is(200)
+        .text()
+        .lines()
         .map(line -> dev.tallymark.server.Json.MAPPER.readTree(line).get("parcel").asString())
         .toList();
   }
 
   /** How far a depot has closed its scans. Asking closes nothing that matters. */
   long closed(String depot) throws Exception {
-    return cluster.node(depot + "-b").insist("POST", "/v1/close", "{\"through\": 0, \"streams\": [\"scan\"]}").is(200).json().path("already").asLong(0);
+    return cluster
+        .node(depot + "-b")
+        .insist("POST", "/v1/close", "{\"through\": 0, \"streams\": [\"scan\"]}")
+        .is(200)
+        .json()
+        .path("already")
+        .asLong(0);
   }
 
-  static void eventually(Connector needed, String what, Callable<Boolean> condition) throws Exception {
+  static void eventually(Connector needed, String what, Callable<Boolean> condition)
+      throws Exception {
     Shell.eventually(
         what,
         () -> {

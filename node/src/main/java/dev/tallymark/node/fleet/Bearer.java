@@ -30,7 +30,7 @@ public record Bearer(String name, Grant grant, long expires) {
       case Grant.Admin _ -> out.octet(0);
       case Grant.Analyst _ -> out.octet(1);
       case Grant.Depot(String depot) -> out.octet(2).text(depot);
-case Grant.Monitor _ -> out.octet(3);
+      case Grant.Monitor _ -> out.octet(3);
     }
   }
 
@@ -42,7 +42,7 @@ case Grant.Monitor _ -> out.octet(3);
           case 0 -> new Grant.Admin();
           case 1 -> new Grant.Analyst();
           case 2 -> new Grant.Depot(in.text());
-case 3 -> new Grant.Monitor();
+          case 3 -> new Grant.Monitor();
           default -> throw new In.Malformed("not a grant");
         };
     return new Bearer(name, grant, expires);

@@ -8,8 +8,8 @@ public sealed interface Grant {
   record Analyst() implements Grant {}
 
   /** Reads metrics and nothing else. A scraper shows it to every node, a stolen one too. */
- record Monitor() implements Grant {}
+  record Monitor() implements Grant {}
 
- /** Writes, closes and audits this depot alone. */
+  /** Writes, closes and audits this depot alone. */
   record Depot(String depot) implements Grant {}
 }

@@ -36,9 +36,11 @@ public record FleetDir(Path root) {
     return Files.exists(quotasFile()) ? read(quotasFile(), Quotas.class) : Quotas.DEFAULT;
   }
 
-  public Path manualDepotsFile() { return root.resolve("config/manual-depots.txt"); }
+  public Path manualDepotsFile() {
+    return root.resolve("config/manual-depots.txt");
+  }
 
-public Path providerFile() {
+  public Path providerFile() {
     return root.resolve("config/oidc.json");
   }
 
@@ -58,9 +60,11 @@ public Path providerFile() {
     return root.resolve("cluster.json");
   }
 
-  public Path targetsFile() { return root.resolve("prometheus-targets.json"); }
+  public Path targetsFile() {
+    return root.resolve("prometheus-targets.json");
+  }
 
-public Path defaultData() {
+  public Path defaultData() {
     return root.resolve("data");
   }
 

@@ -1,6 +1,5 @@
 package dev.tallymark.server.config;
 
-import java.util.OptionalLong;
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** The operator's schema and static data. */
 public final class Inputs {
@@ -30,14 +30,22 @@ public final class Inputs {
   }
 
   /** As one node has it: a depot may be left to be closed by its clients, whatever the clock. */
-public static Genesis genesis(FleetDir dir, FleetConfig config, Endpoint node) throws IOException {
-Genesis usual = genesis(dir, config);
-boolean manual = node.depot().isPresent() && Files.exists(dir.manualDepotsFile())
- && Files.readAllLines(dir.manualDepotsFile()).stream().map(String::strip).anyMatch(node.depot().get()::equals);
-return manual ? new Genesis(usual.schema(), usual.statics(), OptionalLong.empty(), usual.fleet(), usual.quotas()) : usual;
-}
+  public static Genesis genesis(FleetDir dir, FleetConfig config, Endpoint node)
+      throws IOException {
+    Genesis usual = genesis(dir, config);
+    boolean manual =
+        node.depot().isPresent()
+            && Files.exists(dir.manualDepotsFile())
+            && Files.readAllLines(dir.manualDepotsFile()).stream()
+                .map(String::strip)
+                .anyMatch(node.depot().get()::equals);
+    return manual
+        ? new Genesis(
+            usual.schema(), usual.statics(), OptionalLong.empty(), usual.fleet(), usual.quotas())
+        : usual;
+  }
 
-public static Schema schema(Path file) throws IOException {
+  public static Schema schema(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new BadConfig("There is no schema file " + file + ".");
     }

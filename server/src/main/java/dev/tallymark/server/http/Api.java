@@ -124,25 +124,44 @@ public final class Api {
     return routes;
   }
 
-  public static void addDepotStats(Routes routes, Genesis genesis, Supervisor<Depot> supervisor, Access access, Supplier<Future<JsonNode>> stats) {
-addStats(routes, genesis, supervisor, access, stats, new DepotMetrics(genesis.schema(), routes.traffic()));
-}
+  public static void addDepotStats(
+      Routes routes,
+      Genesis genesis,
+      Supervisor<Depot> supervisor,
+      Access access,
+      Supplier<Future<JsonNode>> stats) {
+    addStats(
+        routes,
+        genesis,
+        supervisor,
+        access,
+        stats,
+        new DepotMetrics(genesis.schema(), routes.traffic()));
+  }
 
-public static void addTallyStats(Routes routes, Genesis genesis, Supervisor<Tally> supervisor, Access access, Supplier<Future<JsonNode>> stats) {
-addStats(routes, genesis, supervisor, access, stats, new TallyMetrics(genesis));
-}
+  public static void addTallyStats(
+      Routes routes,
+      Genesis genesis,
+      Supervisor<Tally> supervisor,
+      Access access,
+      Supplier<Future<JsonNode>> stats) {
+    addStats(routes, genesis, supervisor, access, stats, new TallyMetrics(genesis));
+  }
 
-/** These answer while the node cannot serve, too. */
+  /** These answer while the node cannot serve, too. */
   private static <R> void addStats(
       Routes routes,
       Genesis genesis,
-      Supervisor<R> supervisor, Access access, Supplier<Future<JsonNode>> stats, MetricsCall.Role<R> role) {
+      Supervisor<R> supervisor,
+      Access access,
+      Supplier<Future<JsonNode>> stats,
+      MetricsCall.Role<R> role) {
     Consumer<Exchange> reply =
         exchange -> stats.get().onSuccess(json -> exchange.step(() -> exchange.reply(200, json)));
     var gate = new Gate(supervisor, genesis.fleet(), access);
-var metrics = new MetricsCall<>(genesis, supervisor, routes.traffic(), stats, role);
-routes.add("GET", "/v1/stats", gate.forAdmin(reply));
-routes.add("GET", "/metrics", gate.forMonitors(metrics::scrape));
+    var metrics = new MetricsCall<>(genesis, supervisor, routes.traffic(), stats, role);
+    routes.add("GET", "/v1/stats", gate.forAdmin(reply));
+    routes.add("GET", "/metrics", gate.forMonitors(metrics::scrape));
   }
 
   private static Bodies bodies() {

@@ -23,14 +23,15 @@ final class DepotCalls {
   private final Schema schema;
   private final Supervisor<Depot> supervisor;
   private final Bodies bodies;
-private final Traffic traffic;
+  private final Traffic traffic;
 
-  DepotCalls(String depot, Schema schema, Supervisor<Depot> supervisor, Bodies bodies, Traffic traffic) {
+  DepotCalls(
+      String depot, Schema schema, Supervisor<Depot> supervisor, Bodies bodies, Traffic traffic) {
     this.depot = depot;
     this.schema = schema;
     this.supervisor = supervisor;
     this.bodies = bodies;
-this.traffic = traffic;
+    this.traffic = traffic;
   }
 
   void append(Exchange exchange) {
@@ -55,13 +56,13 @@ this.traffic = traffic;
 
   private void store(Exchange exchange, int stream, FactLines facts, boolean keepLate) {
     List<byte[]> rows = facts.finish();
-long start = System.nanoTime();
+    long start = System.nanoTime();
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
             (machines, done) -> machines.role().append(stream, rows, keepLate, done),
             reply -> {
               traffic.appended(reply, System.nanoTime() - start);
-if (reply instanceof Depot.Late(var late)) {
+              if (reply instanceof Depot.Late(var late)) {
                 throw late(facts.linesOf(late));
               }
               if (reply instanceof Depot.Expired(var lines, long through)) {

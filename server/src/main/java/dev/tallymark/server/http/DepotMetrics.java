@@ -1,14 +1,14 @@
 package dev.tallymark.server.http;
 
-import java.util.function.Consumer;
-import dev.tallymark.node.Health;
-import java.util.List;
-import dev.tallymark.seal.Mark;
-import java.util.Optional;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Health;
+import dev.tallymark.seal.Mark;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A depot says nothing of single programs: there are thousands, at each of a thousand nodes. */
 record DepotMetrics(Schema schema, Traffic traffic) implements MetricsCall.Role<Depot> {
@@ -35,7 +35,8 @@ record DepotMetrics(Schema schema, Traffic traffic) implements MetricsCall.Role<
 
   private void write(CommittedLog.Prefix log, Exposition out) {
     List<Mark> marks = log.marks();
-    out.gauge("tallymark_log_entries", "Entries ever committed to the depot's log.").value(log.position());
+    out.gauge("tallymark_log_entries", "Entries ever committed to the depot's log.")
+        .value(log.position());
     out.gauge("tallymark_closed_through_seconds", "The stream's close, in event time.");
     for (int stream = 0; stream < marks.size(); stream++) {
       out.millis(marks.get(stream).through(), "stream", schema.streams().get(stream).name());

@@ -47,9 +47,11 @@ final class Exposition {
     return this;
   }
 
-  void append(Exposition other) { text.append(other.text); }
+  void append(Exposition other) {
+    text.append(other.text);
+  }
 
-static String seconds(long millis) {
+  static String seconds(long millis) {
     if (millis == Time.NEVER || millis == Time.FOR_EVER) {
       return millis < 0 ? "-Inf" : "+Inf";
     }

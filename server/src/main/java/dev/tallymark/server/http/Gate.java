@@ -44,10 +44,10 @@ final class Gate {
   }
 
   Consumer<Exchange> forMonitors(Consumer<Exchange> handler) {
-return guard(new Grant.Monitor()::equals, "a monitor's or the admin's token", handler);
-}
+    return guard(new Grant.Monitor()::equals, "a monitor's or the admin's token", handler);
+  }
 
-Consumer<Exchange> forAdmin(Consumer<Exchange> handler) {
+  Consumer<Exchange> forAdmin(Consumer<Exchange> handler) {
     return guard(_ -> false, "the admin's token", handler);
   }
 

@@ -23,7 +23,7 @@ public final class Routes {
 
   private final Loop loop;
   private final Router router;
-private final Traffic traffic = new Traffic();
+  private final Traffic traffic = new Traffic();
   private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
 
   public Routes(Loop loop) {
@@ -35,9 +35,11 @@ private final Traffic traffic = new Traffic();
     paths.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, handler);
   }
 
-  Traffic traffic() { return traffic; }
+  Traffic traffic() {
+    return traffic;
+  }
 
-/** On its loop. */
+  /** On its loop. */
   public Future<HttpServer> listen(Address address, Optional<Tls> tls) {
     paths.forEach((path, methods) -> router.route(path).handler(it -> dispatch(it, methods)));
     var unknown = "No such path. There are: " + String.join(", ", paths.keySet()) + ".";
@@ -71,7 +73,7 @@ private final Traffic traffic = new Traffic();
           new Problem(405, "This path takes " + allowed + ".").header("Allow", allowed));
     } else {
       traffic.count(exchange);
-exchange.step(() -> handler.accept(exchange));
+      exchange.step(() -> handler.accept(exchange));
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.tallymark.server.http;
 
-import java.util.function.Consumer;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.Health;
-import java.util.List;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.View;
+import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -36,17 +36,27 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
 
   private static void depots(JsonNode depots, long now, Exposition out) {
     out.gauge("tallymark_depot_spares", "Spares that the catalog lists for the depot.");
-    depots.forEach(one -> out.value(one.get("spares").size(), "depot", one.get("depot").asString()));
+    depots.forEach(
+        one -> out.value(one.get("spares").size(), "depot", one.get("depot").asString()));
     out.gauge("tallymark_depot_epoch", "Rises whenever the depot's pair changes.");
-    depots.forEach(one -> out.value(one.get("epoch").longValue(), "depot", one.get("depot").asString()));
+    depots.forEach(
+        one -> out.value(one.get("epoch").longValue(), "depot", one.get("depot").asString()));
 
     List<JsonNode> heard = depots.valueStream().filter(one -> one.has("closes")).toList();
-    out.gauge("tallymark_depot_behind_seconds", "Event time by which its worst stream trails the furthest depot's.");
-    heard.forEach(one -> out.millis(one.get("behind_ms").asLong(Time.FOR_EVER), "depot", one.get("depot").asString()));
+    out.gauge(
+        "tallymark_depot_behind_seconds",
+        "Event time by which its worst stream trails the furthest depot's.");
+    heard.forEach(
+        one ->
+            out.millis(
+                one.get("behind_ms").asLong(Time.FOR_EVER), "depot", one.get("depot").asString()));
     out.gauge("tallymark_depot_silent_seconds", "Since any twin heard from the depot.");
-    heard.forEach(one -> out.millis(one.get("silent_ms").longValue(), "depot", one.get("depot").asString()));
-    out.gauge("tallymark_depot_backfilling_programs", "Programs for which it is still reading its log.");
-    heard.forEach(one -> out.value(one.get("backfilling").longValue(), "depot", one.get("depot").asString()));
+    heard.forEach(
+        one -> out.millis(one.get("silent_ms").longValue(), "depot", one.get("depot").asString()));
+    out.gauge(
+        "tallymark_depot_backfilling_programs", "Programs for which it is still reading its log.");
+    heard.forEach(
+        one -> out.value(one.get("backfilling").longValue(), "depot", one.get("depot").asString()));
   }
 
   private static void twins(JsonNode twins, Exposition out) {
@@ -58,21 +68,33 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
     heard.forEach(one -> out.value(one.get("backlog").longValue(), labels(one)));
     out.gauge("tallymark_twin_state_bytes", "The state of all its programs.");
     heard.forEach(one -> out.value(one.get("state_bytes").longValue(), labels(one)));
-    out.gauge("tallymark_twin_entries_behind", "Entries of the depots' logs that it lacks for some program.");
-    heard.forEach(one -> out.value(one.get("entries_known").longValue() - one.get("entries").longValue(), labels(one)));
+    out.gauge(
+        "tallymark_twin_entries_behind",
+        "Entries of the depots' logs that it lacks for some program.");
+    heard.forEach(
+        one ->
+            out.value(
+                one.get("entries_known").longValue() - one.get("entries").longValue(),
+                labels(one)));
   }
 
   private static String[] labels(JsonNode twin) {
-    return new String[] {"shard", twin.get("shard").asString(), "twin", twin.get("node").asString()};
+    return new String[] {
+      "shard", twin.get("shard").asString(), "twin", twin.get("node").asString()
+    };
   }
 
   private static void programs(JsonNode programs, Exposition out) {
     out.gauge("tallymark_programs", "Programs in the catalog.").value(programs.size());
     out.gauge("tallymark_program_suspended", "1 for each program that is suspended.");
-    programs.valueStream().filter(one -> one.has("suspended")).forEach(one -> out.flag(true, label(one)));
+    programs
+        .valueStream()
+        .filter(one -> one.has("suspended"))
+        .forEach(one -> out.flag(true, label(one)));
     out.counter("tallymark_program_answers_total", "Answers that this node has received.");
     programs.forEach(one -> out.value(one.get("answers").longValue(), label(one)));
-    out.gauge("tallymark_program_progress_seconds", "Its last progress at this node, in event time.");
+    out.gauge(
+        "tallymark_program_progress_seconds", "Its last progress at this node, in event time.");
     programs.forEach(one -> out.millis(one.get("through").asLong(Time.NEVER), label(one)));
 
     List<JsonNode> running = programs.valueStream().filter(one -> one.has("cost")).toList();
@@ -80,13 +102,19 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
     running.forEach(one -> out.value(one.at("/cost/work").longValue(), label(one)));
     out.gauge("tallymark_program_state_bytes", "Its state on the shards.");
     running.forEach(one -> out.value(one.at("/cost/state_bytes").longValue(), label(one)));
-    out.gauge("tallymark_program_quota_ratio", "How near it is to suspension for work or output, which comes at 1.");
-    running.forEach(one -> out.sample("", Double.toString(Math.max(used(one, "work"), used(one, "output"))), label(one)));
+    out.gauge(
+        "tallymark_program_quota_ratio",
+        "How near it is to suspension for work or output, which comes at 1.");
+    running.forEach(
+        one ->
+            out.sample(
+                "", Double.toString(Math.max(used(one, "work"), used(one, "output"))), label(one)));
   }
 
   private static double used(JsonNode program, String what) {
     JsonNode cost = program.get("cost");
-    return cost.get(what + "_owed").doubleValue() / Math.max(1, cost.get(what + "_quota").doubleValue());
+    return cost.get(what + "_owed").doubleValue()
+        / Math.max(1, cost.get(what + "_quota").doubleValue());
   }
 
   private static String[] label(JsonNode program) {

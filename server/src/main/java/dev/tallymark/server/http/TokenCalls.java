@@ -128,11 +128,12 @@ final class TokenCalls {
     return switch (body.path("role").asString("")) {
       case "admin" -> new Grant.Admin();
       case "analyst" -> new Grant.Analyst();
-case "monitor" -> new Grant.Monitor();
+      case "monitor" -> new Grant.Monitor();
       case String role when role.equals("depot") && body.path("depot").isString() ->
           new Grant.Depot(body.path("depot").stringValue());
       default ->
-          throw new Problem(400, "`role` is `analyst`, `admin`, `monitor`, or `depot` with its `depot`.");
+          throw new Problem(
+              400, "`role` is `analyst`, `admin`, `monitor`, or `depot` with its `depot`.");
     };
   }
 
@@ -162,7 +163,7 @@ case "monitor" -> new Grant.Monitor();
     switch (bearer.grant()) {
       case Grant.Admin _ -> json.put("role", "admin");
       case Grant.Analyst _ -> json.put("role", "analyst");
-case Grant.Monitor _ -> json.put("role", "monitor");
+      case Grant.Monitor _ -> json.put("role", "monitor");
       case Grant.Depot(String depot) -> json.put("role", "depot").put("depot", depot);
     }
     return bearer.isForEver() ? json.putNull("expires") : json.put("expires", bearer.expires());

@@ -1,14 +1,16 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.depot.Depot;
+import dev.tallymark.seal.Time;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.tallymark.seal.Time;
-import dev.tallymark.depot.Depot;
 
 /** What a node's HTTP server has been asked since the process started. On its loop. */
 final class Traffic {
   /** The target for an acknowledgement is 50 ms. */
-  private static final long[] BOUNDS_MILLIS = {5, 10, 25, 50, 100, 250, 1_000, 5_000, Time.FOR_EVER};
+  private static final long[] BOUNDS_MILLIS = {
+    5, 10, 25, 50, 100, 250, 1_000, 5_000, Time.FOR_EVER
+  };
 
   private record Kind(String method, String route, int status) {}
 
@@ -50,10 +52,19 @@ final class Traffic {
 
   void writeCalls(Exposition out) {
     out.gauge("tallymark_http_open_calls", "Calls under way, subscriptions included.").value(open);
-    out.counter("tallymark_http_calls_total", "Calls that have ended. The code is 0 if the caller left first.");
+    out.counter(
+        "tallymark_http_calls_total",
+        "Calls that have ended. The code is 0 if the caller left first.");
     replies.forEach(
         (kind, count) ->
-            out.value(count[0], "method", kind.method, "route", kind.route, "code", Integer.toString(kind.status)));
+            out.value(
+                count[0],
+                "method",
+                kind.method,
+                "route",
+                kind.route,
+                "code",
+                Integer.toString(kind.status)));
   }
 
   void writeFacts(Exposition out) {
@@ -61,9 +72,12 @@ final class Traffic {
         .value(acked, "outcome", "acked")
         .value(kept, "outcome", "late_kept")
         .value(refused, "outcome", "late_refused");
-    out.histogram("tallymark_ack_seconds", "From the end of a request's body until both members have its facts.");
+    out.histogram(
+        "tallymark_ack_seconds",
+        "From the end of a request's body until both members have its facts.");
     for (int i = 0; i < BOUNDS_MILLIS.length; i++) {
-      out.sample("_bucket", Long.toString(acksWithin[i]), "le", Exposition.seconds(BOUNDS_MILLIS[i]));
+      out.sample(
+          "_bucket", Long.toString(acksWithin[i]), "le", Exposition.seconds(BOUNDS_MILLIS[i]));
     }
     out.sample("_sum", Exposition.seconds(ackNanos / 1_000_000));
     out.sample("_count", Long.toString(acksWithin[BOUNDS_MILLIS.length - 1]));

@@ -1,10 +1,10 @@
 package dev.tallymark.server.log;
 
-import org.slf4j.Logger;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
+import org.slf4j.Logger;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.BasicMarkerFactory;
 import org.slf4j.helpers.NOPMDCAdapter;
@@ -33,7 +33,8 @@ public final class JsonLog implements SLF4JServiceProvider {
   private static Logger logger(String name) {
     // Raft reports every message that it could not send.
     Level least = name.startsWith("io.microraft") ? Level.ERROR : Level.INFO;
-    return new JsonLogger(System.getProperty(NODE, ""), name, least, line -> System.err.println(line));
+    return new JsonLogger(
+        System.getProperty(NODE, ""), name, least, line -> System.err.println(line));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.tallymark.server.log;
 
-import java.util.function.Consumer;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import dev.tallymark.server.Json;
+import java.io.IOException;
 import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Marker;
 import org.slf4j.event.Level;
@@ -32,7 +32,11 @@ final class JsonLogger extends LegacyAbstractLogger {
 
   @Override
   protected void handleNormalizedLoggingCall(
-      Level level, @Nullable Marker marker, @Nullable String pattern, Object @Nullable [] arguments, @Nullable Throwable thrown) {
+      Level level,
+      @Nullable Marker marker,
+      @Nullable String pattern,
+      Object @Nullable [] arguments,
+      @Nullable Throwable thrown) {
     ObjectNode line =
         Json.object()
             .put("time", Instant.ofEpochMilli(System.currentTimeMillis()).toString())
@@ -43,7 +47,9 @@ final class JsonLogger extends LegacyAbstractLogger {
             .put("event", pattern);
     if (thrown != null) {
       ArrayNode causes = line.putArray("causes");
-      for (Throwable cause = thrown; cause != null && causes.size() < MAX_CAUSES; cause = cause.getCause()) {
+      for (Throwable cause = thrown;
+          cause != null && causes.size() < MAX_CAUSES;
+          cause = cause.getCause()) {
         describe(cause, causes.addObject());
       }
     }
@@ -56,7 +62,9 @@ final class JsonLogger extends LegacyAbstractLogger {
       json.put("message", cause.getMessage());
     }
     ArrayNode stack = json.putArray("stack");
-    Stream.of(cause.getStackTrace()).limit(MAX_FRAMES).forEach(frame -> stack.add(frame.toString()));
+    Stream.of(cause.getStackTrace())
+        .limit(MAX_FRAMES)
+        .forEach(frame -> stack.add(frame.toString()));
   }
 
   /** Parsers quote what they choke on, which may be private (I1). So only known kinds may speak. */

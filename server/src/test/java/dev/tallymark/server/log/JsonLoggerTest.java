@@ -1,13 +1,14 @@
 package dev.tallymark.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.io.IOException;
+
 import dev.tallymark.seal.In;
-import java.util.List;
-import org.slf4j.Logger;
-import org.junit.jupiter.api.Test;
 import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
 import org.slf4j.event.Level;
 import tools.jackson.databind.JsonNode;
 
@@ -33,7 +34,9 @@ class JsonLoggerTest {
     log.error("failed", new IOException(quoting));
     log.error("failed", new In.Malformed("ends early"));
 
-    assertThat(lines.getFirst()).contains("NumberFormatException", "JsonLoggerTest.java").doesNotContain("Jane");
+    assertThat(lines.getFirst())
+        .contains("NumberFormatException", "JsonLoggerTest.java")
+        .doesNotContain("Jane");
     assertThat(lines.getLast()).contains("ends early");
   }
 }
