@@ -27,6 +27,7 @@
     <module>oracle</module>
     <module>simulator</module>
     <module>bench</module>
+    <module>fuzz</module>
     <module>cli</module>
   </modules>
 

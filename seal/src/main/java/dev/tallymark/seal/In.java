@@ -92,6 +92,19 @@ public final class In {
     return new String(bytes(), UTF_8);
   }
 
+  /** One of an enum's constants, written as the octet of its ordinal. */
+  public <T extends Enum<T>> T constant(T[] all) {
+    return among(Arrays.asList(all), octet());
+  }
+
+  /** The item at a position that was read, and so may be any number. */
+  public static <T> T among(List<T> items, int position) {
+    if (position < 0 || position >= items.size()) {
+      throw new Malformed("no item " + position + " among " + items.size());
+    }
+    return items.get(position);
+  }
+
   /** Each item must take at least one byte. */
   public <T> List<T> list(Function<In, T> read) {
     int size = index();

@@ -108,7 +108,7 @@ final class Inquiries {
     long name = in.fixed();
     int shard = in.index();
     if (in.flag()) {
-      Kind kind = Kind.values()[in.octet()];
+      Kind kind = in.constant(Kind.values());
       long program = in.natural();
       twins.ask(
           shard,

@@ -153,8 +153,7 @@ public final class TallyNode implements Tally {
 
   private void askTwin(
       int shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply) {
-    shards
-        .get(shard)
+    In.among(shards, shard)
         .hand(
             twin ->
                 question
@@ -172,14 +171,14 @@ public final class TallyNode implements Tally {
     if (route.to() == Route.ANSWERS) {
       answers.receive(route.from(), from, Forward.read(in));
     } else {
-      shards.get(route.to()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
+      In.among(shards, route.to()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
     }
   }
 
   private void receiveSaved(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    shards.get(route.from()).hand(twin -> twin.saved(route.to(), from, Trail.read(in)));
+    In.among(shards, route.from()).hand(twin -> twin.saved(route.to(), from, Trail.read(in)));
   }
 
   private void receiveNote(String from, byte[] body) {
@@ -188,14 +187,14 @@ public final class TallyNode implements Tally {
     if (part == Route.ANSWERS) {
       mender.receive(from, Note.read(in));
     } else {
-      shards.get(part).handBerth(berth -> berth.receive(from, Note.read(in)));
+      In.among(shards, part).handBerth(berth -> berth.receive(from, Note.read(in)));
     }
   }
 
   private void receiveReply(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    shards.get(route.from()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
+    In.among(shards, route.from()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 
   private final class Here implements Lookout.Here {

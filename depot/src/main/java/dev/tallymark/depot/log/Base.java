@@ -82,7 +82,7 @@ public record Base(
             point.digest(),
             in.list(Mark::read),
             in.signed(),
-            in.list(_ -> (Entry.Join) Entries.read(in)));
+            in.list(_ -> Entries.readJoin(in)));
     return new Base(
         log,
         prefix,

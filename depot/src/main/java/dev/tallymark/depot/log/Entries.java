@@ -46,17 +46,36 @@ public final class Entries {
 
   public static Entry read(In in) {
     return switch (in.octet()) {
-      case FACTS -> new Entry.Facts(in.index(), in.list(In::bytes));
+      case FACTS -> facts(in);
       case CLOSE -> new Entry.Close(marks(in));
-      case JOIN -> new Entry.Join(in.text(), in.signed());
+      case JOIN -> join(in);
       case STATE ->
           new Entry.State(in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes());
-      case CARRIED -> new Entry.Carried((Entry.Facts) read(in));
+      case CARRIED -> new Entry.Carried(facts(expect(FACTS, in)));
       case EXPIRE ->
           new Entry.Expire(
               in.natural(), in.signed(), in.list(In::signed), in.list(In::natural), in.flag());
       default -> throw new In.Malformed("not an entry");
     };
+  }
+
+  static Entry.Join readJoin(In in) {
+    return join(expect(JOIN, in));
+  }
+
+  private static Entry.Facts facts(In in) {
+    return new Entry.Facts(in.index(), in.list(In::bytes));
+  }
+
+  private static Entry.Join join(In in) {
+    return new Entry.Join(in.text(), in.signed());
+  }
+
+  private static In expect(int kind, In in) {
+    if (in.octet() != kind) {
+      throw new In.Malformed("an entry of the wrong kind");
+    }
+    return in;
   }
 
   /** Streams mostly close together, so the time is written once. */

@@ -16,6 +16,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
   /** All programs together, so that a whole fleet always fits one message. */
   public static final long MAX_SOURCE_CHARS = 8 << 20;
 
+  /** Fewer than a {@code ProgramSet} can name. */
+  public static final int MAX_PROGRAMS = 50_000;
+
   public static Transition of(Fleet fleet, Change change) {
     return of(fleet, change, 0);
   }
@@ -53,7 +56,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
     }
     long used =
         fleet.programs().values().stream().mapToLong(p -> size(p.source(), p.outline())).sum();
-    if (used + size(add.source(), add.outline()) > MAX_SOURCE_CHARS) {
+    if (used + size(add.source(), add.outline()) > MAX_SOURCE_CHARS
+        || fleet.programs().size() >= MAX_PROGRAMS) {
       return unchanged(fleet, false);
     }
     long id = fleet.version() + 1;

@@ -16,7 +16,8 @@ import java.util.stream.LongStream;
 public final class ProgramSet extends AbstractList<Long> implements RandomAccess {
   public static final ProgramSet NONE = new ProgramSet(new long[0]);
 
-  private static final int MOST = 1 << 20;
+  /** More than a catalog holds. A few bytes can name them all, so it bounds what those cost. */
+  public static final int MOST = 1 << 16;
 
   private final long[] ids;
   private final byte[] runs;

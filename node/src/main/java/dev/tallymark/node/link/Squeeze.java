@@ -15,6 +15,9 @@ public final class Squeeze {
   /** Shorter bodies have too little in them that repeats. */
   private static final int WORTHWHILE_BYTES = 128;
 
+  /** A body is padded to keep within this, so that a few bytes cannot claim a reader's memory. */
+  private static final int MAX_RATIO = 64;
+
   // Each holds native memory and is dear to make, and a thread uses one at a time.
   private static final ThreadLocal<Deflater> DEFLATER =
       ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
@@ -33,7 +36,10 @@ public final class Squeeze {
       byte[] shorter = new byte[items.length];
       int length = deflater.deflate(shorter);
       if (deflater.finished()) {
-        return new Out().natural(items.length).raw(shorter, 0, length).toBytes();
+        return new Out()
+            .natural(items.length)
+            .raw(shorter, 0, Math.max(length, items.length / MAX_RATIO))
+            .toBytes();
       }
     }
     return new Out().natural(0).raw(items).toBytes();
@@ -45,7 +51,7 @@ public final class Squeeze {
     if (length == 0) {
       return in.rest();
     }
-    if (length > Network.MAX_BODY_BYTES) {
+    if (length > Network.MAX_BODY_BYTES || length / MAX_RATIO > body.length) {
       throw new In.Malformed("a body longer than any message");
     }
     Inflater inflater = INFLATER.get();

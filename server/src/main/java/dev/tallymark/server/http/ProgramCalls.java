@@ -115,7 +115,9 @@ final class ProgramCalls {
                 409,
                 "The catalog is full: all programs together may have "
                     + Transition.MAX_SOURCE_CHARS
-                    + " characters. Delete some first.");
+                    + " characters, and there may be "
+                    + Transition.MAX_PROGRAMS
+                    + ". Delete some first.");
           }
           if (outcome == Catalog.Outcome.REFUSED) {
             throw new Problem(

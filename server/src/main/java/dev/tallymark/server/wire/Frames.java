@@ -1,12 +1,16 @@
 package dev.tallymark.server.wire;
 
 import io.vertx.core.buffer.Buffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a stream of bytes into frames, each of which follows its length in four bytes. */
 final class Frames {
   static final int HEADER_BYTES = Integer.BYTES;
+
+  /** Room for more than this is made as the bytes come, and not on a header's word. */
+  private static final int TRUSTED_BYTES = 128 << 10;
 
   private final Consumer<byte[]> receiver;
   private int maxBytes;
@@ -41,9 +45,12 @@ final class Frames {
         if (length < 0 || length > maxBytes) {
           return false;
         }
-        frame = new byte[length];
+        frame = new byte[Math.min(length, TRUSTED_BYTES)];
       }
       int count = Math.min(length - filled, chunk.length() - at);
+      if (filled + count > frame.length) {
+        frame = Arrays.copyOf(frame, Math.clamp(4L * frame.length, filled + count, length));
+      }
       chunk.getBytes(at, at + count, frame, filled);
       at += count;
       filled += count;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -22,6 +23,19 @@ class FramesTest {
       assertThat(frames.accept(stream.slice(at, Math.min(stream.length(), at + step)))).isTrue();
     }
     assertThat(received).containsExactlyElementsOf(sent);
+  }
+
+  @Test
+  void aFrameThatOutgrowsItsFirstRoomArrivesWhole() {
+    byte[] sent = new byte[3_000_001];
+    new Random(1).nextBytes(sent);
+    Buffer all = Buffer.buffer().appendInt(sent.length).appendBytes(sent);
+    var heard = new ArrayList<byte[]>();
+    var frames = new Frames(sent.length, heard::add);
+    for (int at = 0; at < all.length(); at += 65_000) {
+      assertThat(frames.accept(all.slice(at, Math.min(all.length(), at + 65_000)))).isTrue();
+    }
+    assertThat(heard).singleElement().isEqualTo(sent);
   }
 
   @Test

@@ -42,7 +42,7 @@ public final class AnswerLoan {
 
     static Cursor read(In in) {
       return new Cursor(
-          Part.values()[in.octet()], in.natural(), in.natural(), in.natural(), in.bytes());
+          in.constant(Part.values()), in.natural(), in.natural(), in.natural(), in.bytes());
     }
   }
 
@@ -133,7 +133,7 @@ public final class AnswerLoan {
       }
       Map<Long, AnswerLog> logs = answers.byOrigin();
       while (in.hasMore()) {
-        switch (Part.values()[in.octet()]) {
+        switch (in.constant(Part.values())) {
           case PLACES -> {
             lostThrough = in.natural();
             places = Trails.read(in);

@@ -54,12 +54,13 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
               List<Integer> row = in.list(In::index);
               return StageCuts.of(
                   row.size(),
-                  stage -> row.get(stage - 1) == 0 ? null : distinct.get(row.get(stage - 1) - 1));
+                  stage ->
+                      row.get(stage - 1) == 0 ? null : In.among(distinct, row.get(stage - 1) - 1));
             });
     ProgramSet programs = ProgramSet.read(in, before.programs);
-    var cuts = new Mostly<>(rows.get(in.index()));
+    var cuts = new Mostly<>(In.among(rows, in.index()));
     for (int left = in.index(); left > 0; left--) {
-      cuts.exceptions().put(in.natural(), rows.get(in.index()));
+      cuts.exceptions().put(in.natural(), In.among(rows, in.index()));
     }
     return new Finished(programs, cuts);
   }

@@ -65,10 +65,14 @@ public record Report(
     long version = in.natural();
     boolean current = in.flag();
     var groups = new ArrayList<Group>();
-    for (int i = 0, count = in.index(); i < count; i++) {
+    for (int i = 0, count = in.index(), programs = 0; i < count; i++) {
       ProgramSet likely =
           i < before.groups.size() ? before.groups.get(i).programs : ProgramSet.NONE;
       groups.add(new Group(ProgramSet.read(in, likely), in.signed()));
+      programs += groups.getLast().programs.size();
+      if (programs > ProgramSet.MOST) {
+        throw new In.Malformed("too many programs");
+      }
     }
     var exceptions = new TreeMap<Long, Long>();
     for (int left = in.index(); left > 0; left--) {

@@ -48,7 +48,7 @@ final class Outboxes {
   }
 
   Outbox to(int receiver) {
-    return receiver == Route.ANSWERS ? toAnswers : toShards.get(receiver);
+    return receiver == Route.ANSWERS ? toAnswers : In.among(toShards, receiver);
   }
 
   Stream<Outbox> all() {
