@@ -73,6 +73,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [What the simulator found](what-the-simulator-found.md): how it judges a run, and the bugs.
 - [A seed that would not end](a-seed-that-would-not-end.md): no livelock, but buckets that nest at each lap of a cycle.
 - [A witness reaches out of nested aggregates](a-witness-reaches-out-of-nested-aggregates.md): Soufflé's rule by experiment, and a mistake on each side.
+- [What the fuzzer found](what-the-fuzzer-found.md): bad bodies with good checksums.
 - [Seeded bugs test the tests](seeded-bugs-test-the-tests.md): a check that cannot fail looks like a system without bugs.
 - [Chaos keeps a record, and judges it afterwards](chaos-keeps-a-record-and-judges-it-afterwards.md): holding real processes to each promise.
 - [A seal is verified by counting again](a-seal-is-verified-by-counting-again.md): at the depot, from the entries, and what expiry leaves of that.

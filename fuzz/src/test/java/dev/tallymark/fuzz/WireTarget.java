@@ -48,11 +48,14 @@ public final class WireTarget {
   private static final int INPUTS_A_STAGE = 5_000;
 
   /**
-   * A depot that says these things has been understood. The node halts on purpose: see
+   * A peer that says these things has been understood. The node halts on purpose: see
    * docs/security.md.
    */
   private static final List<String> LIES =
-      List.of("a depot sends only for programs that were ordered", "a depot's seals never go back");
+      List.of(
+          "a depot sends only for programs that were ordered",
+          "a depot's seals never go back",
+          "nobody has more of an outbox than was written");
 
   private static Stage stage = new Stage();
   private static long inputs;
