@@ -66,6 +66,7 @@ import picocli.CommandLine.Model.CommandSpec;
       AddTallyCommand.class,
       MoveShardCommand.class,
       NodeCommand.class,
+      ConnectCommand.class,
       SimulateCommand.class,
       ProxyCommand.class,
       BenchCommand.class,

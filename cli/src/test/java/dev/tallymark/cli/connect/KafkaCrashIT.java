@@ -75,7 +75,7 @@ class KafkaCrashIT {
       owner.start();
       awaitMoreAlerts(site, source);
 
-      // And the sink is killed while it holds answers: they go on coming, from a depot's backlog.
+      // The sink starts again while the broker and one of its tally nodes are away.
       Node tally = site.cluster.node("t0");
       tally.kill();
       site.broker.kill();
