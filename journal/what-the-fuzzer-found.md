@@ -14,7 +14,7 @@ The wire target frames each body with a valid checksum, and starts from a simula
 | an entry of the wrong kind, cast without a check | refused |
 | a million programs named by a few bytes | a set has at most 65,536, and a catalog 50,000 |
 
-Reading found three more of those kinds: 64 MiB allocated on the word of a frame's header, the same for a compressed body, and entries that nest without end.
+Reading found three more of those kinds: 40 MiB allocated on the word of a frame's header, the same for a compressed body, and entries that nest without end.
 Frames now grow as their bytes come, and a body is padded so that it never expands more than 64 times. The ingest parser had no fault.
 
 **Lies are not decoding.** We expected random names to keep the fuzzer out of open flows. It got in, and told a node things that are well formed and false:
