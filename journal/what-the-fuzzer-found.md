@@ -7,10 +7,11 @@ A peer with a bug or a stolen certificate sends such bodies with a good checksum
 The wire target frames each body with a valid checksum, and starts from a simulated fleet's real traffic. Decoders alone would have missed the worst finding, so every body also goes to a running
 `TallyNode`. The ingest target also requires the same outcome however the body is cut up, and the same fact from both parsers.
 
-| found in the first 70,000 inputs | now |
+| found | now |
 | --- | --- |
 | a shard's number out of range, in five topics. **Six bytes from any depot halted a tally node** | refused |
 | other positions out of range, in `Finished` and `Inquiries` | refused |
+| a seal with fewer streams than the schema | refused |
 | an entry of the wrong kind, cast without a check | refused |
 | a million programs named by a few bytes | a set has at most 65,536, and a catalog 50,000 |
 

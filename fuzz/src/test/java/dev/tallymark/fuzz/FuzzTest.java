@@ -83,7 +83,7 @@ class FuzzTest {
     String end = String.join("\n", log.subList(Math.max(0, log.size() - 60), log.size()));
     assertThat(status).as(end).isZero();
     assertThat(log).as(end).noneMatch(line -> line.startsWith("== Java Exception"));
-    var done = Pattern.compile("#(\\d+)\\s+DONE\\s+cov: (\\d+).*").matcher(end);
+    var done = Pattern.compile("#(\\d+)\\s+DONE\\s+cov: (\\d+).*").matcher(String.join("\n", log));
     assertThat(done.find()).as(end).isTrue();
     assertThat(Long.parseLong(done.group(1))).isGreaterThanOrEqualTo(RUNS);
     // An agent that failed to instrument the code would pass anything.

@@ -354,7 +354,7 @@ final class Frontier {
 
     @Override
     public void sealed(byte[] bytes) {
-      DepotClaim claim = DepotClaim.decode(bytes);
+      DepotClaim claim = DepotClaim.decode(bytes).ofStreams(streams);
       Invariant.check(
           claim.coverage().follows(coverage, programs.size()), "a depot's seals never go back");
       coverage = claim.coverage();
