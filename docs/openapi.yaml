@@ -123,6 +123,21 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Closed'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'It is malformed, or in the future of a wall clock.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/counts/{stream}:
+    get:
+      operationId: countFacts
+      tags: [depot]
+      summary: 'Count the depot''s facts afresh, to verify a seal'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: through, in: query, required: true, description: 'The latest clock to count.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: from, in: query, description: 'The `next` of the reply before.', schema: {type: string}}
+      responses:
+        '200':
+          description: 'The count, or only `next` if it needs another call.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Count'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/programs:
     get:
       operationId: listPrograms
@@ -764,6 +779,16 @@ components:
       properties:
         through: {$ref: '#/components/schemas/TimeIn'}
         streams: {type: array, items: {type: string}}
+    Count:
+      type: object
+      properties:
+        next: {type: string}
+        depot: {type: string}
+        through: {$ref: '#/components/schemas/Time'}
+        closed: {$ref: '#/components/schemas/TimeOrNull'}
+        held: {type: integer, format: int64}
+        expired: {type: integer, format: int64}
+        expired_through: {$ref: '#/components/schemas/Time'}
     Holdup:
       type: object
       required: [depot, stream, through, needed]

@@ -8,7 +8,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Unmatched;
 
 /** Holds a place in the help. {@code bin/tallymark} runs the connectors from a jar of their own. */
-@Command(name = "connect", description = "Feeds a depot from Kafka, or sends answers to Kafka or a webhook.")
+@Command(
+    name = "connect",
+    description = "Feeds a depot from Kafka, or sends answers to Kafka or a webhook.")
 final class ConnectCommand implements Callable<Integer> {
   @Unmatched private List<String> arguments = new ArrayList<>();
 

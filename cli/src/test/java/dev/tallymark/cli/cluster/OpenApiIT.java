@@ -76,6 +76,7 @@ class OpenApiIT {
     api.call(depot, "POST", "/v1/facts/scan", scan("P4", "d000", 1), 409);
     api.call(depot, "POST", "/v1/facts/scan?late=keep", scan("P4", "d000", 1), 200);
     api.call(depot.as(""), "POST", "/v1/close", "", 401);
+    api.call(depot, "GET", "/v1/counts/scan?through=5000", "", 200);
     api.call(
         depot,
         "POST",

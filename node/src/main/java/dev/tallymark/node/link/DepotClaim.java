@@ -27,15 +27,21 @@ public record DepotClaim(
   public record Holding(long program, int stream, long needed) {}
 
   /** Refuses a claim that does not fit a schema of so many streams. */
-public DepotClaim ofStreams(int streams) {
-boolean fits = coverage.usual().fits(streams);
-for (Reach reach : coverage.exceptions().values()) { fits &= reach.fits(streams); }
-for (Holding one : holding) { fits &= one.stream < streams; }
-if (!fits) { throw new In.Malformed("a seal of other streams"); }
-return this;
-}
+  public DepotClaim ofStreams(int streams) {
+    boolean fits = coverage.usual().fits(streams);
+    for (Reach reach : coverage.exceptions().values()) {
+      fits &= reach.fits(streams);
+    }
+    for (Holding one : holding) {
+      fits &= one.stream < streams;
+    }
+    if (!fits) {
+      throw new In.Malformed("a seal of other streams");
+    }
+    return this;
+  }
 
-public byte[] encode() {
+  public byte[] encode() {
     var out = new Out();
     coverage.write(out);
     out.natural(backfilling.isEmpty() ? 0 : length);

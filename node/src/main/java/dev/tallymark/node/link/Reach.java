@@ -22,9 +22,11 @@ public record Reach(
     return marks.isEmpty() ? Mark.NONE : marks.get(stream);
   }
 
-  boolean fits(int streams) { return marks.isEmpty() || marks.size() == streams; }
+  boolean fits(int streams) {
+    return marks.isEmpty() || marks.size() == streams;
+  }
 
-public void write(Out out) {
+  public void write(Out out) {
     out.natural(position).fixed(digest).signed(horizon).natural(marks.size());
     // Streams mostly close together, at the horizon.
     marks.forEach(mark -> out.signed(mark.through() - horizon).natural(mark.count()));
