@@ -756,6 +756,7 @@ components:
       type: object
       required: [clock, streams, statics, types]
       properties:
+        depot: {type: string, description: 'Only at a depot.'}
         clock: {enum: [wall, manual]}
         close_allowance_ms: {type: integer, format: int64}
         streams: {type: array, items: {$ref: '#/components/schemas/Relation'}}

@@ -18,6 +18,14 @@ The wire target frames each body with a valid checksum, and starts from a simula
 Reading found three more of those kinds: 40 MiB allocated on the word of a frame's header, the same for a compressed body, and entries that nest without end.
 Frames now grow as their bytes come, and a body is padded so that it never expands more than 64 times. The ingest parser had no fault.
 
+| long runs, on a busy machine | inputs | edges | failures |
+| --- | ---: | ---: | ---: |
+| `bin/fuzz ingest 10000000 7` | 10,000,000 | 2,243 | 0 |
+| the wire, seed 7, before the seal's streams were checked | 10,000,000 | 3,509 | 0 |
+| the wire, seeds 11 to 13, after that | 3 × 3,400,000 | 3,400 to 3,514 | 0 |
+
+The second row missed that seal, which a run of 100,000 then met. Open flows are reached only by luck or from `found.txt`, so expect more there.
+
 **Lies are not decoding.** We expected random names to keep the fuzzer out of open flows. It got in, and told a node things that are well formed and false:
 a tuple for a program that was not ordered, and a place beyond an outbox's end. The node halts on purpose, since the same words from an honest peer mean that
 something is lost. We kept that, and `WireTarget` allows those invariants by name, with the one against a seal that goes back. So a stolen depot can still halt a tally node.
