@@ -747,11 +747,12 @@ components:
         cost: {$ref: '#/components/schemas/Cost'}
     Health:
       type: object
-      required: [status, name, checked]
+      required: [status, name, checked, whole]
       properties:
         status: {const: serving}
         name: {type: string}
         checked: {type: boolean}
+        whole: {type: boolean}
     Schema:
       type: object
       required: [clock, streams, statics, types]
