@@ -109,6 +109,9 @@ public interface Engine {
   /** About how much of that is on the heap, wherever its {@link Pages} are. */
   long unpagedBytes();
 
+  /** The part of that which is input that it has yet to look at. */
+  long queuedBytes();
+
   /** How often a functor had no value, as in division by zero. */
   long undefinedResults();
 }

@@ -31,7 +31,12 @@ public final class Kennel {
    */
   private static final long MAX_SWELLING_BYTES = 512 << 20;
 
+  /** Of the heap, for input that waits its turn. It cannot spill, and is no program's doing. */
+  private static final int QUEUE_PERCENT = 20;
+
   private final Quotas quotas;
+  private final long maxQueued;
+  private long queued;
   private final long maxBytes;
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
   private final Map<Leash, Long> swellings = new LinkedHashMap<>();
@@ -50,12 +55,25 @@ public final class Kennel {
   public Kennel(Quotas quotas, long heapBytes, Scratch scratch) {
     this.quotas = quotas;
     maxBytes = heapBytes / 100 * quotas.heapPercent();
+    maxQueued = heapBytes / 100 * QUEUE_PERCENT;
     lodging = new Lodging(scratch, maxBytes / 100 * SPILL_PERCENT, quotas.diskBytes());
   }
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
   public Leash leash(Deployment program, Clock clock, Runnable wake) {
     return new Leash(this, quotas, program, clock, wake);
+  }
+
+  /** How much waiting input there is room for, beside the quota. */
+  public long maxQueuedBytes() {
+    return maxQueued;
+  }
+
+  /** A program exchanges the part of that room which it had for as much as it can get. */
+  synchronized long requeue(long had, long wanted) {
+    long granted = Math.min(wanted, maxQueued - queued + had);
+    queued += granted - had;
+    return granted;
   }
 
   public Commons commons() {

@@ -71,6 +71,7 @@ public final class Leash {
   private long outputSinceRest;
   private boolean resting = true;
   private boolean swollen;
+  private long excusedBytes;
 
   /** When it last came to rest, or left it. */
   private long since;
@@ -187,6 +188,14 @@ public final class Leash {
     swollen = swelling > 0;
   }
 
+  /** Says how much input waits for it, and returns the part that need not be weighed. */
+  public long queue(long bytes) {
+    if (bytes != excusedBytes) {
+      excusedBytes = kennel.requeue(excusedBytes, bytes);
+    }
+    return excusedBytes;
+  }
+
   /** Its share of some {@link Commons}, which counts from when it is next weighed. */
   public void share(long onHeap, long onDisk) {
     sharedOnHeap = onHeap;
@@ -245,6 +254,7 @@ public final class Leash {
 
   /** Its state has been dropped, and is never touched again. */
   public void release() {
+    var _ = queue(0);
     kennel.release(this);
     room.vacate();
   }

@@ -437,12 +437,17 @@ public final class StageEngine implements Engine {
 
   @Override
   public long stateBytes() {
-    return heldBytes() + machine.bytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
+    return heldBytes() + machine.bytes() + queuedBytes();
+  }
+
+  @Override
+  public long queuedBytes() {
+    return inboxBytes + (long) INPUT_BYTES * inbox.size();
   }
 
   @Override
   public long unpagedBytes() {
-    long bytes = machine.unpagedBytes() + inboxBytes + (long) INPUT_BYTES * inbox.size();
+    long bytes = machine.unpagedBytes() + queuedBytes();
     for (Holder holder : circuit.holders) {
       bytes += holder.unpagedBytes();
     }

@@ -105,7 +105,8 @@ public final class Outflow {
     while (!inFlight.isEmpty() && inFlight.getFirst().data.number() <= ack.held()) {
       bytesInFlight -= inFlight.removeFirst().data.body().length;
     }
-    if (!ack.missing().isEmpty()) {
+    // A receiver with no room may have put them aside. It names them again with its credit.
+    if (credit && !ack.missing().isEmpty()) {
       resend(ack.missing(), now);
     }
     transmit(now);

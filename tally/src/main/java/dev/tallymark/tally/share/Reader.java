@@ -360,6 +360,11 @@ final class Reader implements Engine {
   }
 
   @Override
+  public long queuedBytes() {
+    return engine.queuedBytes();
+  }
+
+  @Override
   public long unpagedBytes() {
     return engine.unpagedBytes();
   }

@@ -141,7 +141,7 @@ final class Evaluation implements Sharing.Owner {
     if (change > (share.onHeap() + share.onDisk()) / SHARE_PRECISION) {
       share = newer;
       leash.share(share.onHeap(), share.onDisk());
-      leash.weigh(ownBytes(), this::unpagedBytes);
+      weigh();
     }
   }
 
@@ -184,7 +184,7 @@ final class Evaluation implements Sharing.Owner {
       finishedMore |= stage.finished() != before;
     }
     if (backlog > 0 || leash.work() >= weighAt) {
-      leash.weigh(ownBytes(), this::unpagedBytes);
+      weigh();
       weighAt = leash.work() + WORK_A_WEIGHING;
     }
     if (done) {
@@ -257,6 +257,15 @@ final class Evaluation implements Sharing.Owner {
 
   List<Engine.Saving> beginSave() {
     return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
+  }
+
+  private void weigh() {
+    long queued = 0;
+    for (TallyStage stage : stages.values()) {
+      queued += stage.engine().queuedBytes();
+    }
+    long excused = leash.queue(queued);
+    leash.weigh(Math.max(0, ownBytes() - excused), () -> unpagedBytes() - excused);
   }
 
   private long unpagedBytes() {

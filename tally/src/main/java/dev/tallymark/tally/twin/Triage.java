@@ -42,6 +42,14 @@ final class Triage {
   /** A longer time between two looks is a pause of the node, not a program's doing. */
   private static final long LONGEST_STEP_MILLIS = 100;
 
+  /** While the twin catches up, every program has much to do at once. */
+  private static final int HEAVIER_IN_A_CATCH_UP = 10;
+
+  /** What a waiting tuple takes, with as much again to spare. */
+  private static final int BYTES_A_TUPLE = 256;
+
+  private final long maxTotal;
+  private final long maxBacklog;
   private final Map<Long, Long> busyMillis = new HashMap<>();
   private final Set<Long> held = new TreeSet<>();
 
@@ -51,8 +59,14 @@ final class Triage {
   private long total;
   private long lookedAt;
 
+  /** {@code roomBytes} is the memory that there is for waiting tuples. */
+  Triage(long roomBytes) {
+    maxTotal = Math.min(MAX_TOTAL, roomBytes / BYTES_A_TUPLE);
+    maxBacklog = Math.min(MAX_BACKLOG, maxTotal / FEW);
+  }
+
   /** {@code loads} must have all that are awake, and all of {@link #busy}. */
-  void look(List<Load> loads, long now) {
+  void look(List<Load> loads, boolean catchingUp, long now) {
     long step = Math.clamp(now - lookedAt, 0, LONGEST_STEP_MILLIS);
     lookedAt = now;
     var busy = new ArrayList<Load>();
@@ -69,15 +83,17 @@ final class Triage {
     List<Load> behind = busy.stream().filter(this::isBehind).toList();
     boolean few = hasRoom() && behind.size() <= FEW;
     for (Load load : behind) {
-      if (load.apart
-          || load.work > HEAVY_WORK
-          || load.backlog > Math.max(MAX_BACKLOG, total / FEW)
-          || (few && busyMillis.getOrDefault(load.program, 0L) > MAX_BUSY_MILLIS)) {
+      boolean standsOut =
+          load.work > HEAVY_WORK
+              || load.backlog > Math.max(maxBacklog, total / FEW)
+              || (few && busyMillis.getOrDefault(load.program, 0L) > MAX_BUSY_MILLIS);
+      // To hold one does not keep from it what is sent for the others, and that now comes fast.
+      if (load.apart || (catchingUp ? load.work > HEAVIER_IN_A_CATCH_UP * HEAVY_WORK : standsOut)) {
         held.add(load.program);
       }
     }
     awaited.removeAll(held);
-    if (hasRoom() && unheldBacklog(loads) > MAX_TOTAL) {
+    if (hasRoom() && unheldBacklog(loads) > maxTotal) {
       loads.stream().filter(this::counts).forEach(load -> awaited.add(load.program));
     }
   }
@@ -103,8 +119,7 @@ final class Triage {
   }
 
   private boolean isBehind(Load load) {
-    return load.backlog > MAX_BACKLOG
-        || busyMillis.getOrDefault(load.program, 0L) > MAX_BUSY_MILLIS;
+    return load.backlog > maxBacklog || busyMillis.getOrDefault(load.program, 0L) > MAX_BUSY_MILLIS;
   }
 
   private boolean counts(Load load) {

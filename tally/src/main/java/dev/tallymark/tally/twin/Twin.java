@@ -89,6 +89,7 @@ public final class Twin {
   private boolean sealsMoved = true;
   private long cutDue;
   private boolean caughtUp;
+  private boolean hasEverCaughtUp;
   private boolean congested;
 
   public Twin(
@@ -110,7 +111,7 @@ public final class Twin {
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
     frontier = new Frontier(host, shard, genesis, new FromDepots());
-    pacer = new Pacer(frontier);
+    pacer = new Pacer(frontier, kennel.maxQueuedBytes() / fleet.shards().size());
     this.kennel = kennel;
     pacing = new Alarm(host.clock(), this::pace);
     inbox = new Inbox(host, shard, new FromShards());
@@ -147,7 +148,11 @@ public final class Twin {
 
   public void receive(int sender, String from, Forward message) {
     if (sender == Route.DEPOT) {
-      frontier.receive(from, message);
+      pacer.receive(from, message);
+      // A flood of messages would keep the alarm waiting.
+      if (!evaluations.areAtRest() && now() > pacer.lookedAt() + PACE_MILLIS) {
+        pace();
+      }
     } else {
       inbox.receive(sender, from, message);
     }
@@ -221,6 +226,7 @@ public final class Twin {
   }
 
   private void turn() {
+    admit();
     if (sealsMoved && now() >= cutDue) {
       sealsMoved = false;
       long start = now();
@@ -274,6 +280,7 @@ public final class Twin {
             && frontier.isCurrent(
                 program -> evaluations.strains(program) || pacer.waitsForMemory(program));
     caughtUp |= catchesUp;
+    hasEverCaughtUp |= catchesUp;
     if (evaluations.haveChanged(busy) || catchesUp) {
       restate();
     }
@@ -334,7 +341,14 @@ public final class Twin {
   }
 
   private void pace() {
-    pacer.pace(evaluations, kennel.isCrowded(), now());
+    pacer.pace(evaluations, kennel.isCrowded(), !hasEverCaughtUp, now());
+    admit();
+  }
+
+  private void admit() {
+    if (pacer.admit()) {
+      turn.within(0);
+    }
   }
 
   private long now() {

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TriageTest {
-  private final Triage triage = new Triage();
+  private final Triage triage = new Triage(Long.MAX_VALUE);
   private long now;
 
   @Test
@@ -64,10 +64,18 @@ class TriageTest {
     assertThat(triage.hasRoom()).isTrue();
   }
 
+  @Test
+  void aCatchUpIsPacedByTheMemoryThatThereIs() {
+    var small = new Triage(1 << 20);
+    small.look(List.of(busy(1, 5_000, 0), busy(2, 10, 0)), true, 20);
+    assertThat(small.held()).isEmpty();
+    assertThat(small.hasRoom()).isFalse();
+  }
+
   private void look(long millis, List<Load> loads) {
     for (long end = now + millis; now < end; ) {
       now += 20;
-      triage.look(loads, now);
+      triage.look(loads, false, now);
     }
   }
 
