@@ -34,6 +34,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A runaway is known by proportion](a-runaway-is-known-by-proportion.md): telling a runaway program from a busy one.
 - [What unshared programs cost](what-unshared-programs-cost.md): the figures that sharing has to beat.
 - [A cut wakes only whom it can move](a-cut-wakes-only-whom-it-can-move.md): 3,000 programs on a twin, under the seals of 600 depots.
+- [An overloaded twin slows the pack](an-overloaded-twin-slows-the-pack.md): telling a heavy program from a busy twin, and a halt that was no bug.
 - [Answers are written behind](answers-are-written-behind.md): what an answer and a subscriber cost a node.
 - [A backfill is held to a rate](a-backfill-is-held-to-a-rate.md): why windows do not protect a twin from 600 depots.
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
