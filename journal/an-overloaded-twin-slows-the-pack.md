@@ -23,7 +23,12 @@ Tuples that wait in an engine cannot spill, and they were charged to the program
 - Half of each turn goes to the oldest programs that have work. Nothing marks `missing` as the main job, but it is deployed first.
 - A program that keeps 512 MiB more than its input accounts for is suspended. A runaway used to grow until the node's quota was full.
 
+**A stall that a test found.** A long tuple counted as backlog even when a sieve had taken it and the program slept on. So the twin waited for a rest that
+had already come, and never gave credit again. `SpillTest` showed it once the limit followed the size of the heap.
+
 ## Measured
+`checks/run.py backlog`, which failed on the second fault, now passes.
+
 `bench --depots 12 --analysts 3000 --attach 2 --incident pause:t1@10+5 --incident kill:t0@25+5`, before `Lobby`, on a shared machine
 of 32 cores. One run each. Every answer was right. With so few depots, a program about one depot sees 50 times its usual traffic.
 

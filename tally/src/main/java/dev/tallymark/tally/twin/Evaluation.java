@@ -108,7 +108,9 @@ final class Evaluation implements Sharing.Owner {
     requireNonNull(stages.get(TallyStage.targetOf(send)))
         .engine()
         .receive(send.relation(), item.tuple());
-    ballast += item.tuple().values().length / BYTES_A_TUPLE;
+    // A sieve may have taken it instead. Then the program sleeps on, and must not seem to be
+    // behind.
+    ballast += backlog == 0 ? 0 : item.tuple().values().length / BYTES_A_TUPLE;
     bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
   }
 
