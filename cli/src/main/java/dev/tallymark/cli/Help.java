@@ -41,7 +41,7 @@ final class Help {
           OPERATORS,
           new Group(
               "For developers of Tallymark",
-              List.of("simulate", "chaos", "bench", "contrast", "crowd", "proxy")));
+              List.of("simulate", "chaos", "bench", "contrast", "proxy")));
 
   private Help() {}
 
