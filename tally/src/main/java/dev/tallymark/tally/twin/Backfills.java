@@ -78,7 +78,13 @@ final class Backfills {
 
   /** What a depot that backfills may send. They go in step, so even shares would starve a hub. */
   long bytesAMilli(String depot) {
-    return Math.max(1, BYTES_A_MILLI * weights.getOrDefault(depot, 0L) / Math.max(1, allWeights));
+    long weight = weights.getOrDefault(depot, 0L);
+    // Before its first close nothing tells a hub from the others.
+    return Math.max(
+        1,
+        weight <= LEAST_WEIGHT
+            ? BYTES_A_MILLI / Math.max(1, byDepot.size())
+            : BYTES_A_MILLI * weight / allWeights);
   }
 
   /** By the facts that it has passed, which is all that the twin knows of its size. */

@@ -36,8 +36,8 @@ class BackfillsTest {
 
   @Test
   void aHubMaySendAsMuchMoreAsItHasMoreFacts() {
-    claim("hub", 100, 0, List.of(new Mark(100, 59_000)));
-    claim("d1", 100, 0, List.of(new Mark(100, 0)));
+    claim("hub", 100, 0, List.of(new Mark(100, 119_000)));
+    claim("d1", 100, 0, List.of(new Mark(100, 1_000)));
     assertThat(backfills.bytesAMilli("hub") / backfills.bytesAMilli("d1")).isEqualTo(60);
   }
 
