@@ -40,6 +40,16 @@ of 32 cores. One run each. Every answer was right. With so few depots, a program
 
 The last row is the price: when the twin cannot keep up, `missing` is as late as everyone.
 
+With `--analysts 1000 --shards 2 --rate 3000 --seconds 40 --intruder KIND@20`, one run each at a load of 55 to 75, a new program was live within 290 ms (24 of them).
+A p99 over so few closes is about the worst one.
+
+| intruder | p99 of `missing`: before, during | of the analysts | |
+| --- | --- | --- | --- |
+| runaway | 55, 61 ms | 84, 95 ms | suspended at 512 MiB, after 9.5 s |
+| product | 82, 124 ms | 117, 127 ms | not suspended within 19.5 s |
+| regex | 478, 59 ms | 459, 101 ms | not suspended within 19.5 s; the machine stalled before it |
+| backfill | 49, 74 ms | 72, 78 ms | done in 0.2 s, so it says little |
+
 ## A halt that was the driver's fault
 A driver that [stood in for the depots](a-cut-wakes-only-whom-it-can-move.md#the-measurement) made nodes halt on "no answer comes after the progress that covers it".
 It gave each program its own sample of the facts. A sieve pools its members' tuples, and each twin chooses when a program joins. So the twins
