@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Pages;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +19,33 @@ public final class Cellar {
 
   private static final int STOWED_ENTRY_BYTES = 2;
 
-  private final Rows waiting;
+  private final IntSupplier waiting;
+  private final int many;
   private final Pages pages;
   private @Nullable Rows racks;
 
   public Cellar(Rows waiting, Pages pages) {
+    this(waiting::size, MANY_ROWS, pages);
+  }
+
+  /** Runs stay on the heap until {@code many} rows wait. */
+  public Cellar(IntSupplier waiting, int many, Pages pages) {
     this.waiting = waiting;
+    this.many = many;
     this.pages = pages;
   }
 
   public long bytes() {
-    return (long) waiting.size() * ENTRY_BYTES;
+    return (long) waiting.getAsInt() * ENTRY_BYTES;
   }
 
   public long unpagedBytes() {
-    return Math.min(bytes(), MANY_ROWS * ENTRY_BYTES + (long) waiting.size() * STOWED_ENTRY_BYTES);
+    return Math.min(
+        bytes(), (long) many * ENTRY_BYTES + (long) waiting.getAsInt() * STOWED_ENTRY_BYTES);
   }
 
   boolean wants(int entries) {
-    return entries >= SHORTEST_RUN && waiting.size() > MANY_ROWS;
+    return entries >= SHORTEST_RUN && waiting.getAsInt() > many;
   }
 
   int put(long[] entries, int from, int to) {

@@ -15,8 +15,8 @@ import java.util.Arrays;
  * any index can tell a repeat. A search is given as a tuple, so it survives changes to the tree.
  */
 public final class Index {
-  private static final int LEFT = 0;
-  private static final int RIGHT = 32;
+  static final int LEFT = 0;
+  static final int RIGHT = 32;
 
   private final Rows rows;
   private final int[] key;
@@ -136,6 +136,13 @@ public final class Index {
     expected.clear();
   }
 
+  /** The same, and gives for each key a row that it probably has, or none. */
+  public void fetchExpected(int[] roots) {
+    int count = expected.size();
+    fetchExpected();
+    System.arraycopy(expected.elements(), 0, roots, 0, count);
+  }
+
   void clear() {
     slots.clear();
   }
@@ -234,7 +241,7 @@ public final class Index {
     return top;
   }
 
-  private int child(int row, int direction) {
+  int child(int row, int direction) {
     return (int) (rows.get(row, links) >>> direction);
   }
 

@@ -114,6 +114,15 @@ public final class Rows {
     fetched += sum;
   }
 
+  /** The same, for one word of each. */
+  public void fetch(int[] rows, int count, int word) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += get(rows[i], word);
+    }
+    fetched += sum;
+  }
+
   /**
    * A row whose words hold anything. The search goes round and round, so that rows that are made
    * together lie together; it turns back only once a fair share of the rows is free.

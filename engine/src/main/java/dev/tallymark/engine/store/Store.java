@@ -118,7 +118,8 @@ public final class Store {
     return enter(row, scratch);
   }
 
-  private boolean enter(int row, long[] tuple) {
+  /** The same, for one who has read the row. */
+  public boolean enter(int row, long[] tuple) {
     if (indexes[0].insert(row, tuple)) {
       return true;
     }

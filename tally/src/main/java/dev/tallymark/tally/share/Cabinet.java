@@ -8,10 +8,12 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.node.Commons;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** The racks of one shelf or sieve, with the symbols and the pages that they have in common. */
 final class Cabinet {
   private static final long FEW_BYTES = 64 << 10;
+  private static final int MOST_ROWS_ON_THE_HEAP = 1 << 20;
 
   private final Commons pages;
   private final Symbols symbols;
@@ -44,9 +46,14 @@ final class Cabinet {
     return new RowHeap(cellars.getLast());
   }
 
+  /** For some of them, which leave one by one: that is slow once their runs are in the cellar. */
+  RowHeap heap(IntSupplier rows) {
+    cellars.add(new Cellar(rows, MOST_ROWS_ON_THE_HEAP, pages));
+    return new RowHeap(cellars.getLast());
+  }
+
   /**
-   * Goes on forgetting the symbols that no row has. A symbol is marked whenever it is decoded, and
-   * a row is copied only to a later rack.
+   * Goes on forgetting the symbols that no row has. A symbol is marked whenever it is decoded.
    *
    * @return how many of the rows that it might look at are left
    */

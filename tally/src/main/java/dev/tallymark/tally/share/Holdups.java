@@ -1,17 +1,13 @@
 package dev.tallymark.tally.share;
 
-import dev.tallymark.analyzer.share.Silence;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,40 +18,37 @@ final class Holdups {
   private static final int MOST_ROWS = 10_000;
 
   private final Member member;
-  private final Sieve sieve;
-  private final Silence.Pattern pattern;
-  private final Map<List<Long>, TreeSet<Long>> witnesses = new HashMap<>();
+  private final Mesh mesh;
   private final TreeSet<Long> times = new TreeSet<>();
   private boolean seenAll;
 
-  private Holdups(Member member) {
+  private Holdups(Member member, Cut cut) {
     this.member = member;
-    sieve = member.sieve;
-    pattern = sieve.kind.pattern();
-    List<Integer> unread = sieve.unread.size() <= MOST_ROWS ? rowsOf(sieve.unread) : List.of();
-    for (int row : unread) {
-      if ((sieve.rolesOf(row) & Sieve.WITNESS) != 0) {
-        witnesses
-            .computeIfAbsent(keyOf(sieve.unread, row), _ -> new TreeSet<>())
-            .add(timeOf(sieve.unread, row));
-      }
-    }
+    mesh = member.sieve.mesh;
+    mesh.admit();
+    // The first candidate after this time is held back by every depot.
+    long furthest = Way.before(cut.furthest(member.stream), member.millis);
     int row = member.next();
     for (int left = MOST_ROWS; left > 0 && row != Rows.NONE; left--) {
-      consider(sieve.pending, row);
-      row = sieve.line.after(row);
+      if (consider(row) && mesh.line.time(row) > furthest) {
+        return;
+      }
+      row = mesh.line.after(row);
     }
-    if (row == Rows.NONE) {
-      seenAll = unread.size() == sieve.unread.size();
-      unread.stream()
-          .filter(one -> (sieve.rolesOf(one) & Sieve.CANDIDATE) != 0)
-          .forEach(one -> consider(sieve.unread, one));
+    Rows rows = mesh.rack.store.rows();
+    seenAll = row == Rows.NONE && (mesh.unsifted() == 0 || rows.size() <= MOST_ROWS);
+    if (seenAll && mesh.unsifted() > 0) {
+      for (row = rows.after(Rows.NONE); row != Rows.NONE; row = rows.after(row)) {
+        if (mesh.rack.store.isPublished(row) && !mesh.line.has(row)) {
+          consider(row);
+        }
+      }
     }
   }
 
   /** With those of its engine, the earliest time for each depot and stream. */
   static List<Engine.Holdup> of(Member member, Cut cut, List<Engine.Holdup> others) {
-    var sieved = new Holdups(member);
+    var sieved = new Holdups(member, cut);
     var earliest = new LinkedHashMap<List<Object>, Engine.Holdup>();
     Stream.concat(
             others.stream(), cut.roster().names().stream().flatMap(depot -> sieved.by(depot, cut)))
@@ -72,40 +65,25 @@ final class Holdups {
 
   private Stream<Engine.Holdup> by(String depot, Cut cut) {
     long closed = cut.through(member.stream, depot);
-    if (times.higher(Way.before(closed, member.millis)) instanceof Long time) {
+    long due = Way.before(closed, member.millis);
+    if (times.higher(due) instanceof Long time) {
       return Stream.of(new Engine.Holdup(depot, member.stream, time + member.millis));
     }
-    return seenAll || closed == Time.FOR_EVER
+    return seenAll || closed == Time.FOR_EVER || due >= mesh.latest()
         ? Stream.empty()
         : Stream.of(new Engine.Holdup(depot, member.stream, closed + 1));
   }
 
-  private void consider(Rack rack, int row) {
-    long time = timeOf(rack, row);
-    boolean refuted =
-        witnesses.get(keyOf(rack, row)) instanceof TreeSet<Long> seen
-            && seen.ceiling(time + pattern.after()) instanceof Long next
-            && next <= time + member.millis;
-    if (!refuted && time > member.handedThrough) {
+  /** Says whether it is pending. */
+  private boolean consider(int row) {
+    long time = mesh.line.time(row);
+    boolean pending =
+        time > member.handedThrough
+            && mesh.is(row, Mesh.CANDIDATE)
+            && mesh.fateOf(row, member.millis) != Mesh.Fate.REFUTED;
+    if (pending) {
       times.add(time);
     }
-  }
-
-  private List<Long> keyOf(Rack rack, int row) {
-    return pattern.columns().stream()
-        .filter(column -> column >= 0)
-        .map(column -> rack.store.rows().get(row, column))
-        .toList();
-  }
-
-  private long timeOf(Rack rack, int row) {
-    return rack.store.rows().get(row, pattern.candidateTime());
-  }
-
-  private static List<Integer> rowsOf(Rack rack) {
-    Rows rows = rack.store.rows();
-    return IntStream.iterate(rows.after(Rows.NONE), row -> row != Rows.NONE, rows::after)
-        .boxed()
-        .toList();
+    return pending;
   }
 }

@@ -47,9 +47,9 @@ final class Inventory {
       take(number++, shelf.rack, shelf.rack.store::stamp);
     }
     for (Sieve sieve : stock.sieves.values()) {
-      take(number, sieve.unread, sieve::rolesOf);
-      // They have done their work as witnesses. After a restart they are sifted into line again.
-      take(number++, sieve.pending, _ -> Sieve.CANDIDATE);
+      sieve.mesh.admit();
+      // A row never loses a role, so these may be read later.
+      take(number++, sieve.mesh.rack, sieve.line::roles);
     }
   }
 
@@ -107,7 +107,7 @@ final class Inventory {
     for (int left = in.index(); left > 0; left--) {
       Sieve sieve = stock.sieve(new Sieve.Kind(in.fixed(), in.fixed(), pattern(in)));
       sieve.closedThrough = in.signed();
-      racks.add(tuple -> sieve.put(tuple, (int) tuple.stamp()));
+      racks.add(tuple -> sieve.restore(tuple, (int) tuple.stamp()));
     }
     for (in = new In(sections.next().readAllBytes());
         in.hasMore();

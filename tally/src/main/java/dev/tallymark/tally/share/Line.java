@@ -1,22 +1,55 @@
 package dev.tallymark.tally.share;
 
+import static dev.tallymark.engine.store.Rows.NONE;
+
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 
-/** Rows in the order of their times, which is the order that they came in: a doubly linked list. */
+/**
+ * Rows in the order of their times: a doubly linked list. It has one word of each row, in which it
+ * also keeps the row's roles, and a note for a row that is not yet in line.
+ */
 final class Line {
+  private static final int LINK_BITS = 30;
+  private static final long LINK = (1L << LINK_BITS) - 1;
+  private static final long IN_LINE = 1L << 2 * LINK_BITS;
+  private static final long LINKS_OR_NOTE = IN_LINE - 1;
+  private static final int ROLES = 2 * LINK_BITS + 1;
+
   private final Rows rows;
   private final int timeWord;
-  private final int links;
-  private int first = Rows.NONE;
-  private int last = Rows.NONE;
+  private final int word;
+  private int first = NONE;
+  private int last = NONE;
   private long passed = Time.NEVER;
 
   Line(Rows rows, int timeWord) {
     this.rows = rows;
     this.timeWord = timeWord;
-    links = rows.widen();
+    word = rows.widen();
+  }
+
+  /** For a row that is not in line. It loses its note. */
+  void setRoles(int row, int roles) {
+    rows.set(row, word, (long) roles << ROLES);
+  }
+
+  int roles(int row) {
+    return (int) (rows.get(row, word) >>> ROLES);
+  }
+
+  /** Zero if it has none. */
+  long note(int row) {
+    return rows.get(row, word) & LINKS_OR_NOTE;
+  }
+
+  void setNote(int row, long note) {
+    put(row, LINKS_OR_NOTE, note);
+  }
+
+  boolean has(int row) {
+    return (rows.get(row, word) & IN_LINE) != 0;
   }
 
   int first() {
@@ -29,11 +62,11 @@ final class Line {
 
   /** From none, the first. */
   int after(int row) {
-    return row == Rows.NONE ? first : (int) rows.get(row, links);
+    return row == NONE ? first : (int) (rows.get(row, word) & LINK);
   }
 
   int before(int row) {
-    return (int) (rows.get(row, links) >>> Integer.SIZE);
+    return (int) (rows.get(row, word) >>> LINK_BITS & LINK);
   }
 
   long time(int row) {
@@ -42,7 +75,7 @@ final class Line {
 
   /** Notes that somebody keeps a finger on the row. */
   int pass(int row) {
-    passed = row == Rows.NONE ? passed : Math.max(passed, time(row));
+    passed = row == NONE ? passed : Math.max(passed, time(row));
     return row;
   }
 
@@ -52,30 +85,43 @@ final class Line {
   }
 
   void append(int row) {
-    Invariant.check(last == Rows.NONE || time(last) <= time(row), "a sieve sifts in order of time");
-    link(row, last, Rows.NONE);
-    join(last, row);
+    Invariant.check(last == NONE || time(last) <= time(row), "a sieve sifts in order of time");
+    put(row, LINKS_OR_NOTE, IN_LINE | (long) last << LINK_BITS);
+    setAfter(last, row);
     last = row;
   }
 
   void remove(int row) {
-    join(before(row), after(row));
-  }
-
-  private void join(int earlier, int later) {
-    if (earlier == Rows.NONE) {
-      first = later;
-    } else {
-      link(earlier, before(earlier), later);
-    }
-    if (later == Rows.NONE) {
+    int earlier = before(row);
+    int later = after(row);
+    setAfter(earlier, later);
+    if (later == NONE) {
       last = earlier;
     } else {
-      link(later, earlier, after(later));
+      put(later, LINK << LINK_BITS, (long) earlier << LINK_BITS);
     }
   }
 
-  private void link(int row, int before, int after) {
-    rows.set(row, links, (long) before << Integer.SIZE | after);
+  /** Brings into the cache what it takes to remove these rows. The array has twice their room. */
+  void fetchAround(int[] some, int count) {
+    for (int i = count - 1; i >= 0; i--) {
+      long own = some[i] == NONE ? 0 : rows.get(some[i], word);
+      long links = (own & IN_LINE) == 0 ? 0 : own;
+      some[2 * i] = (int) (links & LINK);
+      some[2 * i + 1] = (int) (links >>> LINK_BITS & LINK);
+    }
+    rows.fetch(some, 2 * count, word);
+  }
+
+  private void setAfter(int earlier, int later) {
+    if (earlier == NONE) {
+      first = later;
+    } else {
+      put(earlier, LINK, later);
+    }
+  }
+
+  private void put(int row, long field, long value) {
+    rows.set(row, word, rows.get(row, word) & ~field | value);
   }
 }

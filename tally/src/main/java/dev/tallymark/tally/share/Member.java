@@ -69,13 +69,11 @@ final class Member {
    */
   int work(Cut cut, int rows) {
     long due = Way.before(cut.through(stream), millis);
-    int left = sieve.sift(cut.through(stream), rows);
+    sieve.close(cut.through(stream));
+    int left = sieve.mesh.sift(due, rows);
     boolean sifted = left > 0;
-    for (; left > 0 && next() != Rows.NONE && sieve.line.time(next()) <= due; left--) {
-      finger = sieve.line.pass(next());
-      if (sieve.line.time(finger) > handedThrough) {
-        take(sieve.survivor(finger));
-      }
+    while (left > 0 && next() != Rows.NONE && sieve.line.time(next()) <= due) {
+      left = pass(next(), left);
     }
     if (left > 0) {
       handedThrough = Math.max(handedThrough, due);
@@ -85,6 +83,20 @@ final class Member {
           Math.max(handedThrough, Math.min(due, Way.before(sieve.line.time(next()), 1)));
     }
     return left;
+  }
+
+  /** Passes a row that is due, or else sifts towards knowing its fate. Returns what is left. */
+  private int pass(int row, int rows) {
+    long at = sieve.line.time(row);
+    Mesh.Fate fate = at > handedThrough ? sieve.mesh.fateOf(row, millis) : Mesh.Fate.REFUTED;
+    if (fate == Mesh.Fate.UNKNOWN) {
+      return sieve.mesh.sift(at + millis, rows);
+    }
+    finger = sieve.line.pass(row);
+    if (fate == Mesh.Fate.SILENT) {
+      take(sieve.survivor(row));
+    }
+    return rows - 1;
   }
 
   /**

@@ -249,7 +249,7 @@ final class Reader implements Engine {
   private boolean takeSurvivors(Member member, Cut cut, int rows) {
     long before = member.handedThrough;
     int left = member.work(cut, rows);
-    owner.sifted(rows - left);
+    owner.sifted(member.sieve.claimTuples());
     work += rows - left;
     if (handOver(rows) && left == 0 && member.handedThrough > before) {
       finishedWhole = finished();

@@ -77,7 +77,7 @@ public final class Sharing {
   private long chosenIn;
 
   public Sharing(Kennel kennel, Tuning tuning) {
-    stock = new Stock(kennel);
+    stock = new Stock(kennel, tuning);
     this.tuning = tuning;
     chooser = new Chooser(stock, tuning);
   }
@@ -274,7 +274,7 @@ public final class Sharing {
         (int) all.stream().filter(reader -> !reader.semiJoin.ways().isEmpty()).count(),
         (int) all.stream().filter(Reader::isSieved).count(),
         stock.shelves.values().stream().mapToLong(shelf -> shelf.rack.size()).sum(),
-        stock.sieves.values().stream().mapToLong(s -> s.unread.size() + s.pending.size()).sum(),
+        stock.sieves.values().stream().mapToLong(s -> s.mesh.rack.size()).sum(),
         all.stream().flatMap(r -> r.semiJoin.ways().stream()).mapToLong(Way::keys).sum());
   }
 }

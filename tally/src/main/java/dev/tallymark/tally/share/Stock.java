@@ -14,8 +14,10 @@ final class Stock {
   final Map<Sieve.Kind, Sieve> sieves = new LinkedHashMap<>();
 
   private final Kennel kennel;
+  private final Tuning tuning;
 
-  Stock(Kennel kennel) {
+  Stock(Kennel kennel, Tuning tuning) {
+    this.tuning = tuning;
     this.kennel = kennel;
   }
 
@@ -37,7 +39,7 @@ final class Stock {
     return sieves.computeIfAbsent(
         kind,
         _ -> {
-          var sieve = new Sieve(kind, new Cabinet(kennel.commons()));
+          var sieve = new Sieve(kind, new Cabinet(kennel.commons()), tuning);
           feedsOf(kind).forEach(feed -> feed.sieves.add(sieve));
           sieve.madeAfter = feedsOf(kind).mapToLong(feed -> feed.latestStamp).max().orElseThrow();
           return sieve;

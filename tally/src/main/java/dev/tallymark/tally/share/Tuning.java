@@ -11,6 +11,9 @@ package dev.tallymark.tally.share;
  * @param fewestASweep a sweep is paid for by the tuples handed over since the last, and so many
  * @param rowsATidying bounds the pause that forgetting makes
  * @param rowsASave bounds the pause that a step of a checkpoint makes
+ * @param arrivalsABatch so many tuples enter a sieve together
+ * @param stepsAMeeting there a tuple looks at so many rows of its key, and leaves the rest for
+ *     later
  */
 public record Tuning(
     boolean sieves,
@@ -20,16 +23,19 @@ public record Tuning(
     int epoch,
     int fewestASweep,
     int rowsATidying,
-    int rowsASave) {
+    int rowsASave,
+    int arrivalsABatch,
+    int stepsAMeeting) {
   private static final int EVIDENCE = 256;
   private static final int FEWEST_READERS = 2;
   private static final int FEWEST_A_SWEEP = 256;
   private static final int ROWS_A_SAVE = 16_384;
 
   public static final Tuning USUAL =
-      new Tuning(true, EVIDENCE, FEWEST_READERS, 3, 1 << 18, FEWEST_A_SWEEP, 8_000, ROWS_A_SAVE);
+      new Tuning(
+          true, EVIDENCE, FEWEST_READERS, 3, 1 << 18, FEWEST_A_SWEEP, 8_000, ROWS_A_SAVE, 128, 16);
 
   /** Every reader is handed every tuple. */
   public static final Tuning FAN_OUT =
-      new Tuning(false, 0, Integer.MAX_VALUE, 3, 1 << 18, 1, 8_000, ROWS_A_SAVE);
+      new Tuning(false, 0, Integer.MAX_VALUE, 3, 1 << 18, 1, 8_000, ROWS_A_SAVE, 128, 16);
 }

@@ -103,7 +103,9 @@ final class Trial {
             among(8, 64),
             among(1, 1, 16),
             among(40, 8_000, 8_000),
-            among(20, 1_000));
+            among(20, 1_000),
+            List.of(1, 3, 128).get(subject.history().size() % 3),
+            List.of(1, 2, 4, 16).get(subject.history().size() / 3 % 4));
     sharing = new Sharing(new Kennel(Quotas.DEFAULT), tuning);
   }
 
@@ -305,10 +307,22 @@ final class Trial {
                 one.planned.program().since(), tuning, one.planned.program().source())
             .containsExactlyInAnyOrderElementsOf(alone.answers);
       }
+      // A row on a shelf is pending for nobody until its key is wanted.
+      if (sharing.census().sieved() > 0 && sharing.census().filtered() == 0) {
+        assertThat(waiting(one.chain))
+            .as("who holds back %s", one.planned.program().source())
+            .isEqualTo(waiting(alone.chain));
+      }
     }
     Sharing.Census census = sharing.census();
     filtered |= census.filtered() > 0;
     sieved |= census.sieved() > 0;
+  }
+
+  private Set<String> waiting(Chain chain) {
+    var holdups = new TreeSet<String>();
+    chain.holdups(logs.cut(head)).forEach(one -> holdups.add(one.depot() + "/" + one.stream()));
+    return holdups;
   }
 
   private static Plain alone(Planned planned) {
