@@ -41,9 +41,20 @@ final class NeedLiterals {
 
   /** A rule that is settled when the step has derived all that it will. */
   Rule timing(Step step) {
-    return step instanceof Step.Decide decide
-        ? new Rule(decide.head(), decided(decide), decide.head().span())
-        : Steps.asRule(step);
+    if (!(step instanceof Step.Decide decide)) {
+      return Steps.asRule(step);
+    }
+    var body = new ArrayList<>(decided(decide));
+    // What is computed from a candidate afterwards ties the head to it as a column of it would.
+    for (Literal literal : decide.then()) {
+      if (literal instanceof Literal.Comparison(var operator, Variable _, Term.Call call, _)
+          && operator == Literal.Operator.EQUAL
+          && decide.point() instanceof Literal.Negation
+          && Variables.of(decide.candidate()).containsAll(Variables.of(call))) {
+        body.add(literal);
+      }
+    }
+    return new Rule(decide.head(), body, decide.head().span());
   }
 
   /** A body that is settled when its candidates are all there and all decided. */

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Point;
@@ -94,7 +95,12 @@ public final class SplitAtPoints {
             .filter(l -> l instanceof Atom && !Collections.disjoint(Variables.of(l), awaited))
             .toList();
     List<Literal> found =
-        schedule.takeAll(l -> !waits(l) && !behind.contains(l) && !filters(l, behind, schedule));
+        schedule.takeAll(
+            l ->
+                !waits(l)
+                    && !behind.contains(l)
+                    && !filters(l, behind, schedule)
+                    && !labels(l, clause));
     boolean enough =
         schedule.rest().stream().anyMatch(literal -> waits(literal) && schedule.ready(literal))
             && schedule.bound().containsAll(Variables.ofTerms(clause.order().stream().toList()));
@@ -102,6 +108,23 @@ public final class SplitAtPoints {
       found.addAll(schedule.takeAll(literal -> !waits(literal)));
     }
     return found;
+  }
+
+  /**
+   * Whether it only puts a survivor of the rule's one negation in a bucket. Left until then, the
+   * candidates are the same for every width, and programs can share them.
+   */
+  private boolean labels(Literal literal, Clause clause) {
+    List<Literal> body = clause.rule().body();
+    List<Literal> points = body.stream().filter(this::waits).toList();
+    return literal instanceof Literal.Comparison(var operator, Variable label, Term.Call call, _)
+        && operator == Literal.Operator.EQUAL
+        && call.functor() == Functor.BUCKET
+        && clause.order().isEmpty()
+        && points.size() == 1
+        && points.getFirst() instanceof Literal.Negation negation
+        && negation.outer().containsAll(Variables.of(call))
+        && body.stream().filter(other -> Variables.of(other).contains(label)).count() == 1;
   }
 
   /** A filter stays with its atom: {@code s = "kim"} must not bind a private {@code s} early. */

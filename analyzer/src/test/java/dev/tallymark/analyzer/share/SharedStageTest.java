@@ -55,6 +55,19 @@ class SharedStageTest {
   }
 
   @Test
+  void survivorsThatArePutInBucketsOfAnyWidthShareTheirCandidates() {
+    String rule =
+        """
+        out(p, w) :- scan{parcel: p, at: t, status: s}, s != "delivered", w = bucket(t, %s),
+                     !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.""";
+    SharedStage days = of(rule.formatted("1d"));
+    SharedStage hours = of(rule.formatted("1h"));
+    assertThat(hours.silence().orElseThrow()).isEqualTo(days.silence().orElseThrow());
+    assertThat(hours.extracted()).isEqualTo(days.extracted());
+    assertThat(hours.stage().tables()).allMatch(table -> !table.complete().isEmpty());
+  }
+
+  @Test
   void aSilenceThatOneDepotDecidesMustNotWaitForAll() {
     assertThat(example("not_received").silence()).isEmpty();
   }
