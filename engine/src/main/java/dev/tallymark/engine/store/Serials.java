@@ -13,6 +13,7 @@ final class Serials {
   static final long NONE = -1;
   static final int MOST_DIGITS = 14;
   static final int FEWEST_DIGITS = 6;
+  static final long TEN_TO_EIGHT = 100_000_000;
   private static final int HALF = MOST_DIGITS / 2;
   private static final long TEN_TO_HALF = 10_000_000;
   private static final long[] POWERS =
@@ -25,6 +26,17 @@ final class Serials {
 
   Serials() {
     numbers.defaultReturnValue(-1);
+  }
+
+  /** The number that eight bytes spell, the lowest first, or none unless all are digits. */
+  static long eightDigits(long text) {
+    long digits = text - 0x3030303030303030L;
+    if (((digits | text + 0x4646464646464646L) & 0x8080808080808080L) != 0) {
+      return NONE;
+    }
+    long pairs = digits * 10 + (digits >>> 8) & 0x00FF00FF00FF00FFL;
+    long fours = pairs * 100 + (pairs >>> 16) & 0x0000FFFF0000FFFFL;
+    return fours * 10_000 + (fours >>> 32) & 0xFFFFFFFFL;
   }
 
   /** {@code stem} is a symbol that needs no dictionary. */

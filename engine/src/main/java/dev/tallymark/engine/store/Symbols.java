@@ -197,6 +197,12 @@ public final class Symbols {
     long digits = 0;
     long power = 1;
     int at = from + size - 1;
+    long eight = Serials.eightDigits((long) Dictionary.WORDS.get(utf8, at + 1 - Long.BYTES));
+    if (eight != Serials.NONE) {
+      digits = eight;
+      power = Serials.TEN_TO_EIGHT;
+      at -= Long.BYTES;
+    }
     for (int first = Math.max(from, from + size - Serials.MOST_DIGITS); at >= first; at--) {
       int digit = utf8[at] - '0';
       if (digit < 0 || digit > 9) {
