@@ -1,5 +1,7 @@
 package dev.tallymark.cli.fleet;
 
+import java.nio.file.Files;
+import java.util.ArrayList;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -98,6 +100,15 @@ public final class Jvm {
             "-XX:MaxGCPauseMillis=50",
             "-XX:ParallelGCThreads=" + collectors),
         heap);
+  }
+
+  /** Their state is large and read at random, so with small pages most reads miss the TLB too. */
+  static List<String> tally(String heap) {
+    var options = new ArrayList<>(busy(heap));
+    if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
   }
 
   /** The tally nodes of a machine may use half of its memory between them. */

@@ -24,7 +24,7 @@ record StartLines(FleetDir dir, Share share) {
         config.nodes().stream().filter(node -> node.depot().isEmpty() && share.has(node)).count();
     String heap = share.depotHeap().orElse(Jvm.DEPOT_HEAP);
     write("depot", share.busyDepots().orElse(false) ? Jvm.busy(heap) : Jvm.depot(heap), image);
-    write("tally", Jvm.busy(share.tallyHeap().orElseGet(() -> Jvm.tallyHeap(tallies))), image);
+    write("tally", Jvm.tally(share.tallyHeap().orElseGet(() -> Jvm.tallyHeap(tallies))), image);
     write("proxy", Jvm.busy(Jvm.PROXY_HEAP), image);
   }
 
