@@ -25,6 +25,10 @@ final class Slices {
     longestClock = Math.max(longestClock, System.nanoTime() - clockFrom);
   }
 
+  double longestMillis() {
+    return longestCpu / 1e6;
+  }
+
   String describe(long items) {
     return "%,d ns each; longest slice %.1f ms of CPU, %.1f ms by the clock"
         .formatted(cpu / items, longestCpu / 1e6, longestClock / 1e6);
