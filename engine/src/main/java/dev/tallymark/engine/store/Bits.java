@@ -6,6 +6,9 @@ import java.util.Arrays;
 public final class Bits {
   private long[] words = new long[1];
 
+  // Keeps the compiler from dropping the loads of a fetch.
+  private long fetched;
+
   public boolean has(int bit) {
     return bit >>> 6 < words.length && (words[bit >>> 6] & 1L << bit) != 0;
   }
@@ -15,6 +18,14 @@ public final class Bits {
       words = Arrays.copyOf(words, Math.max((bit >>> 6) + 1, 2 * words.length));
     }
     words[bit >>> 6] |= 1L << bit;
+  }
+
+  void fetch(int[] bits, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += words[Math.min(bits[i] >>> 6, words.length - 1)];
+    }
+    fetched += sum;
   }
 
   int firstAbsent(int from) {

@@ -123,6 +123,10 @@ public final class Rows {
     fetched += sum;
   }
 
+  void fetchMarks(int[] rows, int count) {
+    live.fetch(rows, count);
+  }
+
   /**
    * A row whose words hold anything. The search goes round and round, so that rows that are made
    * together lie together; it turns back only once a fair share of the rows is free.

@@ -144,6 +144,12 @@ public final class Store {
     }
   }
 
+  /** Brings into the cache the bits that change when these rows are removed. */
+  public void fetchMarks(int[] some, int count) {
+    hidden.fetch(some, count);
+    rows.fetchMarks(some, count);
+  }
+
   public void publish(int row) {
     if (indexes.length > 1) {
       read(row, scratch);

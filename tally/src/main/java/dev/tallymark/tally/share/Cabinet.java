@@ -32,7 +32,13 @@ final class Cabinet {
   }
 
   Rack rack(List<Type> types, int ownWords) {
-    racks.add(new Rack(types, ownWords, symbols, pages));
+    racks.add(new Rack(types, ownWords, true, symbols, pages));
+    return racks.getLast();
+  }
+
+  /** Its index takes five bytes more for a row, and is searched in fewer steps. */
+  Rack roomyRack(List<Type> types) {
+    racks.add(new Rack(types, 0, false, symbols, pages));
     return racks.getLast();
   }
 
@@ -46,7 +52,7 @@ final class Cabinet {
     return new RowHeap(cellars.getLast());
   }
 
-  /** For some of them, which leave one by one: that is slow once their runs are in the cellar. */
+  /** For some of them, which seldom wait long enough to be worth the cellar. */
   RowHeap heap(IntSupplier rows) {
     cellars.add(new Cellar(rows, MOST_ROWS_ON_THE_HEAP, pages));
     return new RowHeap(cellars.getLast());

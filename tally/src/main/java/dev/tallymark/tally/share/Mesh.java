@@ -6,7 +6,6 @@ import static dev.tallymark.engine.store.Rows.NONE;
 import dev.tallymark.analyzer.share.Silence;
 import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Neighbours;
-import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
@@ -49,6 +48,10 @@ final class Mesh {
   static final int WITNESS = 2;
 
   private static final int BATCH = 128;
+  private static final int SORTED_A_BATCH = 512;
+
+  /** Sorting so many rows takes as long as sifting one. */
+  private static final int SORTED_A_ROW = 8;
 
   /** Beyond this the engine's sums wrap around, and no witness refutes a candidate. */
   private static final long LAST_ORDINARY = Time.FOR_EVER - Silence.LONGEST;
@@ -63,7 +66,7 @@ final class Mesh {
   private final Store store;
   private final Index byKey;
   private final Neighbours neighbours;
-  private final RowHeap unsifted;
+  private final Unsifted unsifted;
   private final IntArrayList arrived = new IntArrayList();
   private final IntArrayList refuted = new IntArrayList();
   private final IntArrayList batch = new IntArrayList();
@@ -76,13 +79,13 @@ final class Mesh {
     this.keepers = keepers;
     after = pattern.after();
     time = pattern.candidateTime();
-    rack = cabinet.rack(pattern.candidateTypes(), 0);
+    rack = cabinet.roomyRack(pattern.candidateTypes());
     store = rack.store;
     int[] key = pattern.columns().stream().mapToInt(c -> c).filter(c -> c >= 0).sorted().toArray();
     byKey = store.index(key, time);
     neighbours = new Neighbours(byKey, tuning.stepsAMeeting());
     line = new Line(store.rows(), time);
-    unsifted = cabinet.heap(this::unsifted);
+    unsifted = new Unsifted(line, cabinet, SORTED_A_BATCH * tuning.arrivalsABatch());
     fetched = new int[2 * tuning.arrivalsABatch()];
     search = new long[rack.words.length];
   }
@@ -104,6 +107,7 @@ final class Mesh {
     int count = arrived.size();
     if (count > 0) {
       byKey.fetchExpected(fetched);
+      store.fetchMarks(fetched, count);
       line.fetchAround(fetched, count);
       for (int i = 0; i < count; i++) {
         admit(arrived.getInt(i));
@@ -129,10 +133,13 @@ final class Mesh {
    */
   int sift(long closed, int rows) {
     int left = rows;
-    while (left > 0 && hasUnsifted(closed)) {
+    while (left > 0 && unsifted.hasAny(closed)) {
+      if (!unsifted.hasSorted(closed)) {
+        left = Math.max(1, left - unsifted.sortSome(closed) / SORTED_A_ROW);
+      }
       batch.clear();
-      for (; left > 0 && batch.size() < BATCH && hasUnsifted(closed); left--) {
-        batch.add(unsifted.takeFirst());
+      for (; left > 0 && batch.size() < BATCH && unsifted.hasSorted(closed); left--) {
+        batch.add(unsifted.takeSorted());
       }
       fetchBatch();
       for (int i = 0; i < batch.size(); i++) {
@@ -145,7 +152,7 @@ final class Mesh {
   /** Whether some witness that has come refutes the candidate, for a silence of this length. */
   Fate fateOf(int row, long millis) {
     long at = line.time(row);
-    if (at > LAST_ORDINARY || !hasUnsifted(at + millis)) {
+    if (at > LAST_ORDINARY || !unsifted.hasAny(at + millis)) {
       return Fate.SILENT;
     }
     store.read(row, search);
@@ -258,17 +265,16 @@ final class Mesh {
     unsettledThrough = Math.max(unsettledThrough, witness);
   }
 
-  private boolean hasUnsifted(long through) {
-    return unsifted.size() > 0 && unsifted.earliest() <= through;
-  }
-
-  /** The rows of the last few seconds are still in the cache. */
   private void fetchBatch() {
-    if (unsifted.size() > 1 << 16) {
-      store.fetch(batch);
-    } else {
-      store.rows().fetch(batch.elements(), batch.size());
+    store.rows().fetch(batch.elements(), batch.size());
+    for (int i = 0; i < batch.size(); i++) {
+      int row = batch.getInt(i);
+      if (!is(row, CANDIDATE) || line.note(row) != 0 || line.time(row) <= unsettledThrough) {
+        store.read(row, search);
+        byKey.expect(search);
+      }
     }
+    byKey.fetchExpected();
   }
 
   private void sift(int row) {

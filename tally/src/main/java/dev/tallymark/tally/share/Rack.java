@@ -21,11 +21,11 @@ final class Rack extends Decoder {
   private final Symbols symbols;
   private final Out out = new Out();
 
-  Rack(List<Type> types, int ownWords, Symbols symbols, Pages pages) {
+  Rack(List<Type> types, int ownWords, boolean frugal, Symbols symbols, Pages pages) {
     super(types, ownWords, symbols);
     var columns = new ArrayList<>(types);
     columns.addAll(Collections.nCopies(ownWords, Type.NUMBER));
-    store = new Store(columns, true, pages);
+    store = new Store(columns, frugal, pages);
     this.symbols = symbols;
   }
 
