@@ -4,6 +4,9 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
+import dev.tallymark.engine.store.Store;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,11 +19,14 @@ import java.util.stream.Stream;
  */
 final class Holdups {
   private static final int MOST_ROWS = 10_000;
+  private static final int MOST_GLANCES = 200_000;
 
   private final Member member;
   private final Mesh mesh;
   private final TreeSet<Long> times = new TreeSet<>();
-  private boolean seenAll;
+
+  // It has seen every candidate before this time.
+  private long unseenFrom = Time.FOR_EVER;
 
   private Holdups(Member member, Cut cut) {
     this.member = member;
@@ -35,15 +41,30 @@ final class Holdups {
       }
       row = mesh.line.after(row);
     }
-    Rows rows = mesh.rack.store.rows();
-    seenAll = row == Rows.NONE && (mesh.unsifted() == 0 || rows.size() <= MOST_ROWS);
-    if (seenAll && mesh.unsifted() > 0) {
-      for (row = rows.after(Rows.NONE); row != Rows.NONE; row = rows.after(row)) {
-        if (mesh.rack.store.isPublished(row) && !mesh.line.has(row)) {
-          consider(row);
-        }
-      }
+    if (row != Rows.NONE) {
+      unseenFrom = mesh.line.time(row);
+    } else if (mesh.unsifted() > 0 && !considerUnsifted()) {
+      unseenFrom = mesh.earliestUnsifted();
     }
+  }
+
+  /** They are in no order, so it considers all or none, and says which. */
+  private boolean considerUnsifted() {
+    Store store = mesh.rack.store;
+    if (store.rows().size() > MOST_GLANCES) {
+      return false;
+    }
+    int[] candidates =
+        IntStream.iterate(
+                store.rows().after(Rows.NONE), row -> row != Rows.NONE, store.rows()::after)
+            .filter(row -> store.isPublished(row) && !mesh.line.has(row))
+            .filter(row -> mesh.is(row, Mesh.CANDIDATE))
+            .limit(MOST_ROWS + 1)
+            .toArray();
+    if (candidates.length <= MOST_ROWS) {
+      Arrays.stream(candidates).forEach(this::consider);
+    }
+    return candidates.length <= MOST_ROWS;
   }
 
   /** With those of its engine, the earliest time for each depot and stream. */
@@ -69,18 +90,17 @@ final class Holdups {
     if (times.higher(due) instanceof Long time) {
       return Stream.of(new Engine.Holdup(depot, member.stream, time + member.millis));
     }
-    return seenAll || closed == Time.FOR_EVER || due >= mesh.latest()
+    long needed = Math.max(closed + 1, Way.before(unseenFrom, -member.millis));
+    return unseenFrom == Time.FOR_EVER || due >= mesh.latestCandidate()
         ? Stream.empty()
-        : Stream.of(new Engine.Holdup(depot, member.stream, closed + 1));
+        : Stream.of(new Engine.Holdup(depot, member.stream, needed));
   }
 
   /** Says whether it is pending. */
   private boolean consider(int row) {
     long time = mesh.line.time(row);
     boolean pending =
-        time > member.handedThrough
-            && mesh.is(row, Mesh.CANDIDATE)
-            && mesh.fateOf(row, member.millis) != Mesh.Fate.REFUTED;
+        time > member.handedThrough && mesh.fateOf(row, member.millis) != Mesh.Fate.REFUTED;
     if (pending) {
       times.add(time);
     }

@@ -73,6 +73,7 @@ final class Mesh {
   private final int[] fetched;
   private final long[] search;
   private long unsettledThrough = Time.NEVER;
+  private long latestCandidate = Time.NEVER;
 
   Mesh(Silence.Pattern pattern, Cabinet cabinet, Tuning tuning, Keepers keepers) {
     this.tuning = tuning;
@@ -121,9 +122,13 @@ final class Mesh {
     return unsifted.size();
   }
 
-  /** No row has a later time. */
-  long latest() {
-    return byKey.greatest();
+  long earliestUnsifted() {
+    return unsifted.earliest();
+  }
+
+  /** No candidate that it ever had was later. */
+  long latestCandidate() {
+    return latestCandidate;
   }
 
   /**
@@ -199,6 +204,7 @@ final class Mesh {
     }
     // In this order, since the second changes the tree.
     if ((roles & CANDIDATE) != 0) {
+      latestCandidate = Math.max(latestCandidate, search[time]);
       meetWitness(row, search[time]);
     }
     if ((roles & WITNESS) != 0) {
@@ -209,7 +215,7 @@ final class Mesh {
   private void meetWitness(int candidate, long at) {
     for (int row = neighbours.after(candidate); row != NONE; row = neighbours.next()) {
       if (row == TOO_FAR) {
-        settleLater(latest());
+        settleLater(byKey.greatest());
         return;
       }
       if (is(row, WITNESS) && at <= lastMetBy(line.time(row))) {

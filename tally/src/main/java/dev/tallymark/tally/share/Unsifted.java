@@ -41,7 +41,11 @@ final class Unsifted {
   }
 
   boolean hasAny(long through) {
-    return from < to ? hasSorted(through) : heap.size() > 0 && heap.earliest() <= through;
+    return size() > 0 && earliest() <= through;
+  }
+
+  long earliest() {
+    return from < to ? timeAt(from) : heap.earliest();
   }
 
   boolean hasSorted(long through) {
