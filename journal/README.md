@@ -40,6 +40,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
 - [A shelf for broad extracts](a-shelf-for-broad-extracts.md): a semi-join that spares a program the scans of other parcels.
 - [A sieve sifts in the order of time](a-sieve-sifts-in-the-order-of-time.md): `missing` with fifty bounds in the memory of one.
+- [What a scan costs a twin](what-a-scan-costs-a-twin.md): taking the sieve's work off the close's path, with 20 million parcels.
 
 ## The depot
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.

@@ -38,8 +38,7 @@ We bounded those by the latest tuple that it had been offered. After a restart t
 shut out too soon. Now the engine is asked whether it holds any.
 
 ## What it costs
-- The work for a second's scans is done when their close comes, so it adds to the wait: by the figures above, up to 7 ms at
-  11,112 facts a second and 36 ms at 55,560, divided by the shards. After an outage, all that piled up is sifted before the first alert.
+- The work for a second's scans was done when their close came, so it added to the wait. [It no longer is](what-a-scan-costs-a-twin.md).
 - It takes one pattern: a negation over one stream with equal keys and a window after the candidate's clock, which every depot must close.
   `not_received` for all depots waits for one depot at a time, and its copies do not share their candidates.
-- Programs whose candidates have different columns have a sieve each. The benchmark's 21 `losses_by_period` need 7.
+- Programs whose candidates have different columns have a sieve each.
