@@ -63,7 +63,7 @@ With 790,000 parcels (`SharingCosts missing 1 55560 900 150`) a fact took 785 ns
 At first their tables were then kept for ever: the analysis of lifetimes did not look at what a `Decide` computes afterwards.
 
 All 3,000 programs at 55,560 facts a second took 0.75 cores after that change alone, and no shape stands out.
-On separate machines tidying was 17% of a tally node, since each round visits every program. With 3,000 it now rests 1.5 s between rounds, not 0.2.
+On separate machines tidying was 17% of a tally node, since each round visits every program. `Chores` now spaces the rounds by their number.
 
 ## What is left
 - **The target is missed with a full window:** 1.06 µs on this machine, before flows and checkpoints. The profile is cache misses (a slot, a row and its two

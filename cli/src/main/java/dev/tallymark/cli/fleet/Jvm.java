@@ -1,10 +1,10 @@
 package dev.tallymark.cli.fleet;
 
-import java.nio.file.Files;
-import java.util.ArrayList;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,15 +2,15 @@ package dev.tallymark.tally.share;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Store;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
-import dev.tallymark.engine.store.Store;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

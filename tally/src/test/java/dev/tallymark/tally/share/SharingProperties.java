@@ -36,6 +36,7 @@ class SharingProperties {
   void programsThatDifferInTheLengthOfASilence() {
     List<Trial.Use> uses = trials(150, random -> written(Variants.SILENCES, random));
     assertThat(uses).filteredOn(Trial.Use::sieved).hasSizeGreaterThan(uses.size() / 3);
+    trials(120, random -> written(Variants.SILENCES, random), Trial::runFromCheckpointToCheckpoint);
   }
 
   @Test
@@ -117,6 +118,11 @@ class SharingProperties {
   }
 
   private static List<Trial.Use> trials(int usual, Function<RandomGenerator, List<String>> draw) {
+    return trials(usual, draw, Trial::run);
+  }
+
+  private static List<Trial.Use> trials(
+      int usual, Function<RandomGenerator, List<String>> draw, Function<Trial, Trial.Use> run) {
     var uses = new ArrayList<Trial.Use>();
     for (long seed = FIRST_SEED;
         uses.size() < Integer.getInteger("sharing.trials", usual);
@@ -135,7 +141,7 @@ class SharingProperties {
         continue;
       }
       try {
-        uses.add(new Trial(subject, programs, 1 + random.nextInt(2), random).run());
+        uses.add(run.apply(new Trial(subject, programs, 1 + random.nextInt(2), random)));
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
       }

@@ -70,6 +70,8 @@ final class Trial {
   private Sharing sharing;
   private @Nullable Checkpoint saving;
   private @Nullable Checkpoint saved;
+  private int beginsASave = 60;
+  private int crashesAfterASave = 300;
   private boolean filtered;
   private boolean sieved;
 
@@ -110,10 +112,17 @@ final class Trial {
   }
 
   Use run() {
-    int stumbles = among(0, 5, 30);
-    int crashes = among(0, 1, 4);
-    int saves = among(60, 60, 8);
-    int settles = among(1, 10);
+    return run(among(0, 5, 30), among(0, 1, 4), among(60, 60, 8), among(1, 10));
+  }
+
+  /** Nearly always some checkpoint is under way, and the twin crashes as soon as it is done. */
+  Use runFromCheckpointToCheckpoint() {
+    beginsASave = 1_000;
+    crashesAfterASave = 1_000;
+    return run(0, 0, among(15, 30, 60), 1);
+  }
+
+  private Use run(int stumbles, int crashes, int saves, int settles) {
     int slow = random.nextInt(2 * depots);
     for (int first = 1 + random.nextInt(waiting.size()); first > 0; first--) {
       start(waiting.remove(), List.of(), new int[depots]);
@@ -127,7 +136,7 @@ final class Trial {
       running.values().forEach(one -> maybe(600, () -> one.chain.work(among(1, 30, 100_000))));
       maybe(500, sharing::tidy);
       maybe(8, this::addOrRemove);
-      maybe(saving == null ? 60 : saves, this::saveSome);
+      maybe(saving == null ? beginsASave : saves, this::saveSome);
       maybe(crashes, this::crash);
       maybe(settles, this::compare);
     }
@@ -250,7 +259,7 @@ final class Trial {
     sharing.endCheckpoint();
     saved = saving;
     saving = null;
-    maybe(300, this::crash);
+    maybe(crashesAfterASave, this::crash);
   }
 
   private void crash() {
