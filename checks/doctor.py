@@ -58,6 +58,11 @@ def repeat_after_progress(record):
     events(record, TWIN).extend([("open", 1e18, ("t0", 200)), next(e for e in events(record, TWIN) if e[0] == "answer")])
 
 
+def lose_state_with_every_fact_kept(record):
+    record["suspensions"].append(("missing", 0, True))
+    events(record).append(("suspended", 1e18, {"reason": "its state is lost: no node has a copy"}))
+
+
 def last_gap(record):
     return next(e[2] for e in reversed(events(record)) if e[0] == "expired")
 
@@ -74,6 +79,7 @@ FORGERIES = {
         ("right", lambda r: r["programs"][TWIN].update(since=10 * HOUR)),
         ("resume", repeat_after_progress),
         ("not-suspended", lambda r: events(r).append(("suspended", 1e18, {"reason": "too much work"}))),
+        ("not-suspended", lose_state_with_every_fact_kept),
         ("expiry", lambda r: events(r).insert(1, ("expired", 1e18, {"through": 5}))),
         ("evidence", lambda r: r["evidence"][0].update(status=410)),
     ],

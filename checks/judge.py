@@ -142,8 +142,10 @@ class Judge:
                 gone = max(gone, data["through"])
                 self.hold("expiry", data["through"] <= self.may_forget(when), f"{where}: {data}; the limit is {self.may_forget(when)}")
             elif kind in ("suspended", "resumed"):
-                self.hold("not-suspended", any(name in (None, s["name"]) and start <= when and reason in data.get("reason", reason)
-                                               for name, start, reason in self.r["suspensions"]), f"{where}: {kind} {data}")
+                lost = "state is lost" in data.get("reason", "")
+                excused = any(name == s["name"] and start <= when and (kind == "resumed" or lost == bool(for_loss))
+                              for name, start, for_loss in self.r["suspensions"])
+                self.hold("not-suspended", excused and (self.r["keep_facts"] or not lost), f"{where}: {kind} {data}")
             else:
                 row = tuple(data["row"].values())
                 self.hold("no-repeat", row not in here, f"{where}: {row} came twice")

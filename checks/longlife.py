@@ -269,7 +269,7 @@ def lose_a_shard(t):
     expires(t, "the retention was set")
     old, t.subscribers = t.subscribers, []
     for s in old:
-        t.may_suspend(s.name)
+        t.may_suspend(s.name, lost=True)
         t.record["programs"][s.name]["stopped"] = True
     t.crash("both twins emptied after facts have expired", t.placement()[0]["twins"], f.empty)
     target = t.clock()

@@ -84,7 +84,6 @@ def twins(t):
         f.network(cut=["d001"])
         f.kill(*f.tallies)
         f.empty(*f.tallies)
-        t.may_suspend(None, "state is lost")
         f.start(*f.tallies)
         time.sleep(10)
         f.network()
@@ -207,8 +206,6 @@ def roster(t):
             f.kill(*site, *also)
             f.back_up("d002-b")
             f.empty(*site, *also)
-            if also:
-                t.may_suspend(None, "state is lost")
             f.start(*site, *also)
             with t.one_disk("d002"):
                 says = lambda: [str(f.unhealthy().get(member)) for member in site]

@@ -78,8 +78,6 @@ class Trial:
         with self.fault(f"{what}: {' '.join(names)}") as fleet:
             fleet.kill(*names)
             spoil(*names)
-            if spoil in (fleet.empty, fleet.restore) and len(set(names) & set(fleet.tallies)) > 1:
-                self.may_suspend(None, "state is lost")
             time.sleep(self.random.uniform(0, 1))
             fleet.start(*names)
             for _ in range(2 * again):
@@ -87,9 +85,9 @@ class Trial:
                 fleet.kill(*names)
                 fleet.start(*names)
 
-    def may_suspend(self, name, reason=""):
-        """From now on that program, or with None any, may be suspended with that reason. It must still catch up in the end."""
-        self.record["suspensions"].append((name, now(), reason))
+    def may_suspend(self, name, lost=False):
+        """From now on that program may be suspended: for a quota, or with `lost`, because its state and its facts are gone."""
+        self.record["suspensions"].append((name, now(), lost))
 
     def placement(self):
         return change(self, "GET", "/v1/tallies").json["shards"]
