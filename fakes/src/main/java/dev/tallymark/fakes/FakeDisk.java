@@ -32,6 +32,8 @@ public final class FakeDisk {
   private Consumer<Batch> observer = _ -> {};
   private long written;
   private long syncs;
+  private long stallMillis;
+  private long stalledMillis;
   private long lastSyncEnds;
   private long minSyncMillis = 1;
   private long maxSyncMillis = 3;
@@ -138,6 +140,15 @@ public final class FakeDisk {
     };
   }
 
+  /** Each write takes so long by its node's steady clock, though the world stands still. */
+  public void stallWrites(long millis) {
+    stallMillis = millis;
+  }
+
+  long stalledMillis() {
+    return stalledMillis;
+  }
+
   public long syncs() {
     return syncs;
   }
@@ -188,6 +199,7 @@ public final class FakeDisk {
       @Override
       public void write(Batch batch) {
         apply(batch);
+        stalledMillis += stallMillis;
       }
 
       @Override

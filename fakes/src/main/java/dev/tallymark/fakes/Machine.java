@@ -209,7 +209,7 @@ public final class Machine<T> {
 
     @Override
     public long steadyMillis() {
-      return world.now() + steadyOffset;
+      return world.now() + steadyOffset + disk.stalledMillis();
     }
 
     @Override

@@ -176,6 +176,30 @@ class CopyTest {
   }
 
   @Test
+  void aMoveDoesNotWaitOutTheRestAfterASlowCheckpoint() {
+    // Rests end on multiples of their length, so one that starts at the wrong time is short.
+    for (int phase = 0; phase < 160_000; phase += 40_000) {
+      var fleet = new ScriptedFleet(2, 3, 1);
+      oneAnswerAndOnePending(fleet);
+      fleet.world.run(phase);
+      Runnable mend = fleet.world.network().cut(site("d001"), List.of("t2"));
+      fleet.catalog.apply(new Change.PlaceShard(0, List.of("t2", "t1")));
+      fleet.world.run(1_000);
+
+      // The new twin saves slowly, and before it has heard every depot, so that does not count.
+      fleet.tally("t2").disk().stallWrites(1_000);
+      fleet.close(31 * HOUR, "d000");
+      fleet.world.run(11_000);
+      fleet.tally("t2").disk().stallWrites(0);
+      assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t2", "t1", "t0"));
+      mend.run();
+      fleet.world.run(SAVED);
+
+      assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t2", "t1"));
+    }
+  }
+
+  @Test
   void twinsThatWereGivenUpTooSoonKeepTheirStateForThoseThatReplaceThem() {
     var fleet = new ScriptedFleet(2, 4, 1);
     Deployment missing = oneAnswerAndOnePending(fleet);

@@ -119,6 +119,15 @@ final class Checkpoints {
     unsaved = true;
   }
 
+  /** Something waits for the next checkpoint, so it takes no long rest after a costly one. */
+  void hurry() {
+    touch();
+    if (saving == null && nextTurn(CHECKPOINT_MILLIS) < dueAt) {
+      dueAt = nextTurn(CHECKPOINT_MILLIS);
+      step.by(dueAt);
+    }
+  }
+
   /** The other twin is away, and cannot cover for this one until it has come back and caught up. */
   void putOff() {
     putOffUntil = Math.min(now() + CATCH_UP_MILLIS, dueAt + LONGEST_DELAY_MILLIS);
@@ -242,9 +251,13 @@ final class Checkpoints {
         CHECKPOINT_MILLIS
             * Long.highestOneBit(
                 Math.max(1, 2 * CHECKPOINT_REST * spentMillis / CHECKPOINT_MILLIS));
-    long phase = QUIET_FROM_MILLIS + (isFirstTwin.getAsBoolean() ? 0 : CHECKPOINT_MILLIS / 2);
-    dueAt = now() + period - Math.floorMod(host.clock().wallMillis() - phase, period);
+    dueAt = nextTurn(period);
     step.by(dueAt);
+  }
+
+  private long nextTurn(long period) {
+    long phase = QUIET_FROM_MILLIS + (isFirstTwin.getAsBoolean() ? 0 : CHECKPOINT_MILLIS / 2);
+    return now() + period - Math.floorMod(host.clock().wallMillis() - phase, period);
   }
 
   private long now() {

@@ -315,8 +315,9 @@ public final class Twin {
     if (fleet.shards().get(shard).stream().anyMatch(outboxes.to(Route.ANSWERS)::isUnheardBy)) {
       checkpoints.putOff();
     }
-    if ((!savings.isGood() && isWhole())
-        || outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
+    if (!savings.isGood() && isWhole()) {
+      checkpoints.hurry();
+    } else if (outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
     }
     savings.beat(evaluations.version());
