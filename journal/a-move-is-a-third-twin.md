@@ -21,6 +21,17 @@ A node that copies has no twin to send heartbeats, and a long copy would have go
 
 A new tally node calls all the others and keeps those connections, as a new depot does, so nobody has to learn its address.
 
+## A move that did not end
+On a machine at a load of over 150, a move had not ended after 66 s, with every node healthy. The new twin had been leaving that shard and had an old disk.
+That was our first suspect, but the same steps end in the simulator. What does not end there is this: a twin rests fifty times as long as its last checkpoint
+took, by the clock. A first checkpoint that begins before the twin has caught up does not count, and if it took 0.8 s, the one that counts is up to 80 s away.
+
+Checkpoints are not logged, so for that run this is inferred. The copy came 4 s before the twin's turn and 8 s before progress was current. Expiry, which waits for every twin's
+checkpoint, then stood still for a minute, and went on only to a point 70 s old. At a load of 70, the slowest of 52 checkpoints in the same scenario took 169 ms.
+
+A twin that has caught up and is not yet good now saves at its next 10 s turn, whatever the last one cost. We did not let it save at once, since twins
+would then pause together, nor count a thread's CPU time, since a large state has the same long rest.
+
 ## What it costs
-A move lasts until the new twin's first checkpoint, so up to 10 s beyond the copy. In 800 simulated runs 455 moves ended under faults, each with a checkpoint on both disks unless one had been destroyed.
+A move lasts until the new twin's first checkpoint after catching up, which begins within 10 s, or up to a minute later while another twin of the shard is away. In 800 simulated runs 455 moves ended under faults, each with a checkpoint on both disks unless one had been destroyed.
 Voters and the number of shards stay as founded, and a tally node cannot leave.

@@ -69,6 +69,32 @@ class CopyAfterExpiryTest {
         .contains("has expired facts");
   }
 
+  @Test
+  void aShardMovesBackToANodeThatWasLeavingItAndHasAnOldDisk() {
+    fleet.world.run(15_000);
+    FakeDisk.Copy old = fleet.tally("t0").disk().copy();
+    expireAScanThatIsStillPending();
+    fleet.catalog.apply(new Change.PlaceShard(0, List.of("t2", "t1")));
+    fleet.world.run(500);
+    fleet.tally("t0").restore(old);
+    fleet.tally("t1").crash();
+    fleet.catalog.setCutOff("t0", true);
+    fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), 5 * HOUR, true));
+    fleet.tally("t0").start();
+    fleet.tally("t1").start();
+    fleet.close(6 * HOUR, "d000");
+
+    fleet.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t2")));
+    fleet.settle();
+    fleet.catalog.setCutOff("t0", false);
+    fleet.world.run(25_000);
+
+    assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t0", "t2"));
+    fleet.tally("t2").crash();
+    fleet.close(30 * HOUR, "d000");
+    assertThat(fleet.answers("t3", missing)).containsExactly(LOST);
+  }
+
   private void expireAScanThatIsStillPending() {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.scan("lost", "d000", HOUR, "arrive");
