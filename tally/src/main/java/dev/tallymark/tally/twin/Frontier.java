@@ -49,6 +49,9 @@ final class Frontier {
     void take(List<Item> items);
 
     void moved();
+
+    /** Whether depots may drop facts on the word of this twin (I8). */
+    boolean mayVouch();
   }
 
   /** A depot that has been silent this long does not keep a node from serving what it has. */
@@ -331,7 +334,7 @@ final class Frontier {
 
     @Override
     public byte[] saved() {
-      return saved.encode();
+      return (receiver.mayVouch() ? saved : Saved.NOTHING).encode();
     }
 
     @Override

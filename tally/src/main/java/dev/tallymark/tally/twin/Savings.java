@@ -54,8 +54,9 @@ final class Savings {
     return good;
   }
 
-  void beat(long version) {
-    inbox.confirm(saved);
+  /** {@code mayVouch}: other shards may trim their outboxes on the word of this twin. */
+  void beat(long version, boolean mayVouch) {
+    inbox.confirm(mayVouch ? saved : new Trails());
     if (!store.isLent()) {
       outboxes.forEach(outbox -> outbox.trim(version));
     }

@@ -320,14 +320,22 @@ public final class Twin {
     } else if (outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
     }
-    savings.beat(evaluations.version());
+    savings.beat(evaluations.version(), fleet.retention().isReplayable() || isServedByAll());
     outboxes.all().forEach(Outbox::repeat);
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
   private boolean isWhole() {
-    return caughtUp && frontier.hasHeardEveryDepot() && inbox.hasHeardEveryShard() && !lacks.any();
+    return caughtUp && isServedByAll();
+  }
+
+  /**
+   * Until then the twin may have to trade its checkpoint for a copy that is behind it elsewhere, so
+   * no sender may drop anything on its word (I8).
+   */
+  private boolean isServedByAll() {
+    return frontier.hasHeardEveryDepot() && inbox.hasHeardEveryShard() && !lacks.any();
   }
 
   private boolean take(List<Item> items) {
@@ -401,6 +409,11 @@ public final class Twin {
     public void moved() {
       checkpoints.touch();
       Twin.this.moved();
+    }
+
+    @Override
+    public boolean mayVouch() {
+      return isServedByAll();
     }
   }
 
