@@ -59,12 +59,18 @@ final class Follower implements Catalog {
 
   @Override
   public void propose(Change change, Consumer<Outcome> done) {
+    long versionAtCall = copy.version();
+    long calledAt = host.clock().steadyMillis();
     Runnable submit =
-        () ->
-            ask(
-                Optional.of(new Proposal(host.random().nextLong(), copy.version(), change)),
-                CHANGE_MILLIS,
-                done);
+        () -> {
+          // After a pause the caller may have given up, had it done elsewhere, and undone it.
+          boolean overdue = host.clock().steadyMillis() - calledAt > CHANGE_MILLIS;
+          long basis = overdue ? versionAtCall : copy.version();
+          ask(
+              Optional.of(new Proposal(host.random().nextLong(), basis, change)),
+              CHANGE_MILLIS,
+              done);
+        };
     if (Proposal.subject(change).isEmpty()) {
       submit.run();
       return;

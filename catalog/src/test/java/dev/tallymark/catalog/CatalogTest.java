@@ -267,4 +267,34 @@ class CatalogTest {
         .doesNotContain("malformed");
     assertThat(CatalogText.describe(Topic.CATALOG, new byte[] {9})).startsWith("malformed");
   }
+
+  @Test
+  void aCallThatWasPausedDuringItsReadDoesNotBringBackWhatWasRemoved() {
+    pauseDuringTheRead(true);
+  }
+
+  @Test
+  void aCallThatWasPausedDuringItsReadStillActsIfNothingWasUndone() {
+    pauseDuringTheRead(false);
+  }
+
+  private static void pauseDuringTheRead(boolean removed) {
+    var cluster = new Cluster(12, 3, 1);
+    cluster.commit(add("first"));
+    Machine<Catalog> slow = cluster.depots.getLast();
+    Runnable mend = cluster.world.network().isolate(List.of(slow.name()));
+    var outcomes = new ArrayList<Outcome>();
+    slow.call(catalog -> catalog.propose(add("a"), outcomes::add));
+    slow.pause();
+    cluster.world.run(7_000);
+    mend.run();
+    if (removed) {
+      cluster.commit(add("a"));
+      cluster.commit(new Change.RemoveProgram(cluster.newest().version()));
+    }
+    slow.resume();
+    cluster.world.run(7_000);
+    assertThat(cluster.newest().programs().containsKey("a")).isEqualTo(!removed);
+    assertThat(outcomes).containsExactly(removed ? Outcome.UNKNOWN : Outcome.CHANGED);
+  }
 }
