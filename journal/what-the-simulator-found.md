@@ -19,6 +19,7 @@ Seeds name runs on the commit of the day, and move when the code does.
 | 1457918 | both members were "reconciling" for ever | Both recruited one spare, which prefers the owner, and the owner restarted before its copy was done. The owner then waited for the replica, the replica for the spare, and the spare for a session that the owner had forgotten. It is the mirror of 1705, with the same cure: a spare that turns the replica away now asks the owner whether their session still stands |
 | 1447085, 1485133 | one version of the catalog meant two things | All voters lost their disks, heard that the depots had a copy, and were cut off before they could fetch it. After ten seconds they gave up and began again from the genesis. Voters with no log now wait for a claimed copy without end, since a wait costs only time (`SurveyTest`) |
 | 3781774 | a program's state was lost, though one copy never was (I8) | The last copy was on a node that was down. Both twins ran from nothing and waited for it, refused by the old depots. A new depot served them, they said "saved", and it let its facts go. Then they took the copy, which lacked those facts. Receipts to other shards had the same hole. A twin now vouches only while every depot and shard has served it since it started, and none refuses it; "none refuses" alone misses a depot that is cut off. The price: if a twin restarts while a depot is silent, nothing expires until that depot is heard (`LastCopyTest`) |
+| 3714731 | a removed program came back, and its successor was refused | A node was paused for 6 s while an add read its basis. The client tried again, was answered, and removed the program; the first call then took the version after that as its basis. A read that takes over 3 s now leaves the basis where the call found it |
 | 1380 | an accepted program threw at every node | Candidates were to be ordered by a value equal to the aggregate that they waited for |
 | 2492, 2417 | answers were missing | A count nested in an aggregate with a witness lost its variables. The one-process tests found it at the same time |
 | 299, 985, 4157, 6473 | the oracle disagreed, or gave up | `_` beside a nested aggregate (first two, settled with the one-process tests), and two ways of mistaking a witness |
@@ -30,6 +31,8 @@ No seed showed a lost fact, or an answer that came before its closes.
 - *An answer whose need was met must already have come.* Not if its tick did not exist yet: a depot that has left is closed for ever, but ticks stop at the greatest finite close.
 - *An answer that comes after `progress` must not hold in every continuation of the facts so far.* A row can have one derivation that is sure but waits, and
   another that streams from a later fact (seed 3950). Now the oracle, and one engine given those facts and closes, must both have the row.
+- *An acknowledged close is in the record.* In seed 3716387 it was on both disks, but the record reads through the owner's disk, met a corrupt block
+  just after the reply had left, and stayed two entries behind. It now reads to the end first, and the node dies at the same moment as before. No check changed.
 
 Commit 55564af, which narrowed when a suspension is excused, has had a second reader. The new condition implies the old one, and the
 dice are drawn as before, so every seed runs as it did and the check is only stricter.

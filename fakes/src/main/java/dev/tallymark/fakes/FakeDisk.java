@@ -72,6 +72,17 @@ public final class FakeDisk {
     corrupt = true;
   }
 
+  /** For an onlooker that reads through the node. A corrupt block goes on lying in wait. */
+  public void readUnharmed(Runnable look) {
+    boolean was = corrupt;
+    corrupt = false;
+    try {
+      look.run();
+    } finally {
+      corrupt = was;
+    }
+  }
+
   /** False for a large store, whose blocks are still being read for the first time. */
   public void setChecked(boolean checked) {
     this.checked = checked;

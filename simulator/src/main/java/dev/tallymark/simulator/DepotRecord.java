@@ -9,6 +9,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Disk;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -93,6 +94,18 @@ final class DepotRecord {
   }
 
   void follow(CommittedLog log) {
+    try {
+      read(log);
+    } catch (Disk.Failure failure) {
+      // The node ends here, but it may have replied already, so the record must still have it all.
+      machines.stream()
+          .filter(machine -> machine.isUp() && machine.node().depot().log().equals(log))
+          .forEach(machine -> machine.disk().readUnharmed(() -> read(log)));
+      throw failure;
+    }
+  }
+
+  private void read(CommittedLog log) {
     if (!log.leads()) {
       return;
     }
