@@ -23,6 +23,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.twin.Lacks;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * judged then. The rest is noted, and judged once the last fact and the last depot are known.
  */
 final class Judge {
+  private record Model(List<Fact> facts, long horizon, Set<Row> rows) {}
+
   record Row(String relation, List<Object> values) {}
 
   private record Overtaken(Row row, long progress, long expiredThrough) {}
@@ -65,6 +68,7 @@ final class Judge {
 
   private long expiries;
   private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
+  private @Nullable Model lastModel;
 
   Judge(Cluster cluster, Workload workload, Deployment program) {
     this.cluster = cluster;
@@ -254,13 +258,18 @@ final class Judge {
         .toList();
   }
 
+  /** Answers come by the thousand with no fact between them, so the last model is kept. */
   private Set<Row> modelOf(long through, long horizon) {
-    var rows = new LinkedHashSet<Row>();
-    oracle
-        .model(factsThrough(through), horizon)
-        .forEach(
-            (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
-    return rows;
+    List<Fact> facts = factsThrough(through);
+    if (lastModel == null || lastModel.horizon != horizon || !lastModel.facts.equals(facts)) {
+      var rows = new LinkedHashSet<Row>();
+      oracle
+          .model(facts, horizon)
+          .forEach(
+              (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
+      lastModel = new Model(facts, horizon, Collections.unmodifiableSet(rows));
+    }
+    return lastModel.rows;
   }
 
   private static Row rowOf(Relation relation, byte[] encoded) {
