@@ -316,11 +316,13 @@ final class Trial {
                 one.planned.program().since(), tuning, one.planned.program().source())
             .containsExactlyInAnyOrderElementsOf(alone.answers);
       }
-      // A row on a shelf is pending for nobody until its key is wanted.
-      if (sharing.census().sieved() > 0 && sharing.census().filtered() == 0) {
-        assertThat(waiting(one.chain))
-            .as("who holds back %s", one.planned.program().source())
-            .isEqualTo(waiting(alone.chain));
+      var holders =
+          assertThat(waiting(one.chain)).as("who holds back %s", one.planned.program().source());
+      if (sharing.census().filtered() == 0) {
+        holders.isEqualTo(waiting(alone.chain));
+      } else {
+        // A row on a shelf is pending for nobody until its key is wanted.
+        holders.isSubsetOf(waiting(alone.chain));
       }
     }
     Sharing.Census census = sharing.census();
