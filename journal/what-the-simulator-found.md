@@ -34,6 +34,9 @@ No seed showed a lost fact, or an answer that came before its closes.
 - *An acknowledged close is in the record.* In seed 3716387 it was on both disks, but the record reads through the owner's disk, met a corrupt block
   just after the reply had left, and stayed two entries behind. It now reads to the end first, and the node dies at the same moment as before. No check changed.
 
+Seeds 3722136 and 3755079 passed the bound on real time in the judge, not in a node: for a program with ticks it computed the whole model again for each answer
+that came after the fleet was idle. It now keeps the last model while the facts and the horizon are the same. At 0765143 both then pass, in 11 and 19 s on a shared machine.
+
 Commit 55564af, which narrowed when a suspension is excused, has had a second reader. The new condition implies the old one, and the
 dice are drawn as before, so every seed runs as it did and the check is only stricter.
 
