@@ -30,6 +30,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A cursor names the answers that ran ahead](a-cursor-names-what-ran-ahead.md): resuming without repeats from before the last `progress`.
 - [A slow lane is a place in the log](slow-lanes-are-places-in-the-log.md): slowing one program without slowing the others.
 - [A twin must not stop its node, nor its twin](a-twin-must-not-stop-its-node.md): threads and checkpoints, and a wrong guess about the tail.
+- [What a returning twin cost the other one](a-twin-that-returns.md): three stalls, none of them the loss itself.
 - [Compressing what leaves a depot](compressing-what-leaves-a-depot.md): 3.4 times fewer bytes, and a check that nearly went blind.
 - [A runaway is known by proportion](a-runaway-is-known-by-proportion.md): telling a runaway program from a busy one.
 - [What unshared programs cost](what-unshared-programs-cost.md): the figures that sharing has to beat.
@@ -64,6 +65,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [News is pushed, and proposals have a basis](news-is-pushed-and-proposals-have-a-basis.md): reaching 1,200 nodes, and refusing a stale change.
 - [The real host: one thread, and one way in](one-thread-and-one-way-in.md): real sockets and disks, with no second path of recovery.
 - [Connections between nodes](connections-between-nodes.md): bounded queues, and noticing a dead peer cheaply.
+- [TLS, and who may say what](tls-and-who-may-say-what.md): a proved name must also limit what is said.
 - [What a depot process costs](what-a-depot-process-costs.md): the memory and CPU of a nearly idle JVM.
 - [The console asks only when somebody looks](the-console-asks-only-when-somebody-looks.md): who is to blame for a wait, and what it costs to say.
 - [Metrics are read when asked for](metrics-are-read-when-asked-for.md): what a scrape costs, and why it has a role of its own.
@@ -83,6 +85,7 @@ figures were measured and which options were only reasoned about. An entry descr
 
 ## Measuring
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
+- [Two billion facts](two-billion-facts.md): what only the full size showed.
 - [The traffic generator remembers trailers, not parcels](traffic-remembers-trailers-not-parcels.md): full traffic from the first second, in little memory.
 - [The barrier and the flood are real](the-barrier-and-the-flood-are-real.md): the two designs that we avoid, built and run.
 - [Benchmarking 3,000 programs and two billion facts](benchmarking-many-programs.md): programs that differ, and checks that need no ledger.
