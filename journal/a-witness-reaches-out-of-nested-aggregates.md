@@ -24,3 +24,17 @@ for one `w`. For those ten we follow the rule where the `min` could stand alone,
   nor through a `count` inside a `min`, and through a `max` only if nothing else bound `w`. `Witnesses` now lifts through any number of any kind.
 
 The two now agree on all 29, and with Soufflé on the 19. The three are in `values.cases`.
+
+## The oracle again
+Seed 3711857 (on ed5ab42) had an answer that was not in the model. Sharing and expiry were new, and so were the suspects, but the run had neither. Its shape:
+
+```
+out(w, m) :- _ = max x : { a(x, w) }, m = max n : { d(y), n = count : { c(z, w), z >= y } }.
+```
+
+Soufflé refuses this, and `docs/language.md` says that `w` is outer in the count. With an atom in place of the first `max`, Soufflé gives the product's answers.
+The oracle supposed that a `max` binds every variable of any aggregate within it, so it took `w` for a witness of both. No member of the second had a `w`,
+and it put the maximum itself in its place, which matched nothing. It now asks what the inner aggregates really bind, and throws if a member lacks a witness.
+
+Of eleven variations, the oracle and the product now agree on all; four are in `values.cases`. Soufflé refuses eight and agrees on two.
+On the last, `max y : { d(y), w = count : { c(z, _), z >= y } }` with the witness `w`, it does not count `_`. We do, as the rule for a body of one atom says.

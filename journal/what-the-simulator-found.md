@@ -22,6 +22,7 @@ Seeds name runs on the commit of the day, and move when the code does.
 | 3714731 | a removed program came back, and its successor was refused | A node was paused for 6 s while an add read its basis. The client tried again, was answered, and removed the program; the first call then took the version after that as its basis. A read that takes over 3 s now leaves the basis where the call found it |
 | 1380 | an accepted program threw at every node | Candidates were to be ordered by a value equal to the aggregate that they waited for |
 | 2492, 2417 | answers were missing | A count nested in an aggregate with a witness lost its variables. The one-process tests found it at the same time |
+| 3711857 | an answer was not in the model | The oracle's mistake: the answer was right. It took a variable for a witness of a `max` in which only a `count` used it. See `a-witness-reaches-out-of-nested-aggregates.md` |
 | 299, 985, 4157, 6473 | the oracle disagreed, or gave up | `_` beside a nested aggregate (first two, settled with the one-process tests), and two ways of mistaking a witness |
 
 The catalog's own fault test found two more; see `a-voter-rejoins-at-every-start.md`.

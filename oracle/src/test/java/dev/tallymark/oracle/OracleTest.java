@@ -102,6 +102,26 @@ class OracleTest {
   }
 
   @Test
+  void aMaximumThatOnlyCountsByAWitnessTakesItFromOutside() {
+    String rule =
+        """
+        out(k, m) :- _ = max t : { e(k, _, t) },
+                     m = max n : { e("c", _, u), n = count : { e(k, _, v), v > u } }.
+        """;
+    assertThat(answers(rule, 0, 0, "a2", "a4", "b4", "c1", "c3")).containsExactly("a2", "b1");
+  }
+
+  @Test
+  void aMinimumInsideACountHasNoWitnessIfItUsesAVariableOfTheMaximumAroundBoth() {
+    String rule =
+        """
+        out(k, m) :- _ = max t : { e(k, _, t) },
+          m = max n : { e("c", _, u), n = count : { e("c", _, w), min v : { e(k, _, v), v > u } > w } }.
+        """;
+    assertThat(answers(rule, 0, 0, "a2", "a4", "b4", "c1", "c3")).containsExactly("a2", "b2");
+  }
+
+  @Test
   void divisionByZeroDerivesNothing() {
     String rule = "out(k, 6 / t) :- e(k, _, t), (k = \"a\" ; !(t < 3)).";
     assertThat(answers(rule, 0, 0, "a0", "a1", "b2", "b3")).containsExactly("a6", "b2");

@@ -138,16 +138,32 @@ final class Scoping {
         .forEach(other -> outside.addAll(other.variables()));
     var witnesses = new LinkedHashSet<>(fold.variables());
     witnesses.removeIf(name -> !outside.contains(name) || grounded.contains(name));
-    // What it only tests is another aggregate's witness.
-    for (List<Subgoal> alternative : fold.body()) {
-      var bound = new HashSet<>(grounded);
-      alternative.stream()
-          .filter(Subgoal.Fold.class::isInstance)
-          .forEach(inner -> bound.addAll(inner.variables()));
-      ground(alternative, bound);
-      witnesses.retainAll(bound);
-    }
+    // What it only tests or counts by is another aggregate's witness.
+    witnesses.retainAll(boundWithin(fold, grounded, grounded));
     return witnesses;
+  }
+
+  /**
+   * What every branch of a min or max binds, by itself or through another min or max within. {@code
+   * above} is what is {@code grounded} in the rule, and the local variables on the way down.
+   */
+  private static Set<String> boundWithin(
+      Subgoal.Fold extreme, Set<String> grounded, Set<String> above) {
+    Set<String> always = extreme.variables();
+    for (List<Subgoal> alternative : extreme.body()) {
+      Set<String> bound = grounded(alternative, above, null);
+      for (Subgoal part : alternative) {
+        if (part instanceof Subgoal.Fold inner) {
+          Set<String> around = grounded(alternative, above, inner);
+          (isExtreme(inner) ? Stream.of(inner) : nested(inner, grounded, around))
+              .filter(Scoping::isExtreme)
+              .forEach(binder -> bound.addAll(boundWithin(binder, grounded, around)));
+        }
+      }
+      ground(alternative, bound);
+      always.retainAll(bound);
+    }
+    return always;
   }
 
   private static void ground(List<Subgoal> body, Set<String> known) {

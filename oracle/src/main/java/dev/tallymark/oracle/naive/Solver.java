@@ -121,6 +121,8 @@ final class Solver {
     }
     List<String> names =
         Stream.concat(turn.witnesses().stream(), Stream.of(fold.result())).toList();
+    // A witness that a member lacks is a mistake of ours, and must not pass for "no answer".
+    members.forEach(member -> turn.witnesses().forEach(w -> requireNonNull(member.get(w), w)));
     members.stream()
         .filter(member -> result.equals(member.get(fold.target())))
         .map(member -> names.stream().map(name -> member.getOrDefault(name, result)).toList())
