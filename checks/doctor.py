@@ -60,7 +60,13 @@ def repeat_after_progress(record):
 
 def lose_state_with_every_fact_kept(record):
     record["suspensions"].append(("missing", 0, True))
+    record["rebuilds"].append([0, 1e19])
     events(record).append(("suspended", 1e18, {"reason": "its state is lost: no node has a copy"}))
+
+
+def lose_state_after_a_rebuild(record):
+    record["rebuilds"].append([0, 1e17])
+    events(record).append(("suspended", 1e18, {"reason": "its state is lost: no node has what other shards sent to one of its shards"}))
 
 
 def last_gap(record):
@@ -80,6 +86,7 @@ FORGERIES = {
         ("resume", repeat_after_progress),
         ("not-suspended", lambda r: events(r).append(("suspended", 1e18, {"reason": "too much work"}))),
         ("not-suspended", lose_state_with_every_fact_kept),
+        ("not-suspended", lose_state_after_a_rebuild),
         ("expiry", lambda r: events(r).insert(1, ("expired", 1e18, {"through": 5}))),
         ("evidence", lambda r: r["evidence"][0].update(status=410)),
     ],

@@ -145,7 +145,9 @@ class Judge:
                 lost = "state is lost" in data.get("reason", "")
                 excused = any(name == s["name"] and start <= when and (kind == "resumed" or lost == bool(for_loss))
                               for name, start, for_loss in self.r["suspensions"])
-                self.hold("not-suspended", excused and (self.r["keep_facts"] or not lost), f"{where}: {kind} {data}")
+                rebuilding = (any(start <= when <= end for start, end in self.r["rebuilds"])
+                              and (kind == "resumed" or "state is lost: no node has what other shards sent" in data["reason"]))
+                self.hold("not-suspended", rebuilding or excused and (self.r["keep_facts"] or not lost), f"{where}: {kind} {data}")
             else:
                 row = tuple(data["row"].values())
                 self.hold("no-repeat", row not in here, f"{where}: {row} came twice")

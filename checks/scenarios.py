@@ -80,7 +80,7 @@ def twins(t):
     f.network()
     with t.quiet_catalog():
         t.crash("all tally nodes emptied", f.tallies, f.empty)
-    with t.quiet_catalog(), t.fault("all tally nodes emptied while a site is cut off"):
+    with t.quiet_catalog(), t.fault("all tally nodes emptied while a site is cut off", rebuilds=True):
         f.network(cut=["d001"])
         f.kill(*f.tallies)
         f.empty(*f.tallies)
@@ -201,7 +201,7 @@ def roster(t):
     with t.fault("d000 left"):
         t.scanners["d000"].leave()
     for also in ([], f.tallies):
-        with t.quiet_catalog(), t.fault(f"a site lost every copy, {len(also)} tally nodes too, and one disk was brought back"):
+        with t.quiet_catalog(), t.fault(f"a site lost every copy, {len(also)} tally nodes too, and one disk was brought back", rebuilds=bool(also)):
             site = f.site("d002")
             f.kill(*site, *also)
             f.back_up("d002-b")

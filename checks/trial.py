@@ -21,7 +21,7 @@ class Trial:
         self.over = self.calm = False
         self.churning, self.seals, self.subscribers, self.scanners, self.notes = threading.Lock(), [], [], {}, []
         self.record = {key: [] for key in ("posts", "closes", "subscriptions", "audits", "evidence", "probes", "one_disk", "faults",
-                                              "moves", "suspensions")}
+                                              "moves", "suspensions", "rebuilds")}
         self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None)
         self.standing, self.edges = PROGRAMS, False
 
@@ -70,12 +70,18 @@ class Trial:
         self.probe("heals", True, what)
 
     @contextmanager
-    def fault(self, what):
+    def fault(self, what, rebuilds=False):
+        """`rebuilds`: a shard loses both copies. If every fact is kept, a program that other shards fed may stop until it has healed."""
+        span = [now(), float("inf")]
+        if rebuilds and not self.record["keep_facts"]:
+            self.record["rebuilds"].append(span)
         yield self.fleet
         self.recover(what)
+        span[1] = now() + 5000  # A subscriber may just have moved to a node that hears of it later.
 
     def crash(self, what, names, spoil=lambda *names: None, again=False):
-        with self.fault(f"{what}: {' '.join(names)}") as fleet:
+        rebuilds = spoil in (self.fleet.empty, self.fleet.restore) and len(set(names) & set(self.fleet.tallies)) > 1
+        with self.fault(f"{what}: {' '.join(names)}", rebuilds) as fleet:
             fleet.kill(*names)
             spoil(*names)
             time.sleep(self.random.uniform(0, 1))
