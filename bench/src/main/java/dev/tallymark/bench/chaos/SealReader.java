@@ -4,6 +4,7 @@ import dev.tallymark.bench.play.Clients;
 import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.client.Patience;
 import dev.tallymark.client.Refused;
+import dev.tallymark.client.Trust;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,10 +22,13 @@ final class SealReader {
   private final BlockingQueue<Seal> sample = new ArrayBlockingQueue<>(16);
   private final Cluster cluster;
   private final Logbook logbook;
+  // One for all reads: each has its own connections, and there are more seals than descriptors.
+  private final Trust trust;
 
   SealReader(Cluster cluster, Logbook logbook) {
     this.cluster = cluster;
     this.logbook = logbook;
+    this.trust = Trust.of(cluster.authority());
   }
 
   /** Most are dropped: this is a sample, taken amid the faults. All are read at the end. */
@@ -52,7 +56,7 @@ final class SealReader {
           seal.id,
           node.name(),
           200,
-          new Clients(cluster, patience).analystAt(List.of(node)).evidence(seal.id));
+          new Clients(cluster, patience, trust).analystAt(List.of(node)).evidence(seal.id));
     } catch (Refused e) {
       logbook.evidence(seal.program, seal.id, node.name(), e.status(), List.of());
     }
