@@ -26,6 +26,9 @@ one run each. In ms, the worst of any answer, and in brackets the median of each
 | with the quarter of a thread and a faster sieve, and owners spread over all machines | 334 | 308 |
 | ed5ab42, without that sieve | 447 (236) | 185 (86) |
 | 0765143 | 284 (136) | 251 (96) |
+| 57fcc07, one shard | 442 (180) | 232 (93) |
+
+The last is a delay of 262 ms, in the second of the kill, when all depots stalled at once. We suspect that their code for dialing again is cold, and have not shown it.
 
 ## Wrong guesses
 - **"The new code is slower."** On these machines `missing` had a p50 of 183 ms where we had measured 94 the time before. The old

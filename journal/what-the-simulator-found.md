@@ -124,3 +124,30 @@ because of seed 1478268: see `a-seed-that-would-not-end.md`. With that mended, o
 | corrupted | 3,421,092 | 196,278 |
 
 That is 65 days of virtual time, in which 63,267 pairs changed, 26,974 twins were replaced and 76,099 depots joined.
+
+### 104,000 seeds, with sharing, retention and moves
+At 57fcc07, on sixteen machines: `--seeds 6500` from each of 3690000, 3700000 and so on to 3840000. These seeds also add, remove, backfill and
+suspend programs, expire facts and move shards. **Four failed** (3711857, 3753784, 3765065, 3802170), all through one mistake of the oracle,
+which took a variable for a witness of a `max` that only counts by it (7b101f4).
+
+The pass before it found two bugs of ours. In 3781774 a twin vouched for a checkpoint that it had discarded (ca41e57). In 3714731 a
+paused call brought a removed program back (c44e3bc). It also found a bug of the judge (3716387), and two seeds that the judge took minutes over.
+32 seeds with 1,000 depots passed at 0765143.
+With 7b101f4 all seven of those seeds pass.
+
+| what happened | 104,000 seeds |
+| --- | ---: |
+| clock jump | 195,580 |
+| corrupt block | 83,223 |
+| crash | 686,970 |
+| fault during recovery | 1,369,862 |
+| empty disk | 497,897 |
+| write to a full disk | 425,721 |
+| old disk | 98,186 |
+| pause | 168,464 |
+| power cut | 1,947,021 |
+| log shortened by expiry | 302,823 |
+| program added | 421,926 |
+| program removed | 95,229 |
+| shard handed over | 58,525 |
+| suspension | 238,907 |
