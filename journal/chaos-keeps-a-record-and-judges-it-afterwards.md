@@ -71,3 +71,13 @@ from outside. Power cuts dropped what was not synced, on one machine or on all o
 | lost, wrong, early or stuck | nothing | nothing |
 
 The first run's longest stall came when those two were gone, which had been founded as the twins of one shard.
+
+### With TLS, moves and suspensions
+`--seed 71`, 30 minutes, at 4ee76ce, which is older than the fixes ca41e57 and c44e3bc. Power cuts, pauses, partitions, emptied disks and two machines
+destroyed, while 76 moves of a shard began and 16 programs were suspended and resumed. No fact expired. It had 1,767,911 acknowledged facts,
+2,067,668 answers and 66 programs, and the main job stalled for 30.4 s at most.
+
+**The run failed, through a bug of its client.** With TLS it made a new HTTP client for each seal, and ran out of file descriptors while it read them all at
+the end. So two checks broke: 260,701 lookups were not made, and 50 readers complained. The other 15 held. We made the missing lookups with a
+script, against the same fleet, added them to a copy of the record and judged that. Every seal was found at every node, with exact counts, and only the
+50 complaints remained. The client is mended, but the run has not been repeated.
