@@ -60,18 +60,21 @@ final class RocksStore implements Store {
     }
   }
 
-  /** Stamps an empty store with this build's format, and refuses one that it cannot read. */
+  /**
+   * Refuses a store that this build cannot read. Any other is stamped with this build's format, so
+   * that an older build will not misread what is written from now on.
+   */
   void requireFormat(Path directory) {
     byte[] stamp = get(FORMAT);
-    if (stamp == null && scan(new byte[0], FORMAT, 1, 1).isEmpty()) {
-      write(new Batch().put(FORMAT, new Out().natural(Format.STORE.version()).toBytes()));
-      return;
-    }
+    boolean empty = stamp == null && scan(new byte[0], FORMAT, 1, 1).isEmpty();
     long version = stamp == null ? 0 : new In(stamp).natural();
-    if (!Format.STORE.reads(version)) {
+    if (!empty && !Format.STORE.reads(version)) {
       throw new Foreign(
           "%s has data in version %d of the stored format, and this build reads %s. Run the build that wrote it, or move the directory away if this node can be refilled from others."
               .formatted(directory, version, Format.STORE));
+    }
+    if (version != Format.STORE.version()) {
+      write(new Batch().put(FORMAT, new Out().natural(Format.STORE.version()).toBytes()));
     }
   }
 
