@@ -1,9 +1,9 @@
 package dev.tallymark.catalog;
 
-import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
@@ -51,14 +51,14 @@ final class Forms {
   static void writeChange(Change change, Out out) {
     switch (change) {
       case Change.AddProgram c ->
-          Outline.write(
-              c.outline(),
-              out.octet(0)
-                  .text(c.name())
-                  .text(c.source())
-                  .signed(c.since())
-                  .flag(c.exactSince())
-                  .text(c.author()));
+          c.options()
+              .write(
+                  out.octet(0)
+                      .text(c.name())
+                      .text(c.source())
+                      .signed(c.since())
+                      .flag(c.exactSince())
+                      .text(c.author()));
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
       case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
@@ -87,7 +87,7 @@ final class Forms {
     return switch (in.octet()) {
       case 0 ->
           new Change.AddProgram(
-              in.text(), in.text(), in.signed(), in.flag(), in.text(), Outline.readOptional(in));
+              in.text(), in.text(), in.signed(), in.flag(), in.text(), ProgramOptions.read(in));
       case 1 -> new Change.RemoveProgram(in.natural());
       case 2 -> new Change.CreateLog(in.text(), in.fixed());
       case 3 -> new Change.ChangePair(in.text(), in.natural(), in.text(), in.text());

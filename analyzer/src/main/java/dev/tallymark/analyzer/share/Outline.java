@@ -30,15 +30,6 @@ public record Outline(List<Extract> extracts, Optional<Remainder> remainder) {
     remainder.ifPresent(left -> left.form.write(out.list(left.sends, (n, o) -> o.natural(n))));
   }
 
-  public static void write(Optional<Outline> outline, Out out) {
-    out.flag(outline.isPresent());
-    outline.ifPresent(one -> one.write(out));
-  }
-
-  public static Optional<Outline> readOptional(In in) {
-    return in.flag() ? Optional.of(read(in)) : Optional.empty();
-  }
-
   public static Outline read(In in) {
     return new Outline(
         in.list(_ -> new Extract(in.index(), Form.read(in))),

@@ -2,7 +2,6 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.share.Outline;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A request to change the catalog. Each is safe to make twice. */
@@ -17,10 +16,10 @@ public sealed interface Change {
       long since,
       boolean exactSince,
       String author,
-      Optional<Outline> outline)
+      ProgramOptions options)
       implements Change {
     public AddProgram(String name, String source, long since, boolean exactSince, String author) {
-      this(name, source, since, exactSince, author, Optional.empty());
+      this(name, source, since, exactSince, author, ProgramOptions.DEFAULT);
     }
 
     public AddProgram(String name, String source, long since, boolean exactSince) {
@@ -29,7 +28,11 @@ public sealed interface Change {
 
     /** Spares the depots compiling it. */
     public AddProgram with(Outline made) {
-      return new AddProgram(name, source, since, exactSince, author, Optional.of(made));
+      return with(options.withOutline(made));
+    }
+
+    public AddProgram with(ProgramOptions chosen) {
+      return new AddProgram(name, source, since, exactSince, author, chosen);
     }
   }
 

@@ -16,7 +16,6 @@ import java.util.Optional;
  * @param author the name of the {@link Bearer} who added it
  * @param reign the random number of the catalog's leader that gave the id. A catalog that has lost
  *     changes can give an id again, but not in the same reign.
- * @param outline made by the node that accepted it. Without one, each depot compiles it.
  */
 public record Deployment(
     long id,
@@ -27,9 +26,13 @@ public record Deployment(
     int quotas,
     String author,
     long reign,
-    Optional<Outline> outline) {
+    ProgramOptions options) {
   public Deployment(long id, String name, String source, long since) {
-    this(id, name, source, since, id, 1, Bearer.ADMIN, 0, Optional.empty());
+    this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
+  }
+
+  public Optional<Outline> outline() {
+    return options.outline();
   }
 
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */
@@ -46,7 +49,7 @@ public record Deployment(
         .natural(quotas)
         .text(author)
         .fixed(reign);
-    Outline.write(outline, out);
+    options.write(out);
   }
 
   public static Deployment read(In in) {
@@ -59,6 +62,6 @@ public record Deployment(
         in.index(),
         in.text(),
         in.fixed(),
-        Outline.readOptional(in));
+        ProgramOptions.read(in));
   }
 }

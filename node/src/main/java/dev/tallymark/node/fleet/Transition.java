@@ -56,14 +56,14 @@ public record Transition(Fleet fleet, Outcome outcome) {
     }
     long used =
         fleet.programs().values().stream().mapToLong(p -> size(p.source(), p.outline())).sum();
-    if (used + size(add.source(), add.outline()) > MAX_SOURCE_CHARS
+    if (used + size(add.source(), add.options().outline()) > MAX_SOURCE_CHARS
         || fleet.programs().size() >= MAX_PROGRAMS) {
       return unchanged(fleet, false);
     }
     long id = fleet.version() + 1;
     var program =
         new Deployment(
-            id, add.name(), add.source(), add.since(), id, 1, add.author(), reign, add.outline());
+            id, add.name(), add.source(), add.since(), id, 1, add.author(), reign, add.options());
     return withPrograms(fleet, with(fleet.programs(), add.name(), program));
   }
 
@@ -94,7 +94,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
                 resume.quotas(),
                 held.author(),
                 reign,
-                held.outline());
+                held.options());
         return withPrograms(fleet, with(fleet.programs(), held.name(), program));
       }
     }

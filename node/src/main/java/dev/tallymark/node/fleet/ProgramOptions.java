@@ -1,0 +1,45 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
+import java.util.Optional;
+
+/**
+ * The part of a {@link Deployment} that can grow. It passes unchanged from the request to add a
+ * program into the catalog. Each field has a tag, and a default for programs stored without it.
+ *
+ * @param outline made by the node that accepted the program. Without one, each depot compiles it.
+ */
+public record ProgramOptions(Optional<Outline> outline) {
+  public static final ProgramOptions DEFAULT = new ProgramOptions(Optional.empty());
+
+  // Version 1 of the store had a flag for the outline here, and nothing else.
+  private static final int UNTAGGED_EMPTY = 0;
+  private static final int UNTAGGED_OUTLINE = 1;
+  private static final int TAGGED = 2;
+
+  private static final int OUTLINE_TAG = 1;
+
+  public ProgramOptions withOutline(Outline made) {
+    return new ProgramOptions(Optional.of(made));
+  }
+
+  public void write(Out out) {
+    new TaggedFields().putIfPresent(OUTLINE_TAG, outline, Outline::write).write(out.octet(TAGGED));
+  }
+
+  public static ProgramOptions read(In in) {
+    return switch (in.octet()) {
+      case UNTAGGED_EMPTY -> DEFAULT;
+      case UNTAGGED_OUTLINE -> DEFAULT.withOutline(Outline.read(in));
+      case TAGGED -> of(TaggedFields.read(in));
+      default -> throw new In.Malformed("not a program's options");
+    };
+  }
+
+  private static ProgramOptions of(TaggedFields fields) {
+    return new ProgramOptions(fields.get(OUTLINE_TAG, Outline::read));
+  }
+}
