@@ -177,6 +177,11 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>${test.jvm}</argLine>
+            <!-- BuildScriptsTest fails if a class has tests and its name is not among these. -->
+            <includes>
+              <include>**/*Test.java</include>
+              <include>**/*Properties.java</include>
+            </includes>
             <systemPropertyVariables>
               <tallymark.home>${maven.multiModuleProjectDirectory}</tallymark.home>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnswerStream {
   private static final int BATCH_EVENTS = 256;
-  private static final int KEEP_ALIVE_MILLIS = 15_000;
+
+  /** A stream that spoke just after one look is silent for two periods, and 15 s is promised. */
+  private static final int KEEP_ALIVE_MILLIS = 5_000;
 
   private final Session<Tally> session;
   private final Exchange exchange;

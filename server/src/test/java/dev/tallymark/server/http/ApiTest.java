@@ -69,6 +69,7 @@ class ApiTest {
   private final AtomicInteger cancelled = new AtomicInteger();
   private final List<Socket> sockets = new ArrayList<>();
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
+  private volatile boolean fallsQuiet;
   private volatile Health health = new Health.Serving();
   @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
@@ -119,7 +120,9 @@ class ApiTest {
 
     @Override
     public List<Event> poll(int max) {
-      produced.addAndGet(max);
+      if (produced.getAndAdd(max) > 0 && fallsQuiet) {
+        return List.of();
+      }
       // There is always more.
       wake.run();
       return Collections.nCopies(
@@ -331,6 +334,15 @@ class ApiTest {
             "\"u\":18446744073709551615,\"x\":0.5},\"final\":true,\"seal\":{\"id\":null,\"needs\":[]}}");
     reply.close();
     until(() -> cancelled.get() == 1);
+  }
+
+  @Test
+  void aSubscriptionThatFallsQuietCarriesACommentWithin15Seconds() throws Exception {
+    fallsQuiet = true;
+    serveTally();
+    BufferedReader reply = call("GET /v1/programs/p/answers", "");
+    sockets.getLast().setSoTimeout(15_000);
+    assertThat(reply.lines().filter(line -> line.startsWith(":")).findFirst()).isPresent();
   }
 
   @Test
