@@ -89,6 +89,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The traffic generator remembers trailers, not parcels](traffic-remembers-trailers-not-parcels.md): full traffic from the first second, in little memory.
 - [The barrier and the flood are real](the-barrier-and-the-flood-are-real.md): the two designs that we avoid, built and run.
 - [Benchmarking 3,000 programs and two billion facts](benchmarking-many-programs.md): programs that differ, and checks that need no ledger.
+- [`substr` counts bytes, and keeps characters whole](substr-counts-bytes-and-keeps-characters-whole.md): no symbol is ill-formed.
 - [Against Flink](against-flink.md): the same job on Flink and Kafka.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.

@@ -48,7 +48,16 @@ export function bytes(n: number): string {
 export const cell = (value: Value | undefined, type: string) =>
   type === "time" && (typeof value === "number" || typeof value === "bigint")
     ? time(value)
-    : String(value ?? "");
+    : visible(String(value ?? ""));
+
+/** Text with characters that a browser would hide is quoted, so that no two values look alike. */
+const visible = (text: string) =>
+  /[\p{Cc}\p{Cf}]|^[\s"]|\s$|\s\s/u.test(text)
+    ? JSON.stringify(text).replace(
+        /[\p{Cc}\p{Cf}]|(?<=\s)\s/gu,
+        (one) => `\\u${one.codePointAt(0)!.toString(16).padStart(4, "0")}`,
+      )
+    : text;
 
 export const listed = (names: string[], most: number) =>
   names.length > most

@@ -27,6 +27,12 @@ class MeaningTest {
           number   | x = range(9223372036854775806, 9223372036854775807, 5) | 9223372036854775806
           unsigned | x = max(1, 18446744073709551615)     | -1
           symbol   | x = substr("parcel", 3, -1)          | cel
+          symbol   | x = substr("жук", 0, 1)              | ж
+          symbol   | x = substr("жук", 2, 4)              | ук
+          symbol   | x = substr("日本語", 1, 3)            | 本
+          symbol   | x = cat("[", substr("é", 1, 1), "]") | []
+          symbol   | k = range(0, 11), s = "a😀é日", x = cat(substr(s, 0, k), substr(s, k, -1)), strlen(substr(s, 0, k)) = 5 | a😀é日
+          symbol   | x = max("😀", "\uffff")              | 😀
           symbol   | x = to_string(1.5)                   | 1.500000
           symbol   | x = min("b", "a long one", "ab")     | a long one
           number   | x = 1, match("a.*", "abc"), !match("b", "abc") | 1
@@ -37,6 +43,15 @@ class MeaningTest {
     rig.finish(1);
     assertThat(rig.answers().stream().map(row -> row.getFirst().toString()).toList())
         .satisfies(values -> assertThat(String.join(" ", values)).isEqualTo(expected));
+  }
+
+  @Test
+  void theFirstLettersOfDifferentScriptsAreDifferentRows() {
+    var rig = new Rig(".decl a(x: symbol)\n.output a\na(substr(p, 0, 1)) :- scan(p, _, _).");
+    List.of("éa", "éb", "ж", "日本", "\0x", "\0\0").forEach(parcel -> rig.scan(parcel, "d0", 1));
+    rig.finish(1);
+    assertThat(rig.answers().stream().map(List::getFirst).distinct())
+        .containsExactlyInAnyOrder("é", "ж", "日", "\0");
   }
 
   @Test

@@ -1,13 +1,19 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.server.Json;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Columns for people. Numbers are set to the right. */
 final class Table {
+  private static final Pattern PLAIN_WORD = Pattern.compile("[^\\p{Cc}\\p{Cf}\\p{Z}\"]+");
+  private static final Pattern INVISIBLE =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[\\x{21}-\\x{FFFF}]]");
+
   private final List<List<?>> rows = new ArrayList<>();
 
   /** With no headings it is a list of names and values. */
@@ -58,6 +64,16 @@ final class Table {
   /** A scanned label or a colleague's program must not be able to command the terminal. */
   static String printable(String text) {
     return text.replaceAll("\\p{Cc}", "\uFFFD");
+  }
+
+  /** A plain word as it is, and any other text in quotes, so that no two values print alike. */
+  static String unambiguous(String value) {
+    if (PLAIN_WORD.matcher(value).matches()) {
+      return value;
+    }
+    return INVISIBLE
+        .matcher(Json.tree(value).toString())
+        .replaceAll(found -> "\\\\u%04X".formatted((int) found.group().charAt(0)));
   }
 
   static String printableLines(String text) {

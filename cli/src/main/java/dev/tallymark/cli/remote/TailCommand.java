@@ -141,12 +141,9 @@ public final class TailCommand extends RemoteCommand {
         .forEachEntry(
             (column, value) -> {
               boolean isTime = timeColumns.contains(answer.relation() + "." + column);
-              boolean plain = value.asString().matches("[^\\s\"]+");
               line.append("  " + column + "=")
                   .append(
-                      isTime
-                          ? Times.show(value.asLong())
-                          : plain ? value.asString() : value.toString());
+                      isTime ? Times.show(value.asLong()) : Table.unambiguous(value.asString()));
             });
     answer.seal().ifPresent(id -> line.append("  (seal " + id + ")"));
     return line.toString();

@@ -10,6 +10,9 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Out;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -24,6 +27,7 @@ public final class FactReader implements Closeable {
   private final byte[] delimiter;
   private final Lines lines;
   private final Out out = new Out();
+  private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private final int clockColumn;
   private long clock;
 
@@ -60,6 +64,7 @@ public final class FactReader implements Closeable {
     for (int column = 0; column < types.length; column++) {
       int to = fieldEnd(column, from);
       if (types[column] == Type.SYMBOL) {
+        requireUtf8(column, from, to);
         Values.writeSymbol(out, lines.buffer(), from, to - from);
       } else {
         long number = number(column, from, to);
@@ -114,6 +119,23 @@ public final class FactReader implements Closeable {
     return Arrays.equals(lines.buffer(), at, to, delimiter, 0, delimiter.length);
   }
 
+  /** Two ill-formed symbols would be stored apart, and then print as the same text. */
+  private void requireUtf8(int column, int from, int to) throws IOException {
+    byte[] text = lines.buffer();
+    int bits = 0;
+    for (int at = from; at < to; at++) {
+      bits |= text[at];
+    }
+    if (bits >= 0) {
+      return;
+    }
+    try {
+      var _ = utf8.decode(ByteBuffer.wrap(text, from, to - from));
+    } catch (CharacterCodingException _) {
+      throw lines.problem(from, describe(column) + " is not valid UTF-8");
+    }
+  }
+
   private long number(int column, int from, int to) throws IOException {
     byte[] text = lines.buffer();
     if (types[column] != Type.FLOAT && from < to && to - from <= SAFE_DIGITS) {
@@ -138,9 +160,14 @@ public final class FactReader implements Closeable {
     String found =
         relation.columns().get(column).role() == Column.Role.PRIVATE
             ? ""
-            : ", not \"" + field.substring(0, Math.min(field.length(), LONGEST_QUOTE)) + "\"";
+            : ", not \"" + shortened(field) + "\"";
     throw lines.problem(
         from, describe(column) + " must be " + Notation.expected(types[column]) + found);
+  }
+
+  private static String shortened(String field) {
+    int characters = Math.min(field.codePointCount(0, field.length()), LONGEST_QUOTE);
+    return field.substring(0, field.offsetByCodePoints(0, characters));
   }
 
   private String describe(int column) {

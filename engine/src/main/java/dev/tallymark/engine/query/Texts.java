@@ -34,7 +34,10 @@ final class Texts {
     };
   }
 
-  /** As in C++: positions count bytes, a bad start gives "", and a negative length the rest. */
+  /**
+   * As in Soufflé, positions count bytes, a bad start gives "", and a negative length the rest.
+   * Unlike there, no character is cut in two: the result has those that start within the range.
+   */
   long substr(long symbol, long start, long length) {
     byte[] text = symbols.utf8(symbol);
     machine.spend(text.length / BYTES_PER_FUEL);
@@ -42,7 +45,18 @@ final class Texts {
       return of("");
     }
     long rest = text.length - start;
-    return symbols.intern(text, (int) start, (int) (length < 0 ? rest : Math.min(length, rest)));
+    int from = characterStart(text, (int) start);
+    int to = characterStart(text, (int) (start + (length < 0 ? rest : Math.min(length, rest))));
+    return symbols.intern(text, from, to - from);
+  }
+
+  /** The first position from this one on that is not inside a character. */
+  private static int characterStart(byte[] utf8, int position) {
+    int at = position;
+    while (at < utf8.length && (utf8[at] & 0xC0) == 0x80) {
+      at++;
+    }
+    return at;
   }
 
   long of(String text) {

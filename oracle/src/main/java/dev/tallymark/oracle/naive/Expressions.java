@@ -7,12 +7,15 @@ import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -102,14 +105,41 @@ final class Expressions {
       case MAX -> fold(Literal.Fold.MAX, arguments);
       case CAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
       case STRLEN -> (long) ((String) first).getBytes(UTF_8).length;
+      case SUBSTR -> substr((String) first, (Long) arguments.get(1), (Long) arguments.get(2));
       case TO_FLOAT -> real(first);
-      case TO_NUMBER -> ((Number) first).longValue();
+      case TO_NUMBER ->
+          first instanceof String text
+              ? leadingNumber(text)
+              : (Object) ((Number) first).longValue();
       case TO_STRING -> first instanceof String ? first : Long.toString((Long) first);
       default ->
           first instanceof Long a && arguments.getLast() instanceof Long b
               ? whole(functor, a, b)
               : real(functor, real(first), real(arguments.getLast()));
     };
+  }
+
+  /** The characters whose first byte is within the range. */
+  private static String substr(String text, long start, long length) {
+    var kept = new StringBuilder();
+    long offset = 0;
+    for (int character : text.codePoints().toArray()) {
+      if (start >= 0 && offset >= start && (length < 0 || offset - start < length)) {
+        kept.appendCodePoint(character);
+      }
+      offset += Character.toString(character).getBytes(UTF_8).length;
+    }
+    return kept.toString();
+  }
+
+  /** Decimal numbers only. */
+  private static @Nullable Object leadingNumber(String text) {
+    Matcher digits = Pattern.compile("\\s*([-+]?[0-9]+)").matcher(text);
+    if (!digits.lookingAt()) {
+      return null;
+    }
+    var number = new BigInteger(digits.group(1));
+    return number.bitLength() < Long.SIZE ? (Object) number.longValue() : null;
   }
 
   private static @Nullable Object whole(Functor functor, long a, long b) {
