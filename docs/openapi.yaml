@@ -123,6 +123,30 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Closed'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'It is malformed, or in the future of a wall clock.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/clock:
+    get:
+      operationId: getClock
+      tags: [depot]
+      summary: 'How the depot closes, and its time of day'
+      description: Takes this depot's token.
+      responses:
+        '200':
+          description: 'The setting in force.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Clock'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: setClock
+      tags: [depot]
+      summary: 'Have the depot close by the wall clock, or only when told to'
+      description: Takes the admin's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ClockSetting'}}}
+      responses:
+        '200':
+          description: 'The setting is durable on both members.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Clock'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/counts/{stream}:
     get:
       operationId: countFacts
@@ -769,6 +793,19 @@ components:
       properties:
         acked: {type: integer, format: int64}
         late: {type: array, items: {type: integer, format: int64}}
+    ClockSetting:
+      type: object
+      required: [mode]
+      properties:
+        mode: {type: string, enum: [wall, manual]}
+        allowance_ms: {type: integer, format: int64}
+    Clock:
+      type: object
+      required: [mode, now]
+      properties:
+        mode: {type: string, enum: [wall, manual]}
+        allowance_ms: {type: integer, format: int64}
+        now: {$ref: '#/components/schemas/Time'}
     Closed:
       type: object
       required: [through]

@@ -99,7 +99,7 @@ final class AgedPrefix {
         worthwhile |= again.rows().stream().allMatch(row -> isDue(again.stream(), row, marks));
         return takes(again, marks);
       }
-      case Entry.Join _, Entry.State _, Entry.Expire _ -> {
+      case Entry.Join _, Entry.ClockSetting _, Entry.State _, Entry.Expire _ -> {
         return true;
       }
     }

@@ -38,8 +38,9 @@ final class Closer {
 
   private final Clock clock;
   private final Lead lead;
-  private final long allowance;
   private final LongConsumer close;
+  private long allowance;
+  private boolean stopped;
 
   // Steady times.
   private long due;
@@ -69,6 +70,15 @@ final class Closer {
     sleep(holdUntil - clock.steadyMillis());
   }
 
+  /** A grace that is under way goes on. */
+  void setAllowance(long millis) {
+    allowance = millis;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
   /** A scanner has been told to try again. */
   void turnedAway() {
     hold(RETRY_GRACE_MILLIS);
@@ -83,6 +93,9 @@ final class Closer {
   }
 
   private void wake() {
+    if (stopped) {
+      return;
+    }
     long steady = clock.steadyMillis();
     if (lead.stalledMillis() > STALL_MILLIS) {
       stalledMillis = Math.max(stalledMillis, lead.stalledMillis());

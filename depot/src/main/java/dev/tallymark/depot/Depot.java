@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.node.Health;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** What a depot's clients can ask of any of its members. Each call is answered once, and soon. */
@@ -33,6 +34,9 @@ public interface Depot {
     }
   }
 
+  /** How the depot closes, which is durable on both members, and its time of day. */
+  record ClockState(Entry.ClockSetting setting, long now) implements Reply {}
+
   /** Nothing was done, and asking again will not help. */
   record Refused(String reason) implements Reply {}
 
@@ -49,6 +53,15 @@ public interface Depot {
   void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
 
   void close(long through, List<Integer> streams, Consumer<Reply> done);
+
+  /** Replies with a {@link ClockState} that is no older than the last one acknowledged. */
+  void readClock(Consumer<Reply> done);
+
+  /**
+   * Has the depot close by itself this far behind the wall clock or, if the allowance is empty,
+   * only when it is told to. Replies with a {@link ClockState}.
+   */
+  void setClock(OptionalLong allowanceMillis, Consumer<Reply> done);
 
   /**
    * Committed facts, for an audit: start with no {@code from}. The pages have every fact that was

@@ -16,6 +16,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,29 @@ public final class DepotNode implements Depot {
     } else {
       done.accept(new Refused("not all of these are streams: " + closing));
     }
+  }
+
+  @Override
+  public void readClock(Consumer<Reply> done) {
+    submit(new Request.ReadClock(), replyTo(done));
+  }
+
+  @Override
+  public void setClock(OptionalLong allowanceMillis, Consumer<Reply> done) {
+    readClock(
+        reply -> {
+          if (reply instanceof ClockState(Entry.ClockSetting current, _)) {
+            var next = new Entry.ClockSetting(current.revision() + 1, allowanceMillis);
+            submit(new Request.SetClock(next), replyTo(done));
+          } else {
+            done.accept(reply);
+          }
+        });
+  }
+
+  /** How the depot closes, as far as this node's copy of the log says. Empty means manually. */
+  public OptionalLong closeAllowanceMillis() {
+    return Owner.clockSetting(log, genesis).allowanceMillis();
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** One entry of a depot's log. */
 public sealed interface Entry {
@@ -16,6 +19,24 @@ public sealed interface Entry {
    * entry is above that time (I7).
    */
   record Join(String depot, long at) implements Entry {}
+
+  /**
+   * How the depot closes from here on. Before the first such entry, it closes as it was configured.
+   *
+   * @param revision 1 for the first setting, and one more for each that follows
+   * @param allowanceMillis how far behind the wall clock it closes, or empty if only when told to
+   */
+  record ClockSetting(long revision, OptionalLong allowanceMillis) implements Entry {
+    public void write(Out out) {
+      out.natural(revision).flag(allowanceMillis.isPresent());
+      allowanceMillis.ifPresent(out::natural);
+    }
+
+    public static ClockSetting read(In in) {
+      return new ClockSetting(
+          in.natural(), in.flag() ? OptionalLong.of(in.natural()) : OptionalLong.empty());
+    }
+  }
 
   /**
    * A piece of a program's state after the entries before a position. It is in the log so that it

@@ -24,6 +24,8 @@ final class Owner {
 
   private static final int MAX_WAITERS = 16_384;
 
+  private final Host host;
+  private final Genesis genesis;
   private final Log log;
   private final Streams streams;
   private final Lead lead;
@@ -32,29 +34,30 @@ final class Owner {
   private final Reaper reaper;
 
   /** Only with a wall clock. */
-  private final @Nullable Closer closer;
+  private @Nullable Closer closer;
 
   Owner(
       Host host, Genesis genesis, Catalog catalog, Site site, Log log, Lead lead, Readers readers) {
+    this.host = host;
+    this.genesis = genesis;
     this.log = log;
     this.lead = lead;
     streams = new Streams(genesis.schema());
     intake = new Intake(log, streams);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     reaper = new Reaper(host, catalog, log, streams, lead, readers);
-    OptionalLong allowance = genesis.closeAllowanceMillis();
-    closer =
-        allowance.isEmpty()
-            ? null
-            : new Closer(host.clock(), lead, allowance.getAsLong(), this::closeAll);
+  }
+
+  /** The last setting in the log, committed or not, or else the configured one as revision 0. */
+  static Entry.ClockSetting clockSetting(Log log, Genesis genesis) {
+    return log.clockSetting(log.length())
+        .orElseGet(() -> new Entry.ClockSetting(0, genesis.closeAllowanceMillis()));
   }
 
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
     closeAll(joinedAt);
-    if (closer != null) {
-      closer.start(log.prefix(log.length()).horizon());
-    }
+    followClockSetting(log.prefix(log.length()).horizon());
     catalogChanged();
   }
 
@@ -91,9 +94,43 @@ final class Owner {
                           .formatted(through, lead.now()))));
       case Request.Close(long through, List<Integer> closing) ->
           replyWhenCommitted(intake.close(through, closing), done);
+      case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
+      case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
+    }
+  }
+
+  private void setClock(Entry.ClockSetting wanted, Consumer<Response> done) {
+    if (wanted.revision() == clockSetting(log, genesis).revision() + 1) {
+      lead.append(List.of(wanted));
+      followClockSetting(Time.NEVER); // an old close is no sign of an outage here
+    }
+    if (clockSetting(log, genesis).equals(wanted)) {
+      replyWithClock(done);
+    } else {
+      done.accept(
+          new Response.Replied(new Depot.Unavailable("another call set the clock meanwhile")));
+    }
+  }
+
+  private void replyWithClock(Consumer<Response> done) {
+    var state = new Depot.ClockState(clockSetting(log, genesis), lead.now());
+    replyWhenCommitted(new Intake.Decision(List.of(), state), done);
+  }
+
+  /** The closes that follow come after the setting in the log, so none is committed without it. */
+  private void followClockSetting(long lastClose) {
+    OptionalLong allowance = clockSetting(log, genesis).allowanceMillis();
+    if (allowance.isPresent() && closer != null) {
+      closer.setAllowance(allowance.getAsLong());
+    } else if (allowance.isPresent()) {
+      closer = new Closer(host.clock(), lead, allowance.getAsLong(), this::closeAll);
+      closer.start(lastClose);
+    } else if (closer != null) {
+      closer.stop();
+      closer = null;
     }
   }
 

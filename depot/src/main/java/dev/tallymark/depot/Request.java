@@ -17,6 +17,11 @@ sealed interface Request {
 
   record Count(int stream, long through, Optional<Recount> from) implements Request {}
 
+  record ReadClock() implements Request {}
+
+  /** Does nothing unless it is the next revision, so a delayed copy cannot undo a later setting. */
+  record SetClock(Entry.ClockSetting setting) implements Request {}
+
   default long weight() {
     return this instanceof Append append ? Entries.weight(append.rows()) : 0;
   }
@@ -28,6 +33,8 @@ sealed interface Request {
           out.octet(0).natural(stream).list(rows, (row, o) -> o.bytes(row)).flag(keepLate);
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
+      case ReadClock() -> out.octet(4);
+      case SetClock(Entry.ClockSetting setting) -> setting.write(out.octet(5));
       case Audit(int stream, byte[] cursor) -> out.octet(2).natural(stream).bytes(cursor);
       case Count(int stream, long through, Optional<Recount> from) -> {
         out.octet(3).natural(stream).signed(through).flag(from.isPresent());
@@ -48,6 +55,8 @@ sealed interface Request {
               in.index(),
               in.signed(),
               in.flag() ? Optional.of(Recount.read(in)) : Optional.empty());
+      case 4 -> new ReadClock();
+      case 5 -> new SetClock(Entry.ClockSetting.read(in));
       default -> throw new In.Malformed("not a request");
     };
   }

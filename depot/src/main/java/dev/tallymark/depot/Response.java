@@ -25,6 +25,8 @@ sealed interface Response {
       case Replied(Depot.Closed(long through, long standing)) ->
           out.octet(2).signed(through).signed(standing);
       case Replied(Depot.Refused(String reason)) -> out.octet(3).text(reason);
+      case Replied(Depot.ClockState(Entry.ClockSetting setting, long now)) ->
+          setting.write(out.octet(9).signed(now));
       case Replied(Depot.Overloaded()) -> out.octet(4);
       case Replied(Depot.Unavailable(String reason)) -> out.octet(5).text(reason);
       case Counted(Recount recount) -> recount.write(out.octet(8));
@@ -51,6 +53,10 @@ sealed interface Response {
                   in.list(In::bytes), in.flag() ? Optional.of(in.bytes()) : Optional.empty()));
       case 7 -> new Replied(new Depot.Expired(in.list(In::index), in.signed()));
       case 8 -> new Counted(Recount.read(in));
+      case 9 -> {
+        long now = in.signed();
+        yield new Replied(new Depot.ClockState(Entry.ClockSetting.read(in), now));
+      }
       default -> throw new In.Malformed("not a response");
     };
   }

@@ -81,6 +81,11 @@ public final class FakeNetwork {
     return bytes;
   }
 
+  /** Sends a tapped message once more, as a network that duplicates it very late would. */
+  public void replay(Envelope message) {
+    send(message);
+  }
+
   void send(Envelope message) {
     Invariant.check(message.body().length <= Network.MAX_BODY_BYTES, "a message fits the network");
     messages++;

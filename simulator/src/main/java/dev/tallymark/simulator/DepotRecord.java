@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -42,6 +43,7 @@ final class DepotRecord {
 
   private final Expiries expiries;
   private boolean mending;
+  private Optional<Entry.ClockSetting> clockSetting = Optional.empty();
 
   DepotRecord(String name, World world, Schema schema, Expiries expiries) {
     this.expiries = expiries;
@@ -71,6 +73,10 @@ final class DepotRecord {
   boolean hadClosed(int stream, long through, long step) {
     Map.Entry<Long, Long> close = closes.get(stream).ceilingEntry(through);
     return close != null && close.getValue() <= step;
+  }
+
+  Optional<Entry.ClockSetting> clockSetting() {
+    return clockSetting;
   }
 
   long horizon() {
@@ -173,6 +179,14 @@ final class DepotRecord {
         Map<Long, List<Fact>> gone = kept.headMap(expiry.start());
         expiries.check(this, expiry, gone.values().stream().flatMap(List::stream).toList());
         gone.clear();
+      }
+      case Entry.ClockSetting setting -> {
+        Violation.check(
+            setting.revision() == clockSetting.map(Entry.ClockSetting::revision).orElse(0L) + 1,
+            "each clock setting follows the one before",
+            name,
+            setting);
+        clockSetting = Optional.of(setting);
       }
       case Entry.State _ -> expiries.logged();
       default -> {}

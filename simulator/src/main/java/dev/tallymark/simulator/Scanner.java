@@ -2,12 +2,14 @@ package dev.tallymark.simulator;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.oracle.Fact;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -71,6 +73,54 @@ final class Scanner {
                   done.accept(reply);
                 }),
         _ -> then.run());
+  }
+
+  void setClock(long delay, OptionalLong allowanceMillis, Runnable then) {
+    underWay++;
+    world.after(
+        delay,
+        () -> {
+          untilDefinite(settingClock(allowanceMillis), _ -> then.run());
+          underWay--;
+        });
+  }
+
+  private Call settingClock(OptionalLong allowanceMillis) {
+    return (node, done) ->
+        node.setClock(
+            allowanceMillis,
+            reply -> {
+              depot.follow(node.log());
+              if (reply instanceof Depot.ClockState(Entry.ClockSetting set, _)) {
+                Violation.check(
+                    set.allowanceMillis().equals(allowanceMillis)
+                        && depot
+                            .clockSetting()
+                            .filter(last -> last.revision() >= set.revision())
+                            .isPresent(),
+                    "an acknowledged clock setting is committed",
+                    depot.name());
+                depot.checkDurable();
+              }
+              done.accept(reply);
+            });
+  }
+
+  /** Checks that the depot has kept its last clock setting, through all faults and expiries. */
+  void checkClock() {
+    depot
+        .clockSetting()
+        .ifPresent(
+            last ->
+                untilDefinite(
+                    DepotNode::readClock,
+                    reply ->
+                        Violation.check(
+                            reply instanceof Depot.ClockState(Entry.ClockSetting set, _)
+                                && set.equals(last),
+                            "a depot keeps its clock setting",
+                            depot.name(),
+                            reply)));
   }
 
   /** Runs the task when a new fact has been committed, which is never if the depot has left. */

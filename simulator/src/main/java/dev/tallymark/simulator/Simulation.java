@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -130,6 +131,8 @@ public final class Simulation {
       await("moves end, and what all have saved is dropped", 60_000, moves::leftOver);
       await("every tally node is a copy again", 0, cluster.copies()::notWhole);
     }
+    scanners.values().forEach(Scanner::checkClock);
+    await("every depot says how it closes", 0, this::busyScanners);
     var auditor = new Auditor();
     cluster.depots().values().forEach(auditor::ask);
     await("every depot counts its facts again", 0, auditor::unanswered);
@@ -139,6 +142,19 @@ public final class Simulation {
     var scanner = new Scanner(world, dice.split(), depot);
     scanners.put(depot.name(), scanner);
     scripts.add(new Script(world, dice.split(), shape, workload, scanner));
+    changeClock(scanner);
+  }
+
+  /** In some runs each depot is set to close manually, and later to the fleet's mode again. */
+  private void changeClock(Scanner scanner) {
+    var own = new Dice(new SplittableRandom(seed ^ 0xC10C));
+    if (own.percent(20)) {
+      var last = shape.wallClock() ? OptionalLong.of(own.between(0, 5_000)) : OptionalLong.empty();
+      scanner.setClock(
+          own.between(0, shape.millis() / 3),
+          OptionalLong.empty(),
+          () -> scanner.setClock(own.between(0, shape.millis() / 3), last, () -> {}));
+    }
   }
 
   private void addDepot(String depot, Nemesis nemesis) {

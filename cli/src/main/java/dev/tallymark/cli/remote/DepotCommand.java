@@ -4,11 +4,15 @@ import dev.tallymark.client.Calls;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,7 +23,12 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "depot",
     description = "Lists, adds, closes and retires depots.",
-    subcommands = {DepotCommand.ListAll.class, DepotCommand.Close.class, DepotCommand.Retire.class})
+    subcommands = {
+      DepotCommand.ListAll.class,
+      DepotCommand.Close.class,
+      DepotCommand.SetClock.class,
+      DepotCommand.Retire.class
+    })
 public final class DepotCommand extends Family {
   @Command(name = "list", description = "Lists the depots and their nodes. This is the default.")
   static final class ListAll extends RemoteCommand {
@@ -77,11 +86,51 @@ public final class DepotCommand extends Family {
 
     @Override
     Exit run(Fleet fleet) throws IOException, InterruptedException {
-      List<String> chosen = all ? fleet.depots() : depots;
-      if (chosen.isEmpty() || (all && !depots.isEmpty())) {
-        throw Failure.usage("Name the depots, or give --all and a cluster.json.");
+      return close(this, fleet, chosen(fleet, depots, all), through, streams);
+    }
+  }
+
+  @Command(
+      name = "clock",
+      description = "Has depots close by the wall clock, or only when they are told to.",
+      footer = "%nExample: tallymark depot clock wall --all --allowance 2s")
+  static final class SetClock extends RemoteCommand {
+    private enum Mode {
+      wall,
+      manual
+    }
+
+    @Parameters(index = "0", paramLabel = "MODE", description = "wall or manual.")
+    private Mode mode;
+
+    @Parameters(index = "1..*", paramLabel = "DEPOT", description = "Which depots.")
+    private List<String> depots = new ArrayList<>();
+
+    @Option(names = "--all", description = "Every depot in cluster.json.")
+    private boolean all;
+
+    @Option(
+        names = "--allowance",
+        paramLabel = "SPAN",
+        converter = Times.SpanConverter.class,
+        description = "How far behind the clock they close. Default: as the fleet was founded.")
+    private @Nullable Duration allowance;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      ObjectNode body = Json.object().put("mode", mode.name());
+      if (allowance != null) {
+        body.put("allowance_ms", allowance.toMillis());
       }
-      return close(this, fleet, chosen, through, streams);
+      return atEach(
+          this,
+          sites(fleet, chosen(fleet, depots, all), fleet::asAdminAt),
+          site -> (ObjectNode) site.call("PUT", "/v1/clock", body.toString()),
+          "CLOSES",
+          clock ->
+              clock.has("allowance_ms")
+                  ? Times.exactly(clock.get("allowance_ms").asLong()) + " behind the clock"
+                  : "when told to");
     }
   }
 
@@ -106,51 +155,85 @@ public final class DepotCommand extends Family {
     }
   }
 
+  private static List<String> chosen(Fleet fleet, List<String> named, boolean all) {
+    List<String> chosen = all ? fleet.depots() : named;
+    if (chosen.isEmpty() || (all && !named.isEmpty())) {
+      throw Failure.usage("Name the depots, or give --all and a cluster.json.");
+    }
+    return chosen;
+  }
+
   private static Exit close(
       RemoteCommand command, Fleet fleet, List<String> depots, long through, List<String> streams)
       throws IOException, InterruptedException {
-    var sites = new LinkedHashMap<String, Calls>();
-    for (String depot : depots) {
-      sites.put(depot, fleet.asDepot(depot));
-      // A close names no depot, and the admin's token works at all of them.
-      String there =
-          fleet.urls().isEmpty()
-              ? depot
-              : fleet.asDepot(depot).get("/v1/schema").path("depot").asString();
-      if (!there.equals(depot)) {
-        throw Failure.usage("That URL is not a node of " + depot + ". Nothing was closed.");
-      }
-    }
     ObjectNode body = Json.object().put("through", through);
     if (!streams.isEmpty()) {
       body.set("streams", Json.tree(streams));
     }
+    return atEach(
+        command,
+        sites(fleet, depots, fleet::asDepot),
+        site -> {
+          JsonNode reply = site.call("POST", "/v1/close", body.toString());
+          return Json.object()
+              .set("through", reply.get(reply.has("already") ? "already" : "through"));
+        },
+        "CLOSED THROUGH",
+        closed -> Times.show(closed.get("through").asLong()));
+  }
+
+  private static Map<String, Calls> sites(
+      Fleet fleet, List<String> depots, Function<String, Calls> connect)
+      throws IOException, InterruptedException {
+    var sites = new LinkedHashMap<String, Calls>();
+    for (String depot : depots) {
+      Calls site = connect.apply(depot);
+      // These calls name no depot, and the admin's token works at all of them.
+      if (!fleet.urls().isEmpty()
+          && !site.get("/v1/schema").path("depot").asString().equals(depot)) {
+        throw Failure.usage("That URL is not a node of " + depot + ". Nothing was closed.");
+      }
+      sites.put(depot, site);
+    }
+    return sites;
+  }
+
+  private interface SiteCall {
+    ObjectNode make(Calls site) throws IOException, InterruptedException;
+  }
+
+  private record Outcome(Exit exit, JsonNode json) {}
+
+  /** Makes a call at all sites at once, and shows each result in a column of a table. */
+  private static Exit atEach(
+      RemoteCommand command,
+      Map<String, Calls> sites,
+      SiteCall call,
+      String heading,
+      Function<JsonNode, String> cell)
+      throws IOException, InterruptedException {
     var worst = new ArrayList<Exit>(List.of(Exit.DONE));
     ObjectNode report = Json.object();
-    var table = new Table("DEPOT", "CLOSED THROUGH");
+    var table = new Table("DEPOT", heading);
     for (Outcome outcome :
-        Together.each(sites.entrySet(), site -> close(site.getKey(), site.getValue(), body))) {
+        Together.each(sites.entrySet(), site -> attempt(site.getKey(), site.getValue(), call))) {
       report.withArray("depots").add(outcome.json);
       worst.add(outcome.exit);
       table.row(
           outcome.json.get("depot").asString(),
           outcome.exit == Exit.DONE
-              ? Times.show(outcome.json.get("through").asLong())
+              ? cell.apply(outcome.json)
               : "error: " + outcome.json.get("error").asString());
     }
     command.show(report, () -> table.print(command.out()));
     return Collections.max(worst);
   }
 
-  private record Outcome(Exit exit, JsonNode json) {}
-
-  private static Outcome close(String depot, Calls site, JsonNode body)
+  private static Outcome attempt(String depot, Calls site, SiteCall call)
       throws InterruptedException {
     ObjectNode json = Json.object().put("depot", depot);
     try {
-      JsonNode reply = site.call("POST", "/v1/close", body.toString());
-      return new Outcome(
-          Exit.DONE, json.set("through", reply.get(reply.has("already") ? "already" : "through")));
+      return new Outcome(Exit.DONE, json.setAll(call.make(site)));
     } catch (IOException e) {
       Failure failure = Failure.ofCall(e);
       return new Outcome(failure.exit(), json.put("error", failure.getMessage()));

@@ -50,6 +50,11 @@ record Fleet(
     return calls(urls.isEmpty() ? members(depot) : urls, tokenOr(own, "the depot's"));
   }
 
+  Calls asAdminAt(String depot) {
+    return calls(
+        urls.isEmpty() ? members(depot) : urls, tokenOr(file.path("token"), "the admin's"));
+  }
+
   /** For what all depots know. */
   Calls atAnyDepot() {
     List<JsonNode> sites = nodes().filter(node -> node.has("depot")).toList();

@@ -61,7 +61,7 @@ class OpenApiIT {
         api.call(tally, "GET", path, "", 200);
         api.call(depot, "GET", path, "", 200);
       }
-      atADepot(depot);
+      atADepot(depot, cluster.adminToken());
       programs(tally);
       answers(tally);
       theFleet(tally);
@@ -69,13 +69,15 @@ class OpenApiIT {
     }
   }
 
-  private void atADepot(Node depot) throws Exception {
+  private void atADepot(Node depot, String adminToken) throws Exception {
     api.call(depot, "POST", "/v1/facts/scan", scan("P3", "d000", 200_000_000), 200);
     api.call(depot, "POST", "/v1/facts/scan", "{", 400);
     api.call(depot, "POST", "/v1/facts/scan", scan("P3", "d001", 1), 403);
     api.call(depot, "POST", "/v1/facts/scan", scan("P4", "d000", 1), 409);
     api.call(depot, "POST", "/v1/facts/scan?late=keep", scan("P4", "d000", 1), 200);
     api.call(depot.as(""), "POST", "/v1/close", "", 401);
+    api.call(depot.as(adminToken), "PUT", "/v1/clock", "{\"mode\": \"manual\"}", 200);
+    api.call(depot, "GET", "/v1/clock", "", 200);
     api.call(depot, "GET", "/v1/counts/scan?through=5000", "", 200);
     api.call(
         depot,

@@ -8,6 +8,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What remains of the expired part of a log: enough to go on from, without its entries.
@@ -19,6 +20,7 @@ import java.util.List;
  * @param forgotten for each stream, the index knows no fact up to this time
  * @param facts for each stream, how many facts it had
  * @param carriedAt where the log started when facts were last carried on, or 0
+ * @param clock the last clock setting in it
  */
 public record Base(
     long log,
@@ -27,7 +29,8 @@ public record Base(
     long through,
     List<Long> forgotten,
     List<Long> facts,
-    long carriedAt) {
+    long carriedAt,
+    Optional<Entry.ClockSetting> clock) {
   /** Of a log that is whole. */
   static Base none(long log, int streams) {
     List<Mark> open = Collections.nCopies(streams, Mark.NONE);
@@ -38,7 +41,8 @@ public record Base(
         Time.NEVER,
         Collections.nCopies(streams, Time.NEVER),
         Collections.nCopies(streams, 0L),
-        0);
+        0,
+        Optional.empty());
   }
 
   public Point point() {
@@ -50,7 +54,11 @@ public record Base(
     return prefix.position() == 0 || since > Math.min(through, newest);
   }
 
-  Base after(Entry.Expire expiry, CommittedLog.Prefix gone, long newestGone) {
+  Base after(
+      Entry.Expire expiry,
+      CommittedLog.Prefix gone,
+      long newestGone,
+      Optional<Entry.ClockSetting> clockGone) {
     return new Base(
         log,
         gone,
@@ -58,7 +66,8 @@ public record Base(
         expiry.through(),
         expiry.forgotten(),
         expiry.facts(),
-        expiry.carries() ? gone.position() : carriedAt);
+        expiry.carries() ? gone.position() : carriedAt,
+        clockGone);
   }
 
   public void write(Out out) {
@@ -71,8 +80,10 @@ public record Base(
         .list(forgotten, (time, o) -> o.signed(time))
         .list(facts, (count, o) -> o.natural(count))
         .natural(carriedAt);
+    clock.ifPresent(setting -> setting.write(out));
   }
 
+  /** Reads to the end of the input, because only some bases end with a clock setting. */
   public static Base read(In in) {
     long log = in.fixed();
     Point point = Point.read(in);
@@ -90,6 +101,7 @@ public record Base(
         in.signed(),
         in.list(In::signed),
         in.list(In::natural),
-        in.natural());
+        in.natural(),
+        in.hasMore() ? Optional.of(Entry.ClockSetting.read(in)) : Optional.empty());
   }
 }

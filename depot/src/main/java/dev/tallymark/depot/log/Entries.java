@@ -14,6 +14,7 @@ public final class Entries {
   private static final int STATE = 3;
   private static final int CARRIED = 4;
   private static final int EXPIRE = 5;
+  private static final int CLOCK_SETTING = 6;
 
   /** What the heap spends on a small object. */
   private static final int OVERHEAD = 24;
@@ -26,6 +27,7 @@ public final class Entries {
           out.octet(FACTS).natural(stream).list(rows, (row, o) -> o.bytes(row));
       case Entry.Close(List<Mark> marks) -> write(marks, out.octet(CLOSE));
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
+      case Entry.ClockSetting setting -> setting.write(out.octet(CLOCK_SETTING));
       case Entry.State state ->
           out.octet(STATE)
               .natural(state.program())
@@ -48,6 +50,7 @@ public final class Entries {
     return switch (in.octet()) {
       case FACTS -> facts(in);
       case CLOSE -> new Entry.Close(marks(in));
+      case CLOCK_SETTING -> Entry.ClockSetting.read(in);
       case JOIN -> join(in);
       case STATE ->
           new Entry.State(in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes());
@@ -97,6 +100,7 @@ public final class Entries {
           case Entry.Facts facts -> weight(facts.rows());
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
+          case Entry.ClockSetting _ -> 0;
           case Entry.State state -> state.piece().length;
           case Entry.Carried carried -> weight(carried.facts().rows());
           case Entry.Expire expiry -> 2L * OVERHEAD * expiry.facts().size();

@@ -39,6 +39,7 @@ public final class Log {
   private final FactIndex index;
   private final Streams streams;
   private final States states;
+  private final ClockSettings clockSettings;
   private final Hasher hasher = new Hasher();
   private final Recent recent = new Recent();
   private final TreeMap<Long, Entry.Join> joins = new TreeMap<>();
@@ -56,6 +57,7 @@ public final class Log {
     index = new FactIndex(disk, streams, this::name, this::rowsAt);
     this.streams = streams;
     states = new States(disk);
+    clockSettings = new ClockSettings(disk);
     byte[] head = disk.get(HEAD);
     if (head != null) {
       var in = new In(head);
@@ -152,6 +154,11 @@ public final class Log {
     return marks(length);
   }
 
+  /** The last clock setting before a position, even if its entry has expired. */
+  public Optional<Entry.ClockSetting> clockSetting(long position) {
+    return clockSettings.lastBefore(position).or(base::clock);
+  }
+
   public CommittedLog.Prefix prefix(long position) {
     return new CommittedLog.Prefix(
         position,
@@ -207,6 +214,7 @@ public final class Log {
         from.log() == name && !passesThrough(from.point()), "only a log that is behind");
     var batch = new Batch().deleteRange(key(start()), key(length));
     states.dropBefore(Long.MAX_VALUE, batch);
+    clockSettings.drop(0, length, batch);
     index.restart(from.facts(), batch);
     joins.clear();
     expiries.clear();
@@ -221,9 +229,12 @@ public final class Log {
       write(new Batch()); // this copy began after it
       return;
     }
-    Base next = base.after(expiry, prefix(expiry.start()), newest(expiry.start()));
+    Base next =
+        base.after(
+            expiry, prefix(expiry.start()), newest(expiry.start()), clockSetting(expiry.start()));
     var batch = new Batch().deleteRange(key(start()), key(expiry.start()));
     states.dropBefore(expiry.start(), batch);
+    clockSettings.drop(0, expiry.start(), batch);
     index.forget(expiry.forgotten(), batch);
     for (long at = position - 1;
         at >= expiry.start() && read(at) instanceof Entry.Carried(var facts);
@@ -281,6 +292,8 @@ public final class Log {
           && state.last()
           && state.position() >= start()) {
         states.add(state, length, batch);
+      } else if (entry instanceof Entry.ClockSetting setting) {
+        clockSettings.add(length, setting, batch);
       } else if (entry instanceof Entry.Expire) {
         expiries.add(length);
       }
@@ -318,6 +331,7 @@ public final class Log {
       if (read(length - 1) instanceof Entry.State state) {
         states.remove(state, length - 1, batch);
       }
+      clockSettings.drop(length - 1, length, batch);
       recent.remove(--length);
       expiries.remove(length);
       if (joins.remove(length) != null) {

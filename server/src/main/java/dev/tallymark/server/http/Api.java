@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 public final class Api {
   private static final String FACTS = "/v1/facts/:stream";
   private static final String CLOSE = "/v1/close";
+  private static final String CLOCK = "/v1/clock";
   private static final String PROGRAMS = "/v1/programs";
   private static final String PROGRAM = PROGRAMS + "/:name";
   private static final String ANSWERS = PROGRAM + "/answers";
@@ -44,17 +45,18 @@ public final class Api {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, genesis.fleet(), access);
     routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, _ -> true));
-    var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies(), routes.traffic());
+    Bodies bodies = bodies();
+    var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
     routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
     routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
     routes.add(
         "GET", "/v1/counts/:stream", gate.forAnalysts(new CountCalls(calls, supervisor)::count));
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
-    routes.add(
-        "GET",
-        "/v1/schema",
-        gate.forAnyone(call -> call.reply(200, SchemaJson.of(genesis).put("depot", depot))));
+    var clock = new ClockCalls(genesis, supervisor, bodies);
+    routes.add("GET", CLOCK, gate.forDepot(depot, clock::get));
+    routes.add("PUT", CLOCK, gate.forAdmin(clock::put));
+    routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
     Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, SEAL)
@@ -121,6 +123,8 @@ public final class Api {
     routes.add("POST", FACTS, elsewhere);
     routes.add("GET", FACTS, elsewhere);
     routes.add("POST", CLOSE, elsewhere);
+    routes.add("GET", CLOCK, elsewhere);
+    routes.add("PUT", CLOCK, elsewhere);
     return routes;
   }
 

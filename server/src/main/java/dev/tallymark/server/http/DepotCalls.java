@@ -183,7 +183,7 @@ final class DepotCalls {
     return number;
   }
 
-  private static Problem problem(Depot.Reply reply) {
+  static Problem problem(Depot.Reply reply) {
     return switch (reply) {
       case Depot.Refused(var reason) -> new Problem(400, "Nothing was done: " + reason + ".");
       case Depot.Overloaded _ -> Problem.overloaded();
@@ -193,7 +193,7 @@ final class DepotCalls {
               "It may or may not have taken effect: "
                   + reason
                   + ". Send it again, to either member.");
-      case Depot.Acked _, Depot.Late _, Depot.Expired _, Depot.Closed _ ->
+      case Depot.Acked _, Depot.Late _, Depot.Expired _, Depot.Closed _, Depot.ClockState _ ->
           throw new IllegalStateException("the reply to another call: " + reply);
     };
   }

@@ -45,13 +45,6 @@ final class MetricsCall<R> {
   void scrape(Exchange exchange) {
     var out = new Exposition();
     traffic.writeCalls(out);
-    genesis
-        .closeAllowanceMillis()
-        .ifPresent(
-            out.gauge(
-                    "tallymark_close_allowance_seconds",
-                    "How far behind the wall clock depots close, if they do.")
-                ::millis);
     out.gauge("tallymark_serving", "Whether GET /v1/health gives 200.");
     if (supervisor.running().isEmpty()) {
       finish(exchange, out.flag(false), _ -> {});
@@ -59,6 +52,13 @@ final class MetricsCall<R> {
     }
     var session = new Session<>(exchange, supervisor);
     out.flag(session.ask(it -> role.health(it.role())) instanceof Health.Serving);
+    session
+        .ask(it -> ClockCalls.knownAllowance(genesis, it.role()))
+        .ifPresent(
+            out.gauge(
+                    "tallymark_close_allowance_seconds",
+                    "How far behind the wall clock depots close, if they do.")
+                ::millis);
     out.gauge("tallymark_catalog_version", "The newest version of the catalog that this node has.")
         .value(session.ask(it -> it.catalog().current().version()));
     role.read(session, rest -> finish(exchange, out, rest));

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Json;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,10 +17,13 @@ final class SchemaJson {
   private SchemaJson() {}
 
   static ObjectNode of(Genesis genesis) {
+    return of(genesis, genesis.closeAllowanceMillis());
+  }
+
+  static ObjectNode of(Genesis genesis, OptionalLong allowance) {
     Schema schema = genesis.schema();
-    ObjectNode json =
-        Json.object().put("clock", genesis.closeAllowanceMillis().isPresent() ? "wall" : "manual");
-    genesis.closeAllowanceMillis().ifPresent(millis -> json.put("close_allowance_ms", millis));
+    ObjectNode json = Json.object().put("clock", allowance.isPresent() ? "wall" : "manual");
+    allowance.ifPresent(millis -> json.put("close_allowance_ms", millis));
     ArrayNode streams = json.putArray("streams");
     for (int stream = 0; stream < schema.streams().size(); stream++) {
       streams.add(relation(schema.streams().get(stream)).put("late", isLate(stream)));

@@ -92,6 +92,16 @@ class ApiTest {
     }
 
     @Override
+    public void readClock(Consumer<Reply> done) {
+      done.accept(new Overloaded());
+    }
+
+    @Override
+    public void setClock(OptionalLong allowanceMillis, Consumer<Reply> done) {
+      done.accept(new Overloaded());
+    }
+
+    @Override
     public void facts(int stream, Optional<byte[]> from, Consumer<Optional<Page>> done) {
       var page = new Page(Collections.nCopies(100, ROW), Optional.of(ROW));
       done.accept(

@@ -1,0 +1,82 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.DepotNode;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads and changes how a depot closes: by the wall clock, or only when it is told to. */
+record ClockCalls(Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies) {
+  private static final int MAX_BODY_BYTES = 1 << 10;
+  private static final long DEFAULT_ALLOWANCE_MILLIS = 5000;
+  private static final long MAX_ALLOWANCE_MILLIS = Duration.ofDays(3650).toMillis();
+
+  /** The allowance that this node knows of, without asking its partner. Empty means manual. */
+  static OptionalLong knownAllowance(Genesis genesis, Object role) {
+    return role instanceof DepotNode node
+        ? node.closeAllowanceMillis()
+        : genesis.closeAllowanceMillis();
+  }
+
+  /** Gives the schema with the clock of this depot, which may differ from the fleet's. */
+  void schema(Exchange exchange, String depot) {
+    OptionalLong allowance =
+        supervisor.running().isEmpty()
+            ? genesis.closeAllowanceMillis()
+            : new Session<>(exchange, supervisor).ask(it -> knownAllowance(genesis, it.role()));
+    exchange.reply(200, SchemaJson.of(genesis, allowance).put("depot", depot));
+  }
+
+  void get(Exchange exchange) {
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().readClock(done), reply -> reply(exchange, reply));
+  }
+
+  void put(Exchange exchange) {
+    bodies.object(exchange, MAX_BODY_BYTES, body -> set(exchange, allowance(body)));
+  }
+
+  private void set(Exchange exchange, OptionalLong allowance) {
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().setClock(allowance, done),
+            reply -> reply(exchange, reply));
+  }
+
+  private OptionalLong allowance(JsonNode body) {
+    // A close cannot be taken back, so a misspelt allowance must not become the default.
+    if (!List.of("mode", "allowance_ms").containsAll(body.propertyNames())) {
+      throw new Problem(400, "A clock has `mode` and perhaps `allowance_ms`, and nothing else.");
+    }
+    long millis = genesis.closeAllowanceMillis().orElse(DEFAULT_ALLOWANCE_MILLIS);
+    if (body.hasNonNull("allowance_ms")) {
+      JsonNode given = body.get("allowance_ms");
+      millis = given.isIntegralNumber() && given.canConvertToLong() ? given.longValue() : -1;
+      if (millis < 0 || millis > MAX_ALLOWANCE_MILLIS) {
+        throw new Problem(400, "`allowance_ms` must be a whole number, from 0 to ten years.");
+      }
+    }
+    return switch (body.path("mode").stringValueOpt().orElse("")) {
+      case "wall" -> OptionalLong.of(millis);
+      case "manual" -> OptionalLong.empty();
+      default -> throw new Problem(400, "`mode` must be \"wall\" or \"manual\".");
+    };
+  }
+
+  private static void reply(Exchange exchange, Depot.Reply reply) {
+    if (!(reply instanceof Depot.ClockState(var setting, long now))) {
+      throw DepotCalls.problem(reply);
+    }
+    OptionalLong allowance = setting.allowanceMillis();
+    ObjectNode json = Json.object().put("mode", allowance.isPresent() ? "wall" : "manual");
+    allowance.ifPresent(millis -> json.put("allowance_ms", millis));
+    exchange.reply(200, json.put("now", now));
+  }
+}
