@@ -17,6 +17,7 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
   const waiting = useWaiting(program.name, !program.suspended);
   const detail = useProgram(program, true).data;
   const backfill = detail?.meters.backfill;
+  const undefinedResults = detail?.meters.undefined_results ?? 0;
   return (
     <>
       <div className="toolbar">
@@ -34,6 +35,12 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
           <Notice tone="info">
             It is still reading the history of {some(backfill.depots_behind, "depot")}
             {backfill.through >= 0 && `, and has come through ${time(backfill.through)}`}.
+          </Notice>
+        )}
+        {undefinedResults > 0 && (
+          <Notice tone="warn">
+            An expression had no value {some(undefinedResults, "time")}, as in a division by zero.
+            Nothing was derived from those.
           </Notice>
         )}
         {!program.suspended && (

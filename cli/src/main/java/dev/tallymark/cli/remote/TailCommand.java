@@ -58,6 +58,7 @@ public final class TailCommand extends RemoteCommand {
   private volatile long printed;
   private volatile long lastHeard = System.nanoTime();
   private String lastNote = "";
+  private long undefinedNoted;
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
@@ -71,6 +72,7 @@ public final class TailCommand extends RemoteCommand {
               + String.join(", ", program.path("outputs").propertyNames())
               + ".");
     }
+    noteUndefined(program);
     findTimeColumns(program.path("source").asString());
     try (Subscription answers = fleet.subscriber().subscribe(name, 2, this::take)) {
       // An error in writing is a pipe that its reader has closed.
@@ -81,7 +83,27 @@ public final class TailCommand extends RemoteCommand {
         }
       }
     }
+    noteUndefinedAtTheEnd(tally);
     return Exit.DONE;
+  }
+
+  private void noteUndefinedAtTheEnd(Calls tally) throws InterruptedException {
+    try {
+      noteUndefined(tally.get(program(name)));
+    } catch (IOException _) {
+      // The answers have been printed, and this was only a remark on them.
+    }
+  }
+
+  private void noteUndefined(JsonNode program) {
+    long undefined = program.at("/meters/undefined_results").asLong(0);
+    if (undefined > undefinedNoted) {
+      undefinedNoted = undefined;
+      note(
+          "An expression had no value "
+              + Table.count(undefined, "time")
+              + ", as in a division by zero. Nothing was derived from those.");
+    }
   }
 
   private void take(Event event) {
@@ -100,6 +122,7 @@ public final class TailCommand extends RemoteCommand {
     String why;
     try {
       JsonNode program = tally.get(program(name));
+      noteUndefined(program);
       List<String> behind = WaitingCommand.depots(tally.get(program(name) + "/waiting"));
       why =
           program.has("suspended")

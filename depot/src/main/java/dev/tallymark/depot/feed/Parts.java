@@ -130,7 +130,7 @@ final class Parts {
     for (SharedExtract extract : extracts.withUndefined()) {
       extract
           .readers()
-          .forEach(one -> counts.merge(one.id(), extract.undefinedResults(), Long::sum));
+          .forEach(one -> counts.merge(one.id(), extract.undefinedResults(one), Long::sum));
     }
     for (Program program : leashed) {
       if (program.undefinedResults() > 0) {

@@ -29,6 +29,7 @@ final class SharedExtract {
   private final Undefined undefined;
   private long earliestSince = Time.FOR_EVER;
   private long latestSince = Time.NEVER;
+  private long latestUndefinedClock = Time.NEVER;
 
   // These are made when a fact first passes the guard, and for most extracts none does.
   private Extractor.@Nullable Lens lens;
@@ -59,8 +60,9 @@ final class SharedExtract {
     return readers;
   }
 
-  long undefinedResults() {
-    return undefined.count();
+  /** The count is shared, so a reader is spared it only if it can see none of those facts. */
+  long undefinedResults(Program reader) {
+    return reader.since() > latestUndefinedClock ? 0 : undefined.count();
   }
 
   void add(Program reader) {
@@ -94,7 +96,10 @@ final class SharedExtract {
       into.giveUp();
       untried = Math.min(MOST_ENTRIES_UNTRIED, (1 << Math.min(failures++, 30)) - 1);
     }
-    into.countUndefined(extractor.undefinedResults() - undefinedBefore);
+    if (extractor.undefinedResults() > undefinedBefore) {
+      into.countUndefined(extractor.undefinedResults() - undefinedBefore);
+      latestUndefinedClock = Math.max(latestUndefinedClock, clock);
+    }
   }
 
   /** Whether to try it on one more entry. Each failure in a row doubles the number left out. */

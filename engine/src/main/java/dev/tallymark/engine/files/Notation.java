@@ -1,14 +1,11 @@
 package dev.tallymark.engine.files;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.IsoTime;
 import dev.tallymark.language.core.Type;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -34,7 +31,7 @@ public final class Notation {
             case FLOAT -> Values.bits(real(text.toLowerCase(Locale.ROOT)));
             case SYMBOL -> throw new IllegalArgumentException("a symbol is its own notation");
           });
-    } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
+    } catch (NumberFormatException e) {
       return OptionalLong.empty();
     }
   }
@@ -64,11 +61,7 @@ public final class Notation {
   }
 
   private static long instant(String text) {
-    OffsetDateTime time =
-        text.contains("T")
-            ? OffsetDateTime.parse(text)
-            : LocalDate.parse(text).atStartOfDay().atOffset(ZoneOffset.UTC);
-    return time.toInstant().toEpochMilli();
+    return IsoTime.parse(text).orElseThrow(NumberFormatException::new);
   }
 
   private static long unsigned(String text) {

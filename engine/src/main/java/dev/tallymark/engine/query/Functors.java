@@ -1,6 +1,7 @@
 package dev.tallymark.engine.query;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.NumberText;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
@@ -137,7 +138,7 @@ final class Functors {
   private Check convert(Type to) {
     if (type == Type.SYMBOL) {
       return r -> {
-        OptionalLong value = Numbers.parsePrefix(machine.symbols().text(r[a]), to);
+        OptionalLong value = NumberText.parsePrefix(machine.symbols().text(r[a]), to);
         return value.isPresent() ? put(r, value.getAsLong()) : machine.noValue();
       };
     }

@@ -72,7 +72,12 @@ public final class Clauses {
                 Subtyping.check(scoped, findings, budget);
                 var states = new StateReads(statesWithDeletes, names);
                 rules.add(
-                    new Lowering(new Terms(typing), new Variables(budget), states, names, relations)
+                    new Lowering(
+                            new Terms(typing, findings),
+                            new Variables(budget),
+                            states,
+                            names,
+                            relations)
                         .lower(scoped));
               });
     }

@@ -14,6 +14,9 @@ final class Slot {
   static final Set<Type> INTEGRAL = Set.of(Type.NUMBER, Type.UNSIGNED);
   static final Set<Type> SIGNED = Set.of(Type.NUMBER, Type.FLOAT);
 
+  /** A string such as {@code "2027-01-02"}: a time where one is wanted, and otherwise a symbol. */
+  static final Set<Type> TIME_OR_SYMBOL = Set.of(Type.NUMBER, Type.SYMBOL);
+
   /** In the order in which an open choice is settled. */
   private static final List<Type> PREFERRED =
       List.of(Type.NUMBER, Type.UNSIGNED, Type.FLOAT, Type.SYMBOL);
@@ -50,6 +53,9 @@ final class Slot {
   }
 
   Type type() {
+    if (root().possible.equals(TIME_OR_SYMBOL)) {
+      return Type.SYMBOL;
+    }
     return PREFERRED.stream().filter(root().possible::contains).findFirst().orElseThrow();
   }
 
@@ -59,6 +65,9 @@ final class Slot {
 
   String describe() {
     Set<Type> types = root().possible;
+    if (types.equals(TIME_OR_SYMBOL)) {
+      return "a `time` or `symbol`";
+    }
     if (types.size() == 1 && type() != Type.NUMBER) {
       return (type() == Type.UNSIGNED ? "an `" : "a `") + Sort.nameOf(type()) + "`";
     }

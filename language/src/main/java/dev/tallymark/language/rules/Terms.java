@@ -4,12 +4,13 @@ import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.language.syntax.Expr;
+import dev.tallymark.language.text.Findings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Turns typed expressions into terms. */
-record Terms(Typing typing) {
+record Terms(Typing typing, Findings findings) {
 
   Term.Variable of(Expr.Variable variable) {
     return new Term.Variable(variable.name(), typing.of(variable));
@@ -18,6 +19,8 @@ record Terms(Typing typing) {
   Term of(Expr expr) {
     return switch (expr) {
       case Expr.Variable v -> of(v);
+      case Expr.Text t when typing.timeOf(t).isPresent() ->
+          new Term.Numeric(typing.timeOf(t).getAsLong(), Type.TIME);
       case Expr.Text t -> new Term.Symbol(t.value());
       case Expr.Whole w when typing.of(w) == Type.FLOAT -> decimal(w.value().doubleValue());
       case Expr.Whole w -> new Term.Numeric(w.value().longValue(), typing.of(w));
@@ -60,8 +63,9 @@ record Terms(Typing typing) {
     Type type = result(call.functor(), arguments);
     Functor functor =
         call.functor() == Functor.ADD && type == Type.SYMBOL ? Functor.CAT : call.functor();
-    Term term = new Term.Call(functor, List.copyOf(arguments), type);
-    if (type == Type.NUMBER
+    var term = new Term.Call(functor, List.copyOf(arguments), type);
+    UndefinedConstants.check(term, call.span()).ifPresent(findings::add);
+    if ((type == Type.NUMBER || type == Type.TIME)
         && arguments.getFirst() instanceof Term.Numeric a
         && arguments.getLast() instanceof Term.Numeric b) {
       return fold(functor, a.bits(), b.bits())

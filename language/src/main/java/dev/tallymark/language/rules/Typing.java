@@ -2,6 +2,7 @@ package dev.tallymark.language.rules;
 
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.IsoTime;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.language.declare.Sort;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Infers the primitive type of every expression of a scoped draft, by unification. */
@@ -23,6 +25,8 @@ final class Typing {
 
   /** A constant is known by its place, which copies of it share; they then share their type. */
   private final Map<Expr, Slot> constants = new LinkedHashMap<>();
+
+  private final Map<Expr.Text, Slot> timeLiterals = new HashMap<>();
 
   private final Set<String> times = new HashSet<>();
 
@@ -46,6 +50,11 @@ final class Typing {
 
   Type of(Expr.Whole constant) {
     return slot(constant).type();
+  }
+
+  /** The time that a string stands for, if its place wants one. */
+  OptionalLong timeOf(Expr.Text text) {
+    return slot(text).type() == Type.SYMBOL ? OptionalLong.empty() : IsoTime.parse(text.value());
   }
 
   private void body(List<Item> body) {
@@ -118,6 +127,8 @@ final class Typing {
       case Expr.Whole w ->
           constants.computeIfAbsent(
               w, c -> new Slot(w.value().signum() < 0 ? Slot.SIGNED : Slot.NUMERIC, span));
+      case Expr.Text text when IsoTime.parse(text.value()).isPresent() ->
+          timeLiterals.computeIfAbsent(text, _ -> new Slot(Slot.TIME_OR_SYMBOL, span));
       case Expr.Text _ -> new Slot(Type.SYMBOL, span);
       case Expr.Unsigned _ -> new Slot(Type.UNSIGNED, span);
       case Expr.Decimal _ -> new Slot(Type.FLOAT, span);
@@ -198,14 +209,29 @@ final class Typing {
   }
 
   private static Diagnostic mismatch(Span span, Slot found, Slot wanted, String demand) {
-    String conversion =
-        wanted.type() == Type.SYMBOL ? "to_string" : "to_" + Sort.nameOf(wanted.type());
     return Diagnostic.error(
             "type",
             demand + " " + wanted.describe() + ", but this is " + found.describe(),
             span,
             found.describe())
-        .help("if both are meant, convert with `" + conversion + "(...)`");
+        .help(advice(found, wanted));
+  }
+
+  private static String advice(Slot found, Slot wanted) {
+    if (isStringForNumber(found, wanted) || isStringForNumber(wanted, found)) {
+      return "write a number without quotes, and a time as in `\"2027-01-02T09:30:00Z\"`,"
+          + " `\"2027-01-02T10:30:00+01:00\"` or `\"2027-01-02\"`";
+    }
+    String conversion =
+        wanted.type() == Type.SYMBOL ? "to_string" : "to_" + Sort.nameOf(wanted.type());
+    return "if both are meant, convert with `" + conversion + "(...)`";
+  }
+
+  /** Converting such a string would hide the mistake: {@code to_number} takes a date's year. */
+  private static boolean isStringForNumber(Slot string, Slot number) {
+    return string.type() == Type.SYMBOL
+        && number.type() == Type.NUMBER
+        && string.reason().text().matches("\"[-+]?\\d[^\"]*+\"");
   }
 
   private void checkRange(Expr constant, Slot slot) {

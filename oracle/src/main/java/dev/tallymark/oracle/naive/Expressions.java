@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -39,7 +40,7 @@ final class Expressions {
   static @Nullable Object value(Expr expr, Map<String, Object> bindings) {
     return switch (expr) {
       case Expr.Variable variable -> requireNonNull(bindings.get(variable.name()));
-      case Expr.Text text -> text.value();
+      case Expr.Text text -> timeOrSymbol(text.value());
       case Expr.Whole whole -> whole.value().longValueExact();
       case Expr.Decimal decimal -> decimal.value();
       case Expr.Duration duration -> duration.millis();
@@ -56,6 +57,13 @@ final class Expressions {
       }
       default -> throw new UnsupportedOperationException("the oracle lacks " + expr.span().text());
     };
+  }
+
+  /** The oracle has no types, so to it every string that spells an instant is a time. */
+  private static Object timeOrSymbol(String text) {
+    return text.matches("\\d{4}-\\d\\d-\\d\\dT.*Z")
+        ? (Object) Instant.parse(text).toEpochMilli()
+        : text;
   }
 
   static boolean holds(Literal.Operator operator, Object left, Object right) {

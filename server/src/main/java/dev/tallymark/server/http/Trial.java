@@ -49,17 +49,21 @@ final class Trial {
   static Outcome run(
       Plan plan, Map<String, List<byte[]>> statics, List<Fact> facts, long since, long through) {
     var trial = new Trial(plan);
+    Engine engine = null;
     try {
       var setup = new Engine.Setup(plan.schema(), plan.stages().getFirst(), statics, since);
-      Engine engine = Engines.create(setup, trial::take);
-      facts.forEach(fact -> engine.fact(fact.stream, fact.values));
+      engine = Engines.create(setup, trial::take);
+      for (Fact fact : facts) {
+        engine.fact(fact.stream, fact.values);
+      }
       int streams = Math.max(1, plan.schema().streams().size());
       long horizon = through == Time.FOR_EVER ? Time.NEVER : through;
       engine.advance(new Cut(EVERY_DEPOT, streams, horizon, (_, _) -> through));
       finish(engine);
       return new Outcome(trial.answers, engine.undefinedResults(), Optional.empty());
     } catch (Runaway e) {
-      return new Outcome(trial.answers, 0, Optional.ofNullable(e.getMessage()));
+      long undefined = engine == null ? 0 : engine.undefinedResults();
+      return new Outcome(trial.answers, undefined, Optional.ofNullable(e.getMessage()));
     }
   }
 

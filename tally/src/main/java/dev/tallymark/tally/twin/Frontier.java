@@ -96,6 +96,7 @@ final class Frontier {
     if (!running.equals(programs) || !reigns.equals(before)) {
       List<Long> added = running.without(programs);
       programs = running;
+      remarks.retain(running::contains);
       sources.values().forEach(source -> source.reorder(added));
     }
     byNode.clear();

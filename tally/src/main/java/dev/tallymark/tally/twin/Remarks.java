@@ -4,18 +4,35 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Suspended;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** What the depots' last seals say of programs, beside how far they have come. */
 final class Remarks {
   private final SortedMap<String, DepotClaim> claims = new TreeMap<>();
+
+  /** By program and depot, the highest count heard: a depot that restarts counts from 0 again. */
+  private final Map<Long, Map<String, Long>> undefined = new HashMap<>();
+
   private int suspensions;
 
   void claimed(String depot, DepotClaim claim) {
     DepotClaim before = claims.put(depot, claim);
     suspensions += claim.suspended().size() - (before == null ? 0 : before.suspended().size());
+    for (DepotClaim.Undefined one : claim.undefined()) {
+      undefined
+          .computeIfAbsent(one.program(), _ -> new HashMap<>())
+          .merge(depot, one.count(), Math::max);
+    }
+  }
+
+  /** Forgets what was said of the programs that no longer run. */
+  void retain(LongPredicate running) {
+    undefined.keySet().removeIf(program -> !running.test(program));
   }
 
   /** What the program's candidates that are pending at the depots wait for. */
@@ -45,10 +62,8 @@ final class Remarks {
   }
 
   long undefinedResults(long program) {
-    return claims.values().stream()
-        .flatMap(claim -> claim.undefined().stream())
-        .filter(one -> one.program() == program)
-        .mapToLong(DepotClaim.Undefined::count)
+    return undefined.getOrDefault(program, Map.of()).values().stream()
+        .mapToLong(Long::longValue)
         .sum();
   }
 }
