@@ -5,8 +5,10 @@ import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.In;
 import java.util.List;
 
@@ -35,6 +37,7 @@ public final class Catalogs {
               Message message = Message.decode(body);
               switch (message) {
                 case Message.Have(long version) -> herald.heard(from, version);
+                case Message.Request request when !isPlausible(request, host, genesis) -> {}
                 case Message.Request request when voter != null -> voter.serve(from, request);
                 case Message.News _ when survey.awaits(from) -> follower.receive(from, message);
                 default -> follower.receiveFromTally(from, message);
@@ -43,12 +46,34 @@ public final class Catalogs {
     return follower;
   }
 
+  /**
+   * The retention's floor never falls, and no program can read below it. So a depot whose closes
+   * are far ahead of the time of day, by a wrong unit or a wrong clock, must not raise it. Its
+   * request goes unanswered, and its facts expire as the other depots raise the floor.
+   */
+  private static boolean isPlausible(Message.Request request, Host host, Genesis genesis) {
+    if (!(request.proposal().map(Proposal::change).orElse(null) instanceof Change.Expire expire)) {
+      return true;
+    }
+    long now = host.clock().wallMillis();
+    return genesis.closeAllowanceMillis().isPresent()
+        ? expire.through() <= now - expire.factsMillis() / 2
+        : !Retention.isFarAhead(expire.through(), now);
+  }
+
   /** For a depot node. It loads nothing of Raft. */
   public static Catalog follower(Host host, Genesis genesis) {
-    var follower = new Follower(host, new Copy(host.disk(), genesis.fleet(), 0));
+    var copy = new Copy(host.disk(), genesis.fleet(), 0);
+    var follower = new Follower(host, copy);
+    var loan = new SiteLoan(host, copy);
     host.network()
         .listen(
-            Topic.CATALOG, (from, body) -> follower.receiveFromTally(from, Message.decode(body)));
+            Topic.CATALOG,
+            (from, body) -> {
+              Message message = Message.decode(body);
+              follower.receiveFromTally(from, message);
+              loan.receive(from, message);
+            });
     return follower;
   }
 

@@ -2,6 +2,7 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
@@ -29,6 +30,7 @@ final class Follower implements Catalog {
   private final List<String> tallies;
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
+  private Map<String, Bearer> tokens;
   private int likelyLeader;
   private int polled;
   private boolean syncDue;
@@ -38,7 +40,8 @@ final class Follower implements Catalog {
     this.copy = copy;
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
     voters = Catalogs.voters(copy.genesis());
-    copy.watch(_ -> syncSoon());
+    tokens = copy.fleet().tokens();
+    copy.watch(this::changed);
     if (!tallies.isEmpty()) {
       // They may remember a newer version than this disk does.
       tallies.forEach(this::sayVersion);
@@ -160,6 +163,15 @@ final class Follower implements Catalog {
               sayVersion(tallies.get(polled));
               pollAfter(Math.min(2 * millis, IDLE_POLL_MILLIS));
             });
+  }
+
+  /** A revocation is synced at once, so that a crash does not bring the token back. */
+  private void changed(Fleet fleet) {
+    if (fleet.tokens() != tokens && !fleet.tokens().keySet().containsAll(tokens.keySet())) {
+      host.disk().sync(() -> {});
+    }
+    tokens = fleet.tokens();
+    syncSoon();
   }
 
   /** The copy is the catalog's last resort, but not worth a sync for each change in a burst. */

@@ -9,11 +9,14 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 
 /** The binary forms of a fleet's parts and of its changes, on disk and on the wire. */
 final class Forms {
+  private static final int BY_CALLER = 32;
+
   private Forms() {}
 
   static <T> byte[] bytes(T value, BiConsumer<T, Out> write) {
@@ -77,6 +80,10 @@ final class Forms {
       case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
       case Change.IssueToken c -> c.bearer().write(out.octet(30).text(c.hash()).signed(c.now()));
       case Change.RevokeToken c -> out.octet(31).text(c.hash());
+      case Change.ByCaller(Change.Caller caller, Change asked) -> {
+        out.octet(BY_CALLER).text(caller.name()).flag(caller.admin());
+        writeChange(asked, out.text(caller.tokenHash().orElse("")));
+      }
       case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
       case Change.ReplaceTwin c ->
           out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
@@ -84,7 +91,18 @@ final class Forms {
   }
 
   static Change readChange(In in) {
-    return switch (in.octet()) {
+    int kind = in.octet();
+    if (kind != BY_CALLER) {
+      return readChange(kind, in);
+    }
+    var caller =
+        new Change.Caller(
+            in.text(), in.flag(), Optional.of(in.text()).filter(hash -> !hash.isEmpty()));
+    return new Change.ByCaller(caller, readChange(in.octet(), in));
+  }
+
+  private static Change readChange(int kind, In in) {
+    return switch (kind) {
       case 0 ->
           new Change.AddProgram(
               in.text(), in.text(), in.signed(), in.flag(), in.text(), ProgramOptions.read(in));

@@ -81,7 +81,7 @@ final class Ledger {
     Transition transition = Transition.of(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
-      switch (change) {
+      switch (change instanceof Change.ByCaller asked ? asked.change() : change) {
         case Change.RemoveProgram(long id) ->
             before.programs().values().stream()
                 .filter(program -> program.origin() == id)

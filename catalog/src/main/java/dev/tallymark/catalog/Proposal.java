@@ -14,6 +14,7 @@ record Proposal(long id, long basis, Change change) {
   /** What the change acts on, if a later change could undo it and so let it happen again. */
   static Optional<String> subject(Change change) {
     return switch (change) {
+      case Change.ByCaller asked -> subject(asked.change());
       case Change.AddProgram add -> Optional.of(programSubject(add.name()));
       case Change.ReplaceTwin replace -> Optional.of("shard " + replace.shard());
       case Change.IssueToken issue -> Optional.of(tokenSubject(issue.hash()));

@@ -6,6 +6,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Set;
  */
 final class Sponsor {
   private static final long TURN_MILLIS = 1000;
+  private static final long FAR_AHEAD_DELAY_MILLIS = 15 * TURN_MILLIS;
 
   private final String depot;
   private final Catalog catalog;
@@ -49,6 +51,11 @@ final class Sponsor {
     }
     // The first depot tries at once. With each turn that passes, twice as many do.
     long delay = TURN_MILLIS * (Integer.SIZE - Integer.numberOfLeadingZeros(rank));
+    // A newcomer takes no facts up to its sponsor's closes, so one that closed far ahead goes last.
+    if (!newcomers.isEmpty()
+        && Retention.isFarAhead(log.prefix(log.length()).horizon(), lead.now())) {
+      delay += FAR_AHEAD_DELAY_MILLIS;
+    }
     for (String newcomer : newcomers) {
       if (!newcomer.equals(depot) && underWay.add(newcomer)) {
         lead.later(delay, () -> sponsor(newcomer));

@@ -1,6 +1,7 @@
 package dev.tallymark.cli.cluster;
 
 import static dev.tallymark.cli.cluster.Cluster.program;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -9,7 +10,12 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.tallymark.server.Json;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -145,6 +151,84 @@ class AccessIT {
     depot.start();
     depot.awaitServing();
     depot.call("POST", "/v1/close", "{\"through\": 2}").is(401);
+  }
+
+  @Test
+  void aTokenThatIsRevokedWhileItsBodyIsOnTheWayDoesNothing() throws Exception {
+    JsonNode leaver = issue("old-admin", "\"admin\"");
+    Node depot = cluster.node("d000-b").as(leaver.get("token").asString());
+    depot.get("/v1/me").is(200);
+    String mint = "{\"name\": \"minted\", \"role\": \"admin\"}";
+    String close = "{\"through\": 9223372036854775807}";
+    try (Socket minting = begin(admin, "/v1/tokens", leaver, mint);
+        Socket closing = begin(depot, "/v1/close", leaver, close)) {
+      admin.call("DELETE", "/v1/tokens/" + leaver.get("id").asString(), "").is(204);
+      Shell.eventually("the depot to hear of it", () -> !isKnown(depot));
+      assertThat(finish(minting, mint)).contains("401");
+      assertThat(finish(closing, close)).contains("401");
+    }
+  }
+
+  @Test
+  void aNodeThatRestartsNeitherRevivesARevokedTokenNorRefusesAValidOne() throws Exception {
+    Node founding = cluster.node("d000-a");
+    Node valid =
+        founding.as(issue("new", "\"depot\", \"depot\": \"d000\"").get("token").asString());
+    admin.call("DELETE", "/v1/tokens/" + idOf("d000"), "").is(204);
+    founding.kill();
+    Shell.succeed(Shell.run("rm", "-r", founding.data().resolve("store").toString()));
+    founding.start();
+    for (int status = 0; status != 200; ) {
+      try {
+        assertThat(founding.get("/v1/me").status()).isIn(401, 503);
+        status = valid.get("/v1/me").status();
+        assertThat(status).isIn(200, 503);
+      } catch (ConnectException _) {
+        Thread.sleep(5);
+      }
+    }
+    founding.awaitServing();
+  }
+
+  @Test
+  void aDepotThatCannotReachTheCatalogTakesFactsAfterARestart() throws Exception {
+    String token = issue("alone", "\"depot\", \"depot\": \"d001\"").get("token").asString();
+    Node depot = cluster.node("d001-b").as(token);
+    String scan =
+        """
+        {"parcel": "P", "depot": "d001", "at": %d, "route": "", "status": "", "due": 0, "signer": ""}
+        """;
+    depot.get("/v1/me").is(200);
+    depot.insist("POST", "/v1/facts/scan", scan.formatted(100)).is(200);
+    admin.kill();
+    try {
+      depot.kill();
+      depot.start();
+      depot.awaitServing();
+      depot.insist("POST", "/v1/facts/scan", scan.formatted(101)).is(200);
+      depot.as("1".repeat(48)).get("/v1/me").is(503);
+    } finally {
+      admin.start();
+      admin.awaitServing();
+    }
+  }
+
+  /** Sends the headers, and returns once the node has accepted them. */
+  private static Socket begin(Node node, String path, JsonNode token, String body)
+      throws IOException {
+    URI uri = node.request(path).build().uri();
+    var socket = new Socket(uri.getHost(), uri.getPort());
+    String head =
+        "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\n"
+            .formatted(path, token.get("token").asString(), body.length());
+    assertThat(finish(socket, head + "Expect: 100-continue\r\n\r\n")).contains("100");
+    return socket;
+  }
+
+  /** Sends the text, and returns the first line of the reply. */
+  private static String finish(Socket socket, String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
   }
 
   @Test

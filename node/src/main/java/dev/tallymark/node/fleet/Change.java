@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.share.Outline;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A request to change the catalog. Each is safe to make twice. */
@@ -91,4 +92,17 @@ public sealed interface Change {
 
   /** Lets depots drop facts up to a time. Refused unless facts are still kept for so long. */
   record Expire(long through, long factsMillis) implements Change {}
+
+  /**
+   * Who asked for a change.
+   *
+   * @param tokenHash empty for a person who has signed in with a provider
+   */
+  record Caller(String name, boolean admin, Optional<String> tokenHash) {}
+
+  /**
+   * A change that someone asked for over HTTP. Refused if their token has been revoked, or if it
+   * would take them over their {@link ProgramQuota}.
+   */
+  record ByCaller(Caller caller, Change change) implements Change {}
 }

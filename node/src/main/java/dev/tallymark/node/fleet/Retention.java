@@ -17,6 +17,14 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
   public static final Retention FOR_EVER =
       new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
 
+  /** Played traffic may run years ahead. A time in microseconds is 50,000 years ahead. */
+  private static final long FAR_AHEAD_MILLIS = 100L * 365 * 24 * 60 * 60 * 1000;
+
+  /** Whether a close is so far ahead of the time of day that it is no time at all. */
+  public static boolean isFarAhead(long close, long now) {
+    return close > now + FAR_AHEAD_MILLIS;
+  }
+
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
     return new Retention(facts, answers, expiredThrough);
   }

@@ -13,11 +13,13 @@ import java.util.stream.Stream;
 
 /** What a change makes of a fleet. The version rises by one if it changed, and not otherwise. */
 public record Transition(Fleet fleet, Outcome outcome) {
-  /** All programs together, so that a whole fleet always fits one message. */
-  public static final long MAX_SOURCE_CHARS = 8 << 20;
+  /**
+   * The limits on a program that no caller asked for. Logs from before {@link ProgramQuota} hold
+   * such changes, and must have the same outcomes when they are replayed.
+   */
+  private static final long MAX_SOURCE_CHARS = 8 << 20;
 
-  /** Fewer than a {@code ProgramSet} can name. */
-  public static final int MAX_PROGRAMS = 50_000;
+  private static final int MAX_PROGRAMS = 50_000;
 
   public static Transition of(Fleet fleet, Change change) {
     return of(fleet, change, 0);
@@ -25,7 +27,14 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   /** A program that gets an id is marked with the {@linkplain Deployment#reign reign}. */
   public static Transition of(Fleet fleet, Change change, long reign) {
+    Transition next = apply(fleet, change, reign);
+    boolean added = change instanceof Change.AddProgram && next.outcome == Outcome.CHANGED;
+    return added && isOverfull(next.fleet) ? unchanged(fleet, false) : next;
+  }
+
+  private static Transition apply(Fleet fleet, Change change, long reign) {
     return switch (change) {
+      case Change.ByCaller asked -> byCaller(fleet, asked, reign);
       case Change.AddProgram add -> addProgram(fleet, add, reign);
       case Change.RemoveProgram(long id) -> removeProgram(fleet, id);
       case Change.ResumeProgram resume -> resumeProgram(fleet, resume, reign);
@@ -44,6 +53,20 @@ public record Transition(Fleet fleet, Outcome outcome) {
     };
   }
 
+  private static Transition byCaller(Fleet fleet, Change.ByCaller asked, long reign) {
+    if (!asked.caller().tokenHash().stream().allMatch(fleet.tokens()::containsKey)) {
+      return unchanged(fleet, false);
+    }
+    Transition next = apply(fleet, asked.change(), reign);
+    return ProgramQuota.allows(asked.caller(), fleet, next.fleet) ? next : unchanged(fleet, false);
+  }
+
+  private static boolean isOverfull(Fleet fleet) {
+    long used =
+        fleet.programs().values().stream().mapToLong(p -> size(p.source(), p.outline())).sum();
+    return used > MAX_SOURCE_CHARS || fleet.programs().size() > MAX_PROGRAMS;
+  }
+
   private static Transition addProgram(Fleet fleet, Change.AddProgram add, long reign) {
     Deployment held = fleet.programs().get(add.name());
     if (held != null) {
@@ -52,12 +75,6 @@ public record Transition(Fleet fleet, Outcome outcome) {
           held.source().equals(add.source()) && (!add.exactSince() || held.since() == add.since()));
     }
     if (!fleet.retention().hasAllSince(add.since())) {
-      return unchanged(fleet, false);
-    }
-    long used =
-        fleet.programs().values().stream().mapToLong(p -> size(p.source(), p.outline())).sum();
-    if (used + size(add.source(), add.options().outline()) > MAX_SOURCE_CHARS
-        || fleet.programs().size() >= MAX_PROGRAMS) {
       return unchanged(fleet, false);
     }
     long id = fleet.version() + 1;

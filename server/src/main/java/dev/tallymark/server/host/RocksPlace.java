@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ public record RocksPlace(Path data, RocksSettings settings) implements Store.Pla
     Path store = data.toAbsolutePath().resolve("store");
     try {
       createDurably(store);
+      keepPrivate(store);
+      keepPrivate(data);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, e.toString());
     }
@@ -46,6 +49,15 @@ public record RocksPlace(Path data, RocksSettings settings) implements Store.Pla
       }
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, e.toString());
+    }
+  }
+
+  /** Stores hold private values. Those of earlier builds were open to every user of the machine. */
+  private static void keepPrivate(Path directory) {
+    try {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      LOG.warn("other users may be able to read {}: {}", directory, e.toString());
     }
   }
 

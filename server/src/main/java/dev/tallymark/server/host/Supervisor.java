@@ -60,6 +60,7 @@ public final class Supervisor<R> {
   private final Consumer<Throwable> halt;
   private final long scrubMillis;
   private final Executor diskThread;
+  private final CatalogWatch catalog;
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
   private boolean checked;
@@ -92,6 +93,7 @@ public final class Supervisor<R> {
     this.place = place;
     this.make = make;
     this.halt = halt;
+    catalog = new CatalogWatch(name, loop);
     diskThread =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform()
@@ -107,6 +109,10 @@ public final class Supervisor<R> {
 
   public Optional<Running<R>> running() {
     return Optional.ofNullable(running).filter(it -> !it.life().ended());
+  }
+
+  public CatalogWatch catalog() {
+    return catalog;
   }
 
   /** Whether every block of its store has been read since it started. */
@@ -209,7 +215,11 @@ public final class Supervisor<R> {
               SideThread::refuse);
         };
     var host = new Host(name, clock, freshRandom(), network, disk, threads);
-    life.enter(() -> running = new Running<>(life, make.apply(host)));
+    life.enter(
+        () -> {
+          running = new Running<>(life, make.apply(host));
+          catalog.follow(running);
+        });
   }
 
   private static SplittableRandom freshRandom() {

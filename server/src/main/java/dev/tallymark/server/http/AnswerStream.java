@@ -66,6 +66,7 @@ final class AnswerStream {
 
   private void pump() {
     scheduled = false;
+    exchange.requireValidToken();
     Tally.Subscription source = requireNonNull(subscription);
     if (session.ask(_ -> source.ended())) {
       exchange.end();

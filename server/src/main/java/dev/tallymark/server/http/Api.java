@@ -43,7 +43,7 @@ public final class Api {
       Supervisor<Depot> supervisor,
       Access access) {
     var routes = new Routes(loop);
-    var gate = new Gate(supervisor, genesis.fleet(), access);
+    var gate = new Gate(supervisor, access);
     routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, _ -> true));
     Bodies bodies = bodies();
     var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies, routes.traffic());
@@ -75,7 +75,7 @@ public final class Api {
       Examiner examiner,
       Access access) {
     var routes = new Routes(loop);
-    var gate = new Gate(supervisor, genesis.fleet(), access);
+    var gate = new Gate(supervisor, access);
     boolean wallClock = genesis.closeAllowanceMillis().isPresent();
     Bodies bodies = bodies();
     var programs = new ProgramCalls(wallClock, supervisor, bodies, examiner);
@@ -90,7 +90,7 @@ public final class Api {
     Consumer<Exchange> raise = gate.forAdmin(programs::resume);
     routes.add(
         "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
-    routes.add("GET", ANSWERS, gate.forAnalysts(gate.whileValid(answers::answers)));
+    routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
     var retention = new RetentionCalls(supervisor, bodies);
@@ -162,7 +162,7 @@ public final class Api {
       MetricsCall.Role<R> role) {
     Consumer<Exchange> reply =
         exchange -> stats.get().onSuccess(json -> exchange.step(() -> exchange.reply(200, json)));
-    var gate = new Gate(supervisor, genesis.fleet(), access);
+    var gate = new Gate(supervisor, access);
     var metrics = new MetricsCall<>(genesis, supervisor, routes.traffic(), stats, role);
     routes.add("GET", "/v1/stats", gate.forAdmin(reply));
     routes.add("GET", "/metrics", gate.forMonitors(metrics::scrape));
@@ -177,6 +177,9 @@ public final class Api {
     return exchange -> {
       var session = new Session<>(exchange, supervisor);
       session.requireServing(health);
+      if (supervisor.catalog().fleet().isEmpty()) {
+        throw Problem.unavailable("it has not heard from the catalog which tokens are valid");
+      }
       boolean whole = session.ask(it -> isWhole.test(it.role()));
       exchange.reply(
           200,

@@ -97,7 +97,7 @@ public final class Bodies {
           });
       exchange.every(STALL_MILLIS, this::look);
       request.handler(chunk -> exchange.step(() -> arrived(chunk)));
-      request.endHandler(_ -> exchange.step(end));
+      request.endHandler(_ -> exchange.step(this::ended));
       request.exceptionHandler(_ -> exchange.refuse(new Problem(400, "The body broke off.")));
       exchange.inviteBody();
     }
@@ -112,6 +112,11 @@ public final class Bodies {
       budget.take(chunk.length());
       received += chunk.length();
       piece.accept(chunk.getBytes());
+    }
+
+    private void ended() {
+      exchange.requireValidToken();
+      end.run();
     }
 
     private void look() {

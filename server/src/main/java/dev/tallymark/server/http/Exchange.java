@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.wire.Loop;
 import io.vertx.core.Future;
@@ -13,6 +14,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,13 +25,15 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final int LINGER_MILLIS = 2_000;
+  private static final int RECHECK_MILLIS = 1_000;
 
   private final RoutingContext context;
   private final Loop loop;
   private final List<Runnable> cleanups = new ArrayList<>();
   private boolean awaitsContinue;
   private boolean finished;
-  private @Nullable Bearer bearer;
+  private Identities.@Nullable Identity identity;
+  private int holds;
   private @Nullable ObjectNode remarks;
 
   Exchange(RoutingContext context, Loop loop) {
@@ -56,13 +60,43 @@ public final class Exchange {
     return context.currentRoute().getPath();
   }
 
-  void admit(Bearer known) {
-    bearer = known;
+  void admit(Identities.Identity known) {
+    identity = known;
   }
 
   /** Who is calling, once the gate has let them in. */
   Bearer bearer() {
-    return requireNonNull(bearer);
+    return requireNonNull(identity).bearer();
+  }
+
+  /** Empty for a call that takes no token. */
+  Optional<Change.Caller> caller() {
+    return Optional.ofNullable(identity).map(Identities.Identity::asCaller);
+  }
+
+  /**
+   * Throws if the caller's token has been revoked or has expired since the headers came. A body may
+   * take long to arrive and a stream long to end, so this comes before each thing that a call does.
+   */
+  void requireValidToken() {
+    if (identity != null) {
+      identity.requireValid();
+    }
+  }
+
+  /** Leaves the body unread until a question is answered, from any thread. */
+  <T> void hold(Consumer<Consumer<T>> question, Consumer<T> then) {
+    holds++;
+    request().pause();
+    question.accept(
+        answer ->
+            loop.execute(
+                () -> {
+                  step(() -> then.accept(answer));
+                  if (--holds == 0) {
+                    request().resume();
+                  }
+                }));
   }
 
   /** What the audit log should say of the call, beyond its path. */
@@ -161,8 +195,9 @@ public final class Exchange {
                 }));
   }
 
-  /** Starts a reply of unknown length. */
+  /** Starts a reply of unknown length. It is broken off when the token is no longer valid. */
   void beginStream(String contentType) {
+    every(RECHECK_MILLIS, this::requireValidToken);
     response()
         .setChunked(true)
         .putHeader("Content-Type", contentType)

@@ -6,7 +6,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
@@ -113,11 +113,7 @@ final class ProgramCalls {
             RetentionCalls.requireFactsSince(session, change.since(), "Give a later `since`.");
             throw new Problem(
                 409,
-                "The catalog is full: all programs together may have "
-                    + Transition.MAX_SOURCE_CHARS
-                    + " characters, and there may be "
-                    + Transition.MAX_PROGRAMS
-                    + ". Delete some first.");
+                "There is no room for this program. " + ProgramQuota.RULES + " Delete some first.");
           }
           if (outcome == Catalog.Outcome.REFUSED) {
             throw new Problem(

@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.server.host.Life;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.Supervisor;
@@ -26,7 +27,12 @@ final class Session<R> {
     this.supervisor = supervisor;
     var running = supervisor.running().orElseThrow(this::gone);
     life = running.life();
-    machines = running.machines();
+    Machines<R> own = running.machines();
+    machines =
+        exchange
+            .caller()
+            .map(caller -> new Machines<>(new CallerCatalog(own.catalog(), caller), own.role()))
+            .orElse(own);
     exchange.whenFinished(life.whenEnded(() -> exchange.later(() -> exchange.refuse(gone()))));
   }
 
@@ -45,7 +51,16 @@ final class Session<R> {
 
   /** For a call that answers through a callback. */
   <T> void await(BiConsumer<Machines<R>, Consumer<T>> call, Consumer<T> then) {
-    life.enter(() -> call.accept(machines, answer -> exchange.later(() -> then.accept(answer))));
+    exchange.requireValidToken();
+    life.enter(() -> call.accept(machines, answer -> exchange.later(() -> pass(answer, then))));
+  }
+
+  /** The catalog's refusal may be because of the token, and then the reply is 401. */
+  private <T> void pass(T answer, Consumer<T> then) {
+    if (answer == Catalog.Outcome.REFUSED) {
+      exchange.requireValidToken();
+    }
+    then.accept(answer);
   }
 
   /** Tells the machines when the exchange is over, if they are still there. */

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -157,6 +158,20 @@ class RocksStoreTest {
   private Path file(String suffix) throws IOException {
     try (Stream<Path> files = Files.walk(data)) {
       return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
+
+  @Test
+  void otherUsersCannotReadAStoreEvenOneThatAnEarlierBuildMade() throws Exception {
+    Path own = data.resolve("not/yet");
+    for (Path directory : List.of(own, own.resolve("store"))) {
+      Files.createDirectories(directory);
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+    place().open().close();
+    for (Path directory : List.of(own, own.resolve("store"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
+          .isEqualTo("rwx------");
     }
   }
 }

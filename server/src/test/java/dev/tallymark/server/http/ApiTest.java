@@ -17,6 +17,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
@@ -212,7 +213,8 @@ class ApiTest {
     Function<Host, Machines<R>> make =
         host -> {
           lives.add(host);
-          return new Machines<>(new CutOffCatalog(genesis().fleet()), role);
+          return new Machines<>(
+              new CutOffCatalog(genesis().fleet().with(1, Retention.FOR_EVER)), role);
         };
     var supervisor =
         new Supervisor<>(

@@ -1,0 +1,112 @@
+package dev.tallymark.catalog;
+
+import static dev.tallymark.catalog.Cluster.add;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.seal.Time;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** What one caller, or one depot, cannot make the catalog do. */
+class CallerLimitsTest {
+  private static final long NOW = 1_800_000_000_000L;
+  private static final long WEEK = 7 * 24 * 3_600_000L;
+  private static final Change ISSUE =
+      new Change.IssueToken("hash", Bearer.forEver("ann", new Grant.Analyst()), 0);
+  private static final Change.Caller ANN = new Change.Caller("ann", false, Optional.of("hash"));
+
+  private Fleet fleet = SmallFleet.genesis(Schema.EMPTY, 1, 1, 3, 1).fleet();
+
+  @Test
+  void aNodeThatHasNotHeardOfARevocationChangesNothingForThatToken() {
+    var cluster = new Cluster(1, 3, 1);
+    cluster.commit(ISSUE);
+    Machine<Catalog> stale = cluster.tallies.getLast();
+    assertThat(cluster.propose(stale, new Change.ByCaller(ANN, add("a"))))
+        .isEqualTo(Outcome.CHANGED);
+    cluster.commit(new Change.RevokeToken("hash"));
+    assertThat(cluster.propose(stale, new Change.ByCaller(ANN, add("b"))))
+        .isEqualTo(Outcome.REFUSED);
+    assertThat(cluster.newest().programs()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aRevocationSurvivesAPowerCutThatFollowsItClosely() {
+    var cluster = new Cluster(2, 3, 1);
+    cluster.commit(ISSUE);
+    cluster.world.run(3_000);
+    cluster.commit(new Change.RevokeToken("hash"));
+    cluster.world.run(200);
+    Machine<Catalog> depot = cluster.depots.getFirst();
+    depot.powerCut();
+    depot.start();
+    assertThat(depot.node().current().tokens()).isEmpty();
+  }
+
+  @Test
+  void aDepotNodeWithAnEmptyDiskAndNoTallyNodeGetsTheTokensFromItsSite() {
+    var cluster = new Cluster(3, 3, 1);
+    cluster.commit(ISSUE);
+    assertThat(cluster.agreesWithin(5_000)).isTrue();
+    cluster.tallies.forEach(Machine::crash);
+    Machine<Catalog> depot = cluster.depots.getFirst();
+    depot.wipe();
+    depot.start();
+    cluster.world.run(5_000);
+    assertThat(depot.node().current().tokens()).containsOnlyKeys("hash");
+  }
+
+  @Test
+  void aCloseInMicrosecondsDoesNotRaiseTheRetentionsFloor() {
+    var cluster = new Cluster(4, 3, 1);
+    cluster.world.setWallMillis(NOW);
+    cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
+    cluster.propose(cluster.depots.getFirst(), new Change.Expire(1_000 * NOW - WEEK, WEEK));
+    assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
+    // Under a manual clock, traffic may be played years ahead.
+    cluster.commit(new Change.Expire(NOW + 500 * WEEK, WEEK));
+  }
+
+  @Test
+  void analystsWhoTakeAllTheyCanLeaveRoomForOthersAndForTheAdmin() {
+    assertThat(fill("first", false, 2_000)).isGreaterThan(3_000);
+    assertThat(fill("second", false, 2_000)).isGreaterThan(1_000);
+    assertThat(fill("third", false, 2_000)).isBetween(20, 40);
+    for (int author = 0; fill("author" + author, false, 20_000) > 0; author++) {
+      assertThat(author).isLessThan(100);
+    }
+    assertThat(fill("admin", true, 2_000)).isGreaterThan(500);
+    var first = new Change.Caller("first", false, Optional.empty());
+    assertThat(apply(new Change.ByCaller(first, new Change.RemoveProgram(1)))).isTrue();
+  }
+
+  /** How many programs of this length the author could add. */
+  private int fill(String author, boolean admin, int length) {
+    var caller = new Change.Caller(author, admin, Optional.empty());
+    String source = "x".repeat(length);
+    int added = 0;
+    while (apply(
+        new Change.ByCaller(
+            caller, new Change.AddProgram(author + "-" + added, source, 0, true, author)))) {
+      added++;
+    }
+    return added;
+  }
+
+  private boolean apply(Change change) {
+    Transition next = Transition.of(fleet, change);
+    fleet = next.fleet();
+    return next.outcome() == Outcome.CHANGED;
+  }
+}

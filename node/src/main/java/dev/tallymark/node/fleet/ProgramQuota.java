@@ -1,0 +1,64 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.share.Outline;
+
+/**
+ * How much of the catalog each author may fill. Sizes are in characters. The total is bounded so
+ * that a whole fleet fits one message, and the last of it is kept for those who have used little.
+ */
+public final class ProgramQuota {
+  static final long PER_AUTHOR = 7 << 20;
+
+  /** Once all programs together are this large, only small authors and admins may add more. */
+  static final long TOTAL_FOR_LARGE_AUTHORS = 9 << 20;
+
+  static final long SMALL_AUTHOR = 64 << 10;
+  static final long TOTAL_FOR_ANALYSTS = 10 << 20;
+  static final long TOTAL = 11 << 20;
+
+  /** This also keeps the number of programs below what a {@code ProgramSet} can name. */
+  private static final int LEAST_SIZE = 256;
+
+  /** For the reply to a caller who was refused. */
+  public static final String RULES =
+      ("One analyst's programs may have %d characters together. When the catalog holds %d, each may"
+              + " have %d, and the room above %d is for admins, up to %d.")
+          .formatted(PER_AUTHOR, TOTAL_FOR_LARGE_AUTHORS, SMALL_AUTHOR, TOTAL_FOR_ANALYSTS, TOTAL);
+
+  private record Usage(long own, long total) {}
+
+  private ProgramQuota() {}
+
+  /** A change that does not make the programs larger is always allowed. */
+  static boolean allows(Change.Caller caller, Fleet before, Fleet after) {
+    Usage usage = usage(after, caller.name());
+    return usage.total <= limit(caller, usage.own)
+        || usage.total <= usage(before, caller.name()).total;
+  }
+
+  private static long limit(Change.Caller caller, long own) {
+    if (caller.admin()) {
+      return TOTAL;
+    }
+    if (own > PER_AUTHOR) {
+      return 0;
+    }
+    return own > SMALL_AUTHOR ? TOTAL_FOR_LARGE_AUTHORS : TOTAL_FOR_ANALYSTS;
+  }
+
+  private static Usage usage(Fleet fleet, String author) {
+    long own = 0;
+    long total = 0;
+    for (Deployment program : fleet.programs().values()) {
+      long size = size(program);
+      total += size;
+      own += program.author().equals(author) ? size : 0;
+    }
+    return new Usage(own, total);
+  }
+
+  private static long size(Deployment program) {
+    long text = program.name().length() + program.author().length() + program.source().length();
+    return Math.max(LEAST_SIZE, text + program.outline().map(Outline::bytes).orElse(0));
+  }
+}
