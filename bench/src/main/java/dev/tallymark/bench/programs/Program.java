@@ -11,6 +11,11 @@ import java.util.OptionalLong;
  */
 public record Program(
     String name, Shape shape, Map<String, String> constants, String source, String query) {
+  /** The only program of a shape that has no blanks. */
+  public static Program of(Shape shape) {
+    return new Program(shape.name(), shape, Map.of(), shape.source(), shape.query());
+  }
+
   /** The constant of this name, without its quotes. */
   public Optional<String> symbol(String blank) {
     return Optional.ofNullable(constants.get(blank)).map(value -> value.replace("\"", ""));

@@ -55,8 +55,20 @@ public final class Programs {
   public static Optional<Program> intruder(String name) {
     return Shape.read("intruders.shapes", Shape.Family.SEALED_FLEET)
         .filter(shape -> shape.name().equals(name))
-        .map(shape -> new Program(name, shape, Map.of(), shape.source(), shape.query()))
+        .map(Program::of)
         .findFirst();
+  }
+
+  /** Twenty natural ways to write the missing-parcel alert, or something close to it. */
+  public static List<Program> missingVariants() {
+    return Shape.read("missing-variants.shapes", Shape.Family.SEALED_FLEET)
+        .map(Program::of)
+        .toList();
+  }
+
+  /** The names of the shapes that read most facts of most depots. */
+  public static List<String> broadShapes() {
+    return Shape.all().stream().filter(shape -> shape.family().isBroad()).map(Shape::name).toList();
   }
 
   public List<Program> take(int count) {

@@ -15,14 +15,28 @@ import java.util.stream.Stream;
  * A question that analysts ask, with blanks for its constants, written by hand twice: in Datalog
  * and in SQL.
  *
- * <p>In a {@code .shapes} file, {@code == NAME WEIGHT} starts the Datalog and {@code --} the SQL. A
- * blank is {@code ${depot}} and the like (see {@link Constants}), {@code ${quiet:24h|12h}} with the
- * favourite first, or {@code ${least:10..50}}. The query gives the answer's columns and then {@code
- * need}, or for a monotone program {@code sent}, when the last fact that it follows from was due.
+ * <p>In a {@code .shapes} file, {@code == NAME WEIGHT [SCOPE]} starts the Datalog and {@code --}
+ * the SQL. A blank is {@code ${depot}} and the like (see {@link Constants}), {@code
+ * ${quiet:24h|12h}} with the favourite first, or {@code ${least:10..50}}. The query gives the
+ * answer's columns and then {@code need}, or for a monotone program {@code sent}, when the last
+ * fact that it follows from was due.
  *
  * @param weight how many of about a thousand programs have this shape
  */
-public record Shape(String name, Family family, int weight, String source, String query) {
+public record Shape(
+    String name, Family family, int weight, Scope scope, String source, String query) {
+  /** Which facts decide an answer, and so which answers can be checked on a sample of the facts. */
+  public enum Scope {
+    /** The facts of the parcel or container that it names, and of those that travel with it. */
+    PARCEL,
+    /** The facts of the parcels on the route that it names. */
+    ROUTE,
+    /** The facts of the depot that it names. */
+    DEPOT,
+    /** Any facts, so it is checked only when the sample is everything. */
+    FLEET
+  }
+
   /** Each has a file of shapes. */
   public enum Family {
     STREAMING,
@@ -35,14 +49,16 @@ public record Shape(String name, Family family, int weight, String source, Strin
       return this != SEALED && this != SEALED_FLEET;
     }
 
-    public boolean isFleetWide() {
+    /** Whether no constant narrows it to a parcel, depot, route or region. */
+    public boolean isBroad() {
       return this == STREAMING_FLEET || this == SEALED_FLEET;
     }
   }
 
   private static final Pattern FORM =
       Pattern.compile(
-          "^== (\\w+) (\\d+)\n(.*?)^--\n(.*?)(?=^== |\\z)", Pattern.DOTALL | Pattern.MULTILINE);
+          "^== (\\w+) (\\d+) ?(\\w*)\n(.*?)^--\n(.*?)(?=^== |\\z)",
+          Pattern.DOTALL | Pattern.MULTILINE);
 
   /** Family by family. */
   public static List<Shape> all() {
@@ -63,8 +79,11 @@ public record Shape(String name, Family family, int weight, String source, Strin
                       found.group(1),
                       family,
                       Integer.parseInt(found.group(2)),
-                      found.group(3),
-                      found.group(4)));
+                      found.group(3).isEmpty()
+                          ? Scope.FLEET
+                          : Scope.valueOf(found.group(3).toUpperCase(Locale.ROOT)),
+                      found.group(4),
+                      found.group(5)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -25,14 +26,27 @@ class ProgramsTest {
   void everyShapeIsAcceptedInAnyHandwriting() throws IOException {
     Path file = Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl");
     Schema schema = Language.schema(new Source("schema.dl", Files.readString(file))).orElseThrow();
-    List<Program> programs = programs(1, 600, 400);
+    List<Program> programs = new ArrayList<>(programs(1, 600, 1_200));
     assertThat(programs.stream().map(Program::shape)).containsAll(Shape.all());
+    assertThat(Programs.missingVariants()).hasSize(20);
+    programs.addAll(Programs.missingVariants());
     for (Program program : programs) {
       var source = new Source(program.name(), program.source());
       assertThatCode(() -> Compiler.compile(schema, source, new Layout.Fleet(2)).orElseThrow())
           .as(program.source())
           .doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void aTenthAreBroadInManyShapes() {
+    List<Shape> broad =
+        programs(1, 600, 3_000).stream()
+            .map(Program::shape)
+            .filter(shape -> shape.family().isBroad())
+            .toList();
+    assertThat(broad.size()).isBetween(290, 315);
+    assertThat(broad.stream().distinct().count()).isGreaterThanOrEqualTo(20);
   }
 
   @Test
@@ -52,7 +66,7 @@ class ProgramsTest {
     for (int seed = 0; seed < 10; seed++) {
       List<Program> all = programs(seed, 600, 3_000);
       assertThat(all.stream().filter(one -> !one.shape().family().isMonotone()).count())
-          .isBetween(950L, 1_050L);
+          .isBetween(1_000L, 1_100L);
       for (Shape.Family family : Shape.Family.values()) {
         Predicate<Program> in = one -> one.shape().family() == family;
         double share = all.stream().filter(in).count() / 100.0;
