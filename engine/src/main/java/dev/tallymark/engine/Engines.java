@@ -6,6 +6,12 @@ import java.io.InputStream;
 
 /** Makes engines. */
 public final class Engines {
+  /**
+   * Names the secret number that hash tables are keyed with. A node sets it before its first
+   * engine, so that no program can make each probe walk a whole table.
+   */
+  public static final String HASH_KEY_PROPERTY = "tallymark.hashKey";
+
   private Engines() {}
 
   /** What follows from the static relations alone is computed and sent by the first runs. */

@@ -97,7 +97,7 @@ public final class Leash {
   public Optional<Engine> create(Engine.Setup setup, Engine.Sink sink) {
     try {
       return Optional.of(Engines.create(setup, sink, room));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return Optional.empty();
     }
@@ -147,7 +147,7 @@ public final class Leash {
     boolean done;
     try {
       done = engine.run(SLICE);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return false;
     }
@@ -284,7 +284,7 @@ public final class Leash {
     }
   }
 
-  private void failed(RuntimeException e) {
+  private void failed(Throwable e) {
     if (e instanceof Runaway) {
       stop("it passed a bound of the engine: " + e.getMessage());
       return;

@@ -1,8 +1,10 @@
 package dev.tallymark.server;
 
+import dev.tallymark.engine.Engines;
 import dev.tallymark.server.config.FleetDir;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 
 /** The process of one node. It has a main method of its own so that it loads no command line. */
 public final class NodeMain {
@@ -15,6 +17,7 @@ public final class NodeMain {
 
   public static void run(FleetDir dir, String name, Path data)
       throws IOException, InterruptedException {
+    System.setProperty(Engines.HASH_KEY_PROPERTY, Long.toString(new SecureRandom().nextLong()));
     Daemon.run(
         dir,
         name,

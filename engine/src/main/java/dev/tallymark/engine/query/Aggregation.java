@@ -7,7 +7,6 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,8 @@ final class Aggregation extends Level {
   private final int result;
   private final boolean firstIsGreatest;
   private final @Nullable Store seen;
-  private final Map<LongArrayList, OptionalLong> memo;
-  private final LongArrayList group = new LongArrayList();
+  private final Map<WordsKey, OptionalLong> memo;
+  private final WordsKey group;
   private @Nullable OptionalLong remembered;
   private long work;
 
@@ -39,7 +38,8 @@ final class Aggregation extends Level {
     resultType = aggregate.result().type();
     Type termType = aggregate.target().map(Term::type).orElse(Type.NUMBER);
     accumulator = new Accumulator(machine, aggregate.fold(), termType);
-    memo = machine.memo();
+    memo = machine.memo(outer.length);
+    group = new WordsKey(outer.length);
     firstIsGreatest =
         aggregate.fold() == Literal.Fold.MAX
             && (termType == Type.TIME || termType == Type.NUMBER)
@@ -59,10 +59,8 @@ final class Aggregation extends Level {
 
   @Override
   void open(long[] registers) {
-    group.clear();
-    for (int register : outer) {
-      group.add(registers[register]);
-    }
+    machine.spend(outer.length / Machine.WORDS_PER_FUEL);
+    group.load(registers, outer);
     remembered = memo.get(group);
     if (remembered == null) {
       accumulator.reset();
@@ -111,7 +109,7 @@ final class Aggregation extends Level {
       if (memo.size() == MOST_REMEMBERED) {
         memo.clear();
       }
-      memo.put(group.clone(), value);
+      memo.put(group.copy(), value);
     }
   }
 }

@@ -1,19 +1,19 @@
 package dev.tallymark.engine.query;
 
 import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.language.core.Literal.Operator;
-import dev.tallymark.language.core.Regexes;
 import dev.tallymark.language.core.Type;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.Optional;
 import java.util.function.LongBinaryOperator;
 
 /** Compiles comparisons. Equality is that of tuples, so the one NaN equals itself. */
 final class Comparisons {
-  private static final int MOST_PATTERNS = 256;
+  private static final int SEARCHED_BYTES_PER_FUEL = 8;
+
+  /** A match visits each instruction of its pattern once for each character, at worst. */
+  private static final int MATCH_VISITS_PER_FUEL = 8;
 
   private Comparisons() {}
 
@@ -65,35 +65,45 @@ final class Comparisons {
     return Double.longBitsToDouble(bits);
   }
 
-  // Latin-1 gives a character for each byte, which is what C++ searches.
+  /** Knuth, Morris and Pratt's search, on bytes as in C++. The JDK's own is quadratic. */
   private static boolean contains(Machine machine, long part, long whole) {
-    byte[] text = machine.symbols().utf8(whole);
-    machine.spend(text.length / Texts.BYTES_PER_FUEL);
-    return new String(text, StandardCharsets.ISO_8859_1)
-        .contains(new String(machine.symbols().utf8(part), StandardCharsets.ISO_8859_1));
+    Symbols symbols = machine.symbols();
+    if (symbols.length(part) > symbols.length(whole)) {
+      return false;
+    }
+    machine.charge((symbols.length(part) + symbols.length(whole)) / SEARCHED_BYTES_PER_FUEL);
+    byte[] wanted = symbols.utf8(part);
+    int[] borders = new int[wanted.length];
+    for (int i = 1; i < wanted.length; i++) {
+      borders[i] = extend(wanted, borders, borders[i - 1], wanted[i]);
+    }
+    byte[] text = symbols.utf8(whole);
+    int matched = 0;
+    for (int i = 0; i < text.length && matched < wanted.length; i++) {
+      matched = extend(wanted, borders, matched, text[i]);
+    }
+    return matched == wanted.length;
+  }
+
+  /** How much of what is wanted has been matched after one more byte. */
+  private static int extend(byte[] wanted, int[] borders, int matched, byte next) {
+    int length = matched;
+    while (length > 0 && wanted[length] != next) {
+      length = borders[length - 1];
+    }
+    return wanted[length] == next ? length + 1 : 0;
   }
 
   // A pattern that is malformed neither matches nor fails to.
   private static Check match(Machine machine, int pattern, int subject, boolean wanted) {
-    var compiled = new HashMap<String, Optional<Pattern>>();
     return r -> {
-      if (compiled.size() > MOST_PATTERNS) {
-        compiled.clear();
+      Optional<Pattern> compiled = machine.patterns().get(r[pattern]);
+      if (compiled.isEmpty()) {
+        return machine.noValue();
       }
-      String text = machine.symbols().text(r[subject]);
-      machine.spend(text.length());
-      return compiled
-          .computeIfAbsent(machine.symbols().text(r[pattern]), Comparisons::compile)
-          .map(regex -> regex.matches(text) == wanted)
-          .orElseGet(machine::noValue);
+      long length = 1L + machine.symbols().length(r[subject]);
+      machine.charge(length + length * compiled.get().programSize() / MATCH_VISITS_PER_FUEL);
+      return compiled.get().matches(machine.symbols().text(r[subject])) == wanted;
     };
-  }
-
-  private static Optional<Pattern> compile(String pattern) {
-    try {
-      return Optional.of(Regexes.compile(pattern));
-    } catch (PatternSyntaxException malformed) {
-      return Optional.empty();
-    }
   }
 }

@@ -12,6 +12,8 @@ import java.util.function.LongUnaryOperator;
 
 /** Compiles one call of a functor, with Soufflé's meaning. */
 final class Functors {
+  private static final int PARSING_FUEL_PER_BYTE = 4;
+
   private final Machine machine;
   private final Term.Call call;
   private final Type type;
@@ -138,6 +140,7 @@ final class Functors {
   private Check convert(Type to) {
     if (type == Type.SYMBOL) {
       return r -> {
+        machine.charge(PARSING_FUEL_PER_BYTE * (1L + machine.symbols().length(r[a])));
         OptionalLong value = NumberText.parsePrefix(machine.symbols().text(r[a]), to);
         return value.isPresent() ? put(r, value.getAsLong()) : machine.noValue();
       };
@@ -168,6 +171,7 @@ final class Functors {
 
   private Check fold(LongBinaryOperator operator) {
     return r -> {
+      machine.spend(arguments.length / Machine.WORDS_PER_FUEL);
       long value = r[a];
       for (int i = 1; i < arguments.length; i++) {
         value = operator.applyAsLong(value, r[arguments[i]]);

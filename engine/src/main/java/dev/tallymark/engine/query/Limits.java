@@ -8,7 +8,9 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Finds the comparisons that limit an unknown variable by what is known. */
@@ -29,35 +31,44 @@ final class Limits {
 
   private record Side(Limit.Shape shape, Term operand) {}
 
-  private final Scope scope;
-  private final List<Comparison> comparisons;
+  private record Test(Term unknown, Operator operator, Term value) {}
 
+  private final Scope scope;
+  private final List<Test> tests = new ArrayList<>();
+  private final Map<Variable, List<Term>> definitions = new HashMap<>();
+
+  /** It holds for as long as the scope learns no new variable. */
   Limits(Scope scope, List<Literal> literals) {
     this.scope = scope;
-    comparisons =
-        literals.stream()
-            .filter(literal -> literal instanceof Comparison c && isSigned(c.left()))
-            .map(Comparison.class::cast)
-            .filter(comparison -> comparison.operator() != Operator.NOT_EQUAL)
-            .toList();
+    for (Literal literal : literals) {
+      if (literal instanceof Comparison(Operator operator, Term left, Term right, _)
+          && isSigned(left)
+          && operator != Operator.NOT_EQUAL) {
+        note(left, operator, right);
+        note(right, operator.turned(), left);
+      }
+    }
+  }
+
+  private void note(Term term, Operator operator, Term other) {
+    if (scope.knows(other)) {
+      tests.add(new Test(term, operator, other));
+    }
+    if (operator == Operator.EQUAL && term instanceof Variable variable) {
+      definitions.computeIfAbsent(variable, _ -> new ArrayList<>()).add(other);
+    }
   }
 
   List<Found> on(Term argument) {
     var found = new ArrayList<Found>();
     if (argument instanceof Variable column && isSigned(column) && !scope.knows(column)) {
-      for (Comparison c : comparisons) {
-        limit(column, c.left(), c.operator(), c.right()).ifPresent(found::add);
-        limit(column, c.right(), c.operator().turned(), c.left()).ifPresent(found::add);
+      for (Test test : tests) {
+        side(column, test.unknown, DEEPEST_DEFINITION)
+            .ifPresent(
+                side -> found.add(new Found(side.shape, test.operator, side.operand, test.value)));
       }
     }
     return found;
-  }
-
-  private Optional<Found> limit(Variable column, Term unknown, Operator operator, Term value) {
-    return scope.knows(value)
-        ? side(column, unknown, DEEPEST_DEFINITION)
-            .map(side -> new Found(side.shape, operator, side.operand, value))
-        : Optional.empty();
   }
 
   private Optional<Side> side(Variable column, Term term, int depth) {
@@ -104,10 +115,7 @@ final class Limits {
     if (depth == 0 || scope.knows(variable)) {
       return Optional.empty();
     }
-    return comparisons.stream()
-        .filter(c -> c.operator() == Operator.EQUAL)
-        .filter(c -> c.left().equals(variable) || c.right().equals(variable))
-        .map(c -> c.left().equals(variable) ? c.right() : c.left())
+    return definitions.getOrDefault(variable, List.of()).stream()
         .flatMap(definition -> side(column, definition, depth - 1).stream())
         .findFirst();
   }

@@ -1,6 +1,7 @@
 package dev.tallymark.engine.query;
 
 import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.language.core.Type;
@@ -9,20 +10,39 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What all the queries of one engine share: symbols, fuel and counters. */
 public final class Machine {
+  /**
+   * A step is what a query does between two chances to pause. It may cost this much more than the
+   * fuel that was left, which is some tenths of a second and 32 MiB of new symbols at most.
+   */
+  public static final long MAX_OVERDRAFT = 2_000_000;
+
+  /** Reading or testing so many words takes about as long as one probe. */
+  public static final int WORDS_PER_FUEL = 8;
+
   private static final long MEMO_BYTES = 128;
+
+  private record Memo(Map<WordsKey, ?> results, int width) {}
 
   private final List<Store> scratchSets = new ArrayList<>();
   private final Pages pages;
   private final Symbols symbols;
-  private final List<Map<?, ?>> memos = new ArrayList<>();
+  private final List<Memo> memos = new ArrayList<>();
+  private final long overdraft;
+  private @Nullable PatternCache patterns;
   private long fuel;
   private long granted;
   private long undefined;
 
   public Machine(Pages pages) {
+    this(pages, MAX_OVERDRAFT);
+  }
+
+  public Machine(Pages pages, long overdraft) {
+    this.overdraft = overdraft;
     this.pages = pages;
     symbols = new Symbols(pages);
   }
@@ -47,7 +67,7 @@ public final class Machine {
 
   /** The order of two symbols, which costs by their length. */
   int compare(long left, long right) {
-    spend((symbols.length(left) + symbols.length(right)) / Texts.BYTES_PER_FUEL);
+    charge((symbols.length(left) + symbols.length(right)) / Texts.BYTES_PER_FUEL);
     return symbols.compare(left, right);
   }
 
@@ -62,6 +82,26 @@ public final class Machine {
 
   public void spend(long amount) {
     fuel -= amount;
+  }
+
+  /**
+   * Pays in advance for work whose cost depends on its operands.
+   *
+   * @throws Runaway instead, if that would make the step too long
+   */
+  void charge(long amount) {
+    fuel -= amount;
+    if (fuel < -overdraft) {
+      throw new Runaway(
+          "one step would take too long; look for `cat`, `contains` or `match` on long symbols");
+    }
+  }
+
+  PatternCache patterns() {
+    if (patterns == null) {
+      patterns = new PatternCache(this);
+    }
+    return patterns;
   }
 
   public long undefined() {
@@ -79,9 +119,9 @@ public final class Machine {
   }
 
   /** A map of results that hold only until {@link #forgetMemos}. */
-  <K, V> Map<K, V> memo() {
-    var memo = new HashMap<K, V>();
-    memos.add(memo);
+  <V> Map<WordsKey, V> memo(int width) {
+    var memo = new HashMap<WordsKey, V>();
+    memos.add(new Memo(memo, width));
     return memo;
   }
 
@@ -99,25 +139,25 @@ public final class Machine {
     for (Store set : scratchSets) {
       bytes += set.bytes();
     }
-    return bytes + memoBytes();
+    return bytes + cachedBytes();
   }
 
   public long unpagedBytes() {
-    return symbols.unpagedBytes() + memoBytes();
+    return symbols.unpagedBytes() + cachedBytes();
   }
 
-  private long memoBytes() {
-    long bytes = 0;
-    for (Map<?, ?> memo : memos) {
-      bytes += MEMO_BYTES * memo.size();
+  private long cachedBytes() {
+    long bytes = patterns == null ? 0 : patterns.bytes();
+    for (Memo memo : memos) {
+      bytes += (MEMO_BYTES + (long) Long.BYTES * memo.width) * memo.results.size();
     }
     return bytes;
   }
 
   public void forgetMemos() {
-    for (Map<?, ?> memo : memos) {
-      if (!memo.isEmpty()) {
-        memo.clear();
+    for (Memo memo : memos) {
+      if (!memo.results.isEmpty()) {
+        memo.results.clear();
       }
     }
   }

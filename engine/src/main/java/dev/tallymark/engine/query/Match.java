@@ -60,6 +60,11 @@ final class Match {
     return true;
   }
 
+  /** How many columns it reads. */
+  int width() {
+    return (binds.length + tests.length) / 2;
+  }
+
   Store store() {
     return store;
   }

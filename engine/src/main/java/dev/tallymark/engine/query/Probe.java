@@ -55,12 +55,14 @@ final class Probe extends Level {
 
   @Override
   void open(long[] registers) {
+    machine.spend((key.length + limits.length) / Machine.WORDS_PER_FUEL);
     loadKey(registers);
     started = false;
     row = NONE;
     interval[0] = Long.MIN_VALUE;
     interval[1] = Long.MAX_VALUE;
     for (Limit limit : limits) {
+      machine.spend(limit.compute().length / Machine.WORDS_PER_FUEL);
       if (Check.all(limit.compute(), registers)) {
         limit.narrow(registers, requireNonNull(index), interval);
       } else {
@@ -77,6 +79,7 @@ final class Probe extends Level {
       if (row == NONE) {
         return Outcome.DONE;
       }
+      machine.spend(match.width() / Machine.WORDS_PER_FUEL);
       // A row that is not published yet will find this binding itself. But where one is enough,
       // taking it is cheaper than walking past all such rows.
       boolean visible = (stopsEarly && index != null) || store.isPublished(row);

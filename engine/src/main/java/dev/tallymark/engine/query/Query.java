@@ -21,6 +21,9 @@ public final class Query {
   // The deepest level that the results depend on: those below it need only one binding.
   private final int deepestWanted;
   private final boolean mayRepeat;
+  // What a wide or long body costs beyond the one unit of a probe.
+  private final int entryFuel;
+  private final int resultFuel;
   private int depth = -1;
 
   Query(
@@ -42,6 +45,8 @@ public final class Query {
     this.mayRepeat = mayRepeat;
     machine = scope.machine();
     results = new long[resultRegisters.length];
+    entryFuel = (entry.length + (delta == null ? 0 : delta.width())) / Machine.WORDS_PER_FUEL;
+    resultFuel = (results.length + matches.length) / Machine.WORDS_PER_FUEL;
   }
 
   public void start() {
@@ -52,6 +57,7 @@ public final class Query {
   public void start(int row) {
     long[] registers = scope.registers();
     depth = -1;
+    machine.spend(entryFuel);
     if ((delta == null || delta.take(row, registers)) && Check.all(entry, registers)) {
       descend(registers);
     }
@@ -83,6 +89,7 @@ public final class Query {
     while (depth >= 0) {
       if (depth == levels.length) {
         depth = deepestWanted;
+        machine.spend(resultFuel);
         for (int i = 0; i < results.length; i++) {
           results[i] = registers[resultRegisters[i]];
         }
@@ -97,7 +104,7 @@ public final class Query {
       if (outcome == Outcome.PAUSED) {
         return outcome;
       }
-      machine.spend(1);
+      machine.spend(1 + level.checks.length / Machine.WORDS_PER_FUEL);
       if (outcome == Outcome.DONE) {
         depth--;
       } else if (Check.all(level.checks, registers)) {

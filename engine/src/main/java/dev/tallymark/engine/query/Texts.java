@@ -8,7 +8,7 @@ import dev.tallymark.seal.Out;
 
 /** The functors that make symbols. They burn fuel by the length of what they make. */
 final class Texts {
-  static final int BYTES_PER_FUEL = 32;
+  static final int BYTES_PER_FUEL = 16;
   private static final int LONGEST = 16 << 20;
 
   private final Machine machine;
@@ -21,14 +21,18 @@ final class Texts {
 
   Check cat(int[] parts, int result) {
     return r -> {
+      long length = 0;
+      for (int part : parts) {
+        length += symbols.length(r[part]);
+      }
+      if (length > LONGEST) {
+        throw new Runaway("cat made a symbol of more than 16 MiB");
+      }
+      machine.charge(parts.length / 2 + length / BYTES_PER_FUEL);
       var joined = new Out();
       for (int part : parts) {
-        if ((long) joined.size() + symbols.length(r[part]) > LONGEST) {
-          throw new Runaway("cat made a symbol of more than 16 MiB");
-        }
         joined.raw(symbols.utf8(r[part]));
       }
-      machine.spend(joined.size() / BYTES_PER_FUEL);
       r[result] = symbols.intern(joined.toBytes());
       return true;
     };
@@ -40,7 +44,7 @@ final class Texts {
    */
   long substr(long symbol, long start, long length) {
     byte[] text = symbols.utf8(symbol);
-    machine.spend(text.length / BYTES_PER_FUEL);
+    machine.charge(text.length / BYTES_PER_FUEL);
     if (start < 0 || start > text.length) {
       return of("");
     }
@@ -60,6 +64,7 @@ final class Texts {
   }
 
   long of(String text) {
+    machine.spend(text.length() / 2);
     return symbols.intern(text.getBytes(UTF_8));
   }
 }

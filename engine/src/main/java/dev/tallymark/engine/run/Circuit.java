@@ -6,7 +6,6 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
-import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.query.QueryBuilder;
@@ -63,8 +62,8 @@ final class Circuit implements QueryBuilder.Sources {
   private final Map<String, List<Decision>> decisionsByCandidate = new HashMap<>();
   private Store pending = new Store(List.of());
 
-  Circuit(Schema schema, Stage stage, Pages pages) {
-    machine = new Machine(pages);
+  Circuit(Schema schema, Stage stage, Machine machine) {
+    this.machine = machine;
     shape = new Shape(stage);
     context = new Waiting.Context(machine, schema, this);
     for (Table table : stage.tables()) {

@@ -171,7 +171,8 @@ final class LiveTable implements Agenda.Task, Holder {
     if (sender != null) {
       sender.accept(row);
     }
-    machine.spend(1);
+    // A row may go into many indexes, and be offered to many rules that all turn it down.
+    machine.spend(1 + (triggers.length + store.indexedWords() / 4) / Machine.WORDS_PER_FUEL);
   }
 
   @Override

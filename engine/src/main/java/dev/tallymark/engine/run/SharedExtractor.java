@@ -5,10 +5,8 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Pages;
-import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.query.Machine;
@@ -35,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stage whose rules all go straight from a stream to what is sent becomes bare queries, on one
@@ -44,8 +43,19 @@ public final class SharedExtractor implements Extractor {
   /** For what a stage with an engine works out from the static relations. */
   private static final long START_FUEL = 20_000;
 
+  /** Enough to compile a pattern of the usual size. A longer step is for an engine with a quota. */
+  private static final long OVERDRAFT = 4_000;
+
+  /**
+   * Nothing weighs the copies of static relations that lenses hold, so there is a limit on them.
+   */
+  private static final long MAX_STATIC_BYTES = 128 << 20;
+
+  private static final int STATIC_ROW_OVERHEAD_BYTES = 48;
+
   private final Schema schema;
-  private final Machine machine = new Machine(Pages.HEAP);
+  private final Machine machine = new Machine(Pages.HEAP, OVERDRAFT);
+  private long staticBytes;
   private final Codec codec = new Codec(machine.symbols());
   private final Out out = new Out();
   private final List<Slot> slots;
@@ -63,7 +73,7 @@ public final class SharedExtractor implements Extractor {
 
   @Override
   public Lens lens(Stage stage, Map<String, List<byte[]>> statics, Consumer<Tuple> sink) {
-    return isFlat(stage) ? new Flat(stage, statics, sink) : new Whole(stage, statics, sink);
+    return new Guarded(stage, statics, sink);
   }
 
   @Override
@@ -144,11 +154,54 @@ public final class SharedExtractor implements Extractor {
     }
   }
 
+  /** A lens that fails, instead of throwing, whatever goes wrong with its stage. */
+  private final class Guarded implements Lens {
+    private @Nullable Lens lens;
+    private long heldBytes;
+
+    Guarded(Stage stage, Map<String, List<byte[]>> statics, Consumer<Tuple> sink) {
+      long bytes =
+          statics.values().stream()
+              .flatMap(List::stream)
+              .mapToLong(row -> row.length + STATIC_ROW_OVERHEAD_BYTES)
+              .sum();
+      if (staticBytes + bytes > MAX_STATIC_BYTES) {
+        return;
+      }
+      try {
+        lens = isFlat(stage) ? new Flat(stage, statics, sink) : new Whole(stage, statics, sink);
+        heldBytes = bytes;
+        staticBytes += bytes;
+      } catch (RuntimeException | StackOverflowError _) {
+        // Its readers will meet the same failure in their own engines, which report it.
+      }
+    }
+
+    @Override
+    public boolean apply(long fuel) {
+      try {
+        return lens != null && lens.apply(fuel);
+      } catch (RuntimeException | StackOverflowError _) {
+        return false;
+      }
+    }
+
+    @Override
+    public void close() {
+      if (lens != null) {
+        lens.close();
+        lens = null;
+        staticBytes -= heldBytes;
+      }
+    }
+  }
+
   private record Rule(int stream, Query query) {}
 
   private final class Flat implements Lens, QueryBuilder.Sources {
     private final Map<String, Store> fixed = new LinkedHashMap<>();
     private final Rule[] rules;
+    private final long[] constants;
     private final boolean[] symbolic;
     private final Consumer<Tuple> sink;
 
@@ -168,6 +221,7 @@ public final class SharedExtractor implements Extractor {
         }
       }
       rules = shape.steps().stream().map(step -> compile((Step.Join) step)).toArray(Rule[]::new);
+      constants = machine.symbols().releaseConstants();
       symbolic =
           Codec.symbolic(
               shape.steps().getFirst().head().arguments().stream().map(Term::type).toList());
@@ -205,14 +259,10 @@ public final class SharedExtractor implements Extractor {
     public boolean apply(long fuel) {
       Slot slot = current();
       machine.refuel(fuel);
-      try {
-        for (Rule rule : rules) {
-          if (rule.stream == stream && !run(rule.query, slot)) {
-            return false;
-          }
+      for (Rule rule : rules) {
+        if (rule.stream == stream && !run(rule.query, slot)) {
+          return false;
         }
-      } catch (Runaway _) {
-        return false;
       }
       return !machine.exhausted();
     }
@@ -253,6 +303,9 @@ public final class SharedExtractor implements Extractor {
     }
 
     void markSymbols() {
+      for (long constant : constants) {
+        machine.symbols().mark(constant);
+      }
       for (Store store : fixed.values()) {
         for (int row = store.rows().after(Rows.NONE);
             row != Rows.NONE;
@@ -269,9 +322,11 @@ public final class SharedExtractor implements Extractor {
 
     Whole(Stage stage, Map<String, List<byte[]>> statics, Consumer<Tuple> sink) {
       engine =
-          Engines.create(
+          new StageEngine(
               new Engine.Setup(schema, stage, statics, Time.NEVER),
-              (_, tuple) -> sink.accept(tuple));
+              (_, tuple) -> sink.accept(tuple),
+              new Machine(Pages.HEAP, OVERDRAFT),
+              false);
     }
 
     @Override
@@ -286,8 +341,6 @@ public final class SharedExtractor implements Extractor {
       engineUndefined -= engine.undefinedResults();
       try {
         return engine.run(fuel);
-      } catch (Runaway _) {
-        return false;
       } finally {
         engineWork += engine.work();
         engineUndefined += engine.undefinedResults();

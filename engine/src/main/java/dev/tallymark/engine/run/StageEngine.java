@@ -79,9 +79,9 @@ public final class StageEngine implements Engine {
   private @Nullable Cut rival;
   private boolean rivalIsDue;
 
-  private StageEngine(Setup setup, Sink sink, Pages pages, boolean restoring) {
-    circuit = new Circuit(setup.schema(), setup.stage(), pages);
-    machine = circuit.machine;
+  StageEngine(Setup setup, Sink sink, Machine machine, boolean restoring) {
+    circuit = new Circuit(setup.schema(), setup.stage(), machine);
+    this.machine = machine;
     cuts = circuit.cuts;
     order = new CutOrder(setup.stage());
     codec = new Codec(machine.symbols());
@@ -99,12 +99,12 @@ public final class StageEngine implements Engine {
   }
 
   public static Engine create(Setup setup, Sink sink, Pages pages) {
-    return new StageEngine(setup, sink, pages, false);
+    return new StageEngine(setup, sink, new Machine(pages), false);
   }
 
   public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved)
       throws IOException {
-    var engine = new StageEngine(setup, sink, pages, true);
+    var engine = new StageEngine(setup, sink, new Machine(pages), true);
     engine.restore(saved);
     return engine;
   }

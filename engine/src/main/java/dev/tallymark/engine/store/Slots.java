@@ -2,6 +2,7 @@ package dev.tallymark.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class Slots {
   private static final int MOVED_AT_ONCE = 1 << 14;
   private static final int MOVED_A_CHANGE = 64;
   private static final int OLD = Integer.MIN_VALUE;
+
+  /** Whoever knows this can choose rows that collide. No result depends on it. */
+  private static final long KEY = Long.getLong(Engines.HASH_KEY_PROPERTY, 0xBF58476D1CE4E5B9L) | 1;
 
   private final boolean frugal;
   private final Pages pages;
@@ -49,7 +53,8 @@ final class Slots {
   }
 
   static long mix(long hash, long word) {
-    long product = (hash ^ word) * 0x9E3779B97F4A7C15L;
+    long keyed = (hash ^ word) * KEY;
+    long product = (keyed ^ keyed >>> 32) * 0x9E3779B97F4A7C15L;
     return product ^ product >>> 32;
   }
 

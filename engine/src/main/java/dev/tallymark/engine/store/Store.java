@@ -76,6 +76,11 @@ public final class Store {
     return index;
   }
 
+  /** How many words its indexes read, between them, to take in one row. */
+  public int indexedWords() {
+    return indexes.length * arity;
+  }
+
   /** Notes that a query looks rows up here. */
   public void markProbed() {
     probed = true;

@@ -83,6 +83,15 @@ public final class Symbols {
     return symbol;
   }
 
+  /**
+   * Hands over the constants so far. From now on they are forgotten unless the caller marks them.
+   */
+  public long[] releaseConstants() {
+    long[] constants = pinned.toLongArray();
+    pinned.clear();
+    return constants;
+  }
+
   public int length(long symbol) {
     if (symbol >>> KIND == LISTED) {
       return dictionary().length((int) symbol);

@@ -9,12 +9,12 @@ import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
 import dev.tallymark.engine.query.Variables;
+import dev.tallymark.engine.query.WordsKey;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** One {@link Wait}, compiled: for the row in its scope's registers, a time and a gate. */
 final class Part {
   private static final int MOST_CACHED = 1 << 16;
-  private static final long GROUP_FUEL = 100_000_000;
+
+  /** For all the searches for depots between two chances to pause. */
+  private static final long GROUP_FUEL = 5_000_000;
+
+  private static final int FUEL_PER_NAME = 16;
 
   private final Machine machine;
   private final Scope scope;
@@ -40,7 +44,7 @@ final class Part {
   private final @Nullable Query depots;
   private final int[] inputs;
   private final Long2ObjectOpenHashMap<Optional<Gate>> byWord = new Long2ObjectOpenHashMap<>(2);
-  private final Map<LongArrayList, Optional<Gate>> byWords = new HashMap<>();
+  private final Map<WordsKey, Optional<Gate>> byWords = new HashMap<>();
   private @Nullable Gate every;
 
   Part(Wait wait, Waiting.Context context, Scope scope, Gates gates) {
@@ -77,6 +81,7 @@ final class Part {
   /** {@link Time#NEVER} if there is nothing to wait for. */
   long time() {
     long[] registers = scope.registers();
+    machine.spend(computeTimes.length / Machine.WORDS_PER_FUEL);
     if (!Check.all(computeTimes, registers)) {
       return Time.NEVER;
     }
@@ -105,10 +110,8 @@ final class Part {
       }
       return gate.orElse(null);
     }
-    var words = new LongArrayList(inputs.length);
-    for (int input : inputs) {
-      words.add(registers[input]);
-    }
+    var words = new WordsKey(inputs.length);
+    words.load(registers, inputs);
     return byWords.computeIfAbsent(words, _ -> find(depots)).orElse(null);
   }
 
@@ -121,17 +124,20 @@ final class Part {
   // This cannot pause, so it has fuel of its own, up to a hard bound.
   private Optional<Gate> find(Query query) {
     long fuel = machine.fuel();
-    machine.refuel(GROUP_FUEL);
+    long granted = GROUP_FUEL + Math.min(0, fuel);
+    machine.refuel(granted);
     var names = new TreeSet<String>();
     query.start();
     Outcome outcome;
     while ((outcome = query.next()) == Outcome.FOUND) {
-      names.add(machine.symbols().text(query.results()[0]));
+      String name = machine.symbols().text(query.results()[0]);
+      machine.spend(FUEL_PER_NAME + name.length());
+      names.add(name);
     }
     if (outcome == Outcome.PAUSED) {
       throw new Runaway("finding the depots of one need took " + GROUP_FUEL + " steps");
     }
-    machine.refuel(fuel - (GROUP_FUEL - machine.fuel()));
+    machine.refuel(fuel - (granted - machine.fuel()));
     return names.isEmpty() ? Optional.empty() : Optional.of(gates.of(stream, Depots.named(names)));
   }
 }
