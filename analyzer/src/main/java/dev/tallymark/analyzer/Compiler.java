@@ -5,10 +5,12 @@ import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
 public final class Compiler {
@@ -31,9 +33,12 @@ public final class Compiler {
     return explain(schema, source, SEVERAL_SHARDS);
   }
 
-  /** Refuses exactly what {@link #compile} does. */
+  /** Refuses what {@link #compile} does, and for a fleet also what takes too long to plan. */
   public static Result<Explanation> explain(Schema schema, Source source, Layout layout) {
-    Result<Explained> both = compileAndExplain(Language.check(schema, source), layout);
+    Supplier<Result<Explained>> passes =
+        () -> compileAndExplain(Language.check(schema, source), layout);
+    Result<Explained> both =
+        layout instanceof Layout.Fleet ? new CompileBudget().limit(source, passes) : passes.get();
     return new Result<>(both.value().map(Explained::explanation), both.diagnostics());
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.language;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
@@ -22,6 +23,7 @@ public final class Diagnostics {
         at = text.indexOf('\n', at + 1)) {
       line++;
     }
+    CompileBudget.spend(line / 4 + span.start() / 256);
     return line;
   }
 

@@ -5,22 +5,25 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
-import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +43,7 @@ public final class CompilingExaminer implements Examiner {
   // Well below a node's own, so that what fits here fits there.
   private static final long STACK_BYTES = 2 << 20;
 
-  private final Schema schema;
-  private final Layout layout;
+  private final Genesis genesis;
   private final Executor threads =
       new ThreadPoolExecutor(
           THREADS,
@@ -51,35 +53,40 @@ public final class CompilingExaminer implements Examiner {
           new LinkedBlockingQueue<>(MAX_WAITING),
           Thread.ofPlatform().name("compile-", 0).daemon().stackSize(STACK_BYTES).factory());
 
-  CompilingExaminer(Schema schema, int shards) {
-    this.schema = schema;
-    layout = new Layout.Fleet(shards);
+  CompilingExaminer(Genesis genesis) {
+    this.genesis = genesis;
   }
 
   @Override
-  public void examine(Source source, Consumer<Verdict> done) {
+  public void examine(Source source, BooleanSupplier abandoned, Consumer<Verdict> done) {
     try {
-      threads.execute(() -> done.accept(verdict(compile(schema, source, layout))));
+      threads.execute(() -> done.accept(verdict(source, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }
   }
 
-  /** Refuses what the fleet would. It must be called on a thread with a small stack. */
-  public static Result<Accepted> compile(Schema schema, Source source, Layout layout) {
+  private Verdict verdict(Source source, BooleanSupplier abandoned) {
     try {
-      Result<Program> checked = Language.check(schema, source);
-      List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
-      if (!inputs.isEmpty()) {
-        return Result.refused(inputs);
-      }
-      return Compiler.compileAndExplain(checked, layout)
-          .then(
-              both ->
-                  Result.of(
-                      new Accepted(
-                          (ObjectNode) Json.tree(both.explanation()), FindExtracts.in(both.plan())),
-                      List.of()));
+      return abandoned.getAsBoolean()
+          ? new Busy()
+          : verdict(compile(genesis, source, new CompileGuard(abandoned)));
+    } catch (CancellationException _) {
+      return new Busy();
+    }
+  }
+
+  /**
+   * Refuses what the fleet would. It must be called on a thread with a small stack.
+   *
+   * @param poll may throw a {@link CancellationException}, which is passed on
+   */
+  public static Result<Accepted> compile(Genesis genesis, Source source, Runnable poll) {
+    try {
+      return new CompileBudget(CompileBudget.STEPS, poll)
+          .limit(source, () -> accept(genesis, source, poll));
+    } catch (CancellationException cancelled) {
+      throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", source.name(), bug);
       var diagnostic =
@@ -89,6 +96,24 @@ public final class CompilingExaminer implements Examiner {
                   "this is a defect in Tallymark, and the node's log has the details; simpler rules may pass");
       return Result.refused(List.of(diagnostic));
     }
+  }
+
+  private static Result<Accepted> accept(Genesis genesis, Source source, Runnable poll) {
+    Result<Program> checked = Language.check(genesis.schema(), source);
+    List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
+    if (!inputs.isEmpty()) {
+      return Result.refused(inputs);
+    }
+    return Compiler.compileAndExplain(checked, new Layout.Fleet(genesis.fleet().shards().size()))
+        .then(
+            both -> {
+              var accepted =
+                  new Accepted(
+                      (ObjectNode) Json.tree(both.explanation()), FindExtracts.in(both.plan()));
+              return new StartupCost(genesis, source, poll)
+                  .check(both.plan(), accepted.outline())
+                  .then(_ -> Result.of(accepted, List.of()));
+            });
   }
 
   private static List<Diagnostic> inputs(Program program) {

@@ -74,7 +74,7 @@ final class NodeServer {
       }
     } else {
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
-      var examiner = new CompilingExaminer(genesis.schema(), genesis.fleet().shards().size());
+      var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.bound;
 
 import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -27,6 +28,7 @@ public record Linear(Map<Unit, Long> parts, long constant) {
   public record Floor(Linear inner, long width) implements Unit {}
 
   public Linear {
+    CompileBudget.spend(2L * (1 + parts.size()));
     checked(constant);
     parts.values().forEach(Linear::checked);
   }

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.ir;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -91,7 +92,9 @@ public final class Dependencies {
 
   /** The relations that this one's rules name, inside points too. */
   public Set<String> reads(String relation) {
-    return requireNonNull(reads.get(relation), relation);
+    Set<String> read = requireNonNull(reads.get(relation), relation);
+    CompileBudget.spend(2 + read.size());
+    return read;
   }
 
   private boolean changes(Relation relation) {

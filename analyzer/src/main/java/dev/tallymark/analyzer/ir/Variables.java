@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.ir;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -100,6 +101,7 @@ public final class Variables {
   }
 
   private static void collect(Term term, Set<Variable> found) {
+    CompileBudget.spend(2);
     if (term instanceof Variable variable) {
       found.add(variable);
     } else if (term instanceof Term.Call call) {

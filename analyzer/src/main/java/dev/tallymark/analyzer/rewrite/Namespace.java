@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
@@ -132,7 +133,7 @@ public final class Namespace {
   private static String unused(String name, Set<String> taken) {
     String free = name;
     for (int number = 2; taken.contains(free); number++) {
-      free = name + "." + number;
+      free = CompileBudget.read(name + "." + number);
     }
     return free;
   }

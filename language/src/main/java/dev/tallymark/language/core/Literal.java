@@ -12,14 +12,51 @@ public sealed interface Literal {
    * In a body, each argument is a variable or a constant, and {@code _} is a variable that occurs
    * once. In a head it may be any term.
    */
-  record Atom(String relation, List<Term> arguments, Span span) implements Literal {}
+  record Atom(String relation, List<Term> arguments, Span span) implements Literal {
+    public Atom {
+      CompileBudget.make(arguments);
+    }
+
+    @Override
+    public String relation() {
+      return CompileBudget.read(relation);
+    }
+
+    @Override
+    public List<Term> arguments() {
+      return CompileBudget.read(arguments);
+    }
+  }
 
   /** {@code =} binds a variable that stands alone on one side, once the other side is known. */
-  record Comparison(Operator operator, Term left, Term right, Span span) implements Literal {}
+  record Comparison(Operator operator, Term left, Term right, Span span) implements Literal {
+
+    @Override
+    public Operator operator() {
+      CompileBudget.spend(1);
+      return operator;
+    }
+
+    @Override
+    public Term left() {
+      return CompileBudget.read(left);
+    }
+
+    @Override
+    public Term right() {
+      return CompileBudget.read(right);
+    }
+  }
 
   /** {@code value = range(from, to, step)}: binds or tests {@code value}. */
   record Range(Variable value, Term from, Term to, Optional<Term> step, Span span)
-      implements Literal {}
+      implements Literal {
+
+    @Override
+    public Term from() {
+      return CompileBudget.read(from);
+    }
+  }
 
   /** A subgoal that more facts could make false, unless it reads only static relations. */
   sealed interface Point extends Literal {
@@ -30,7 +67,21 @@ public sealed interface Literal {
   }
 
   /** No binding satisfies the body. */
-  record Negation(List<Variable> outer, List<Literal> body, Span span) implements Point {}
+  record Negation(List<Variable> outer, List<Literal> body, Span span) implements Point {
+    public Negation {
+      CompileBudget.make(body);
+    }
+
+    @Override
+    public List<Variable> outer() {
+      return CompileBudget.read(outer);
+    }
+
+    @Override
+    public List<Literal> body() {
+      return CompileBudget.read(body);
+    }
+  }
 
   /**
    * Binds {@code result}, which nothing else binds, to the fold of {@code target} over the distinct
@@ -46,7 +97,21 @@ public sealed interface Literal {
       List<Variable> outer,
       List<Literal> body,
       Span span)
-      implements Point {}
+      implements Point {
+    public Aggregate {
+      CompileBudget.make(body);
+    }
+
+    @Override
+    public List<Variable> outer() {
+      return CompileBudget.read(outer);
+    }
+
+    @Override
+    public List<Literal> body() {
+      return CompileBudget.read(body);
+    }
+  }
 
   enum Fold {
     COUNT,

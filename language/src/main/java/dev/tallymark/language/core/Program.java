@@ -26,6 +26,15 @@ public record Program(
     this(schema, relations, rules, outputs, List.of());
   }
 
+  public Program {
+    CompileBudget.spend(relations.size() + rules.size());
+  }
+
+  @Override
+  public List<Rule> rules() {
+    return CompileBudget.read(rules);
+  }
+
   public Relation relation(String name) {
     return requireNonNull(relations.get(name), name);
   }

@@ -5,6 +5,16 @@ import java.util.List;
 /** A declared relation, or one that a pass made up; the latter's name is no identifier. */
 public record Relation(String name, List<Column> columns, Kind kind, Span span) {
 
+  @Override
+  public String name() {
+    return CompileBudget.read(name);
+  }
+
+  @Override
+  public List<Column> columns() {
+    return CompileBudget.read(columns);
+  }
+
   /** Where the tuples come from. Rules may add to {@link Input} and {@link Derived} only. */
   public sealed interface Kind {}
 

@@ -6,7 +6,7 @@ public record Span(Source source, int start, int end) {
   public static final Span NOWHERE = new Span(new Source("", ""), 0, 0);
 
   public String text() {
-    return source.text().substring(start, end);
+    return CompileBudget.read(source.text().substring(start, end));
   }
 
   @Override

@@ -2,15 +2,17 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.server.CompileGuard;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Analyses and trials of drafts. Each kind has one thread, so that analysts at their keyboards take
@@ -35,17 +37,20 @@ final class DraftCalls {
         exchange,
         ProgramCalls.MAX_SOURCE_BYTES,
         bytes ->
-            run(exchange, analyses, () -> drafts.analysis(ProgramCalls.decode(bytes)).toString()));
+            run(
+                exchange,
+                analyses,
+                poll -> drafts.analysis(ProgramCalls.decode(bytes), poll).toString()));
   }
 
   void trial(Exchange exchange) {
     bodies.whole(
         exchange,
         MAX_TRIAL_BYTES,
-        bytes -> run(exchange, trials, () -> drafts.trial(Bodies.parseObject(bytes))));
+        bytes -> run(exchange, trials, poll -> drafts.trial(Bodies.parseObject(bytes), poll)));
   }
 
-  private static void run(Exchange exchange, Executor thread, Supplier<String> json) {
+  private static void run(Exchange exchange, Executor thread, Function<Runnable, String> json) {
     // An editor drops a request as soon as there is a newer text.
     var dropped = new AtomicBoolean();
     exchange.whenFinished(() -> dropped.set(true));
@@ -54,7 +59,11 @@ final class DraftCalls {
       thread.execute(
           () -> {
             try {
-              reply.complete(Buffer.buffer(dropped.get() ? "" : json.get() + "\n"));
+              var guard = new CompileGuard(dropped::get);
+              guard.run();
+              reply.complete(Buffer.buffer(json.apply(guard) + "\n"));
+            } catch (CancellationException _) {
+              reply.complete(Buffer.buffer());
             } catch (RuntimeException | StackOverflowError | Invariant.Broken failure) {
               reply.fail(failure);
             }

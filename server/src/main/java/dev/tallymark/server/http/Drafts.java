@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
@@ -17,6 +18,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.Json;
+import dev.tallymark.server.StartupCost;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,23 +31,24 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What can be said of a program without deploying it. This is slow, so it is for any thread. */
+/**
+ * What can be said of a program without deploying it. This is slow, so it is for any thread. Each
+ * call polls as it works, and is cancelled by a poll that throws.
+ */
 final class Drafts {
   private static final List<String> MEMBERS = List.of("source", "facts", "since", "through");
 
   private final Genesis genesis;
   private final Schema schema;
-  private final Layout layout;
 
   Drafts(Genesis genesis) {
     this.genesis = genesis;
     schema = genesis.schema();
-    layout = new Layout.Fleet(genesis.fleet().shards().size());
   }
 
-  ObjectNode analysis(String text) {
+  ObjectNode analysis(String text, Runnable poll) {
     var source = new Source("draft.dl", text);
-    Result<Examiner.Accepted> result = CompilingExaminer.compile(schema, source, layout);
+    Result<Examiner.Accepted> result = CompilingExaminer.compile(genesis, source, poll);
     ObjectNode json = Json.object().put("accepted", result.value().isPresent());
     json.set("diagnostics", CompilingExaminer.json(result.diagnostics()));
     if (result.value().isPresent()) {
@@ -70,7 +73,7 @@ final class Drafts {
     return json;
   }
 
-  String trial(JsonNode request) {
+  String trial(JsonNode request, Runnable poll) {
     if (!request.path("source").isString() || !MEMBERS.containsAll(request.propertyNames())) {
       throw new Problem(
           400, "A trial takes `source`, and may have `facts`, `since` and `through`.");
@@ -78,20 +81,26 @@ final class Drafts {
     long since = time(request, "since", 0);
     long through = time(request, "through", Time.FOR_EVER);
     List<Trial.Fact> facts = facts(request.path("facts"));
-    Plan plan = plan(new Source("draft.dl", request.get("source").stringValue()));
+    Plan plan = plan(new Source("draft.dl", request.get("source").stringValue()), poll);
     if (plan.ticks() && through == Time.FOR_EVER) {
       throw new Problem(
           400,
           "The program uses `tick`, which never ends. Say how far the depots have closed, with `through`.");
     }
-    return text(Trial.run(plan, genesis.statics(), facts, since, through));
+    return text(Trial.run(plan, genesis.statics(), facts, since, through, poll));
   }
 
   /** A trial refuses what the fleet would. */
-  private Plan plan(Source source) {
+  private Plan plan(Source source, Runnable poll) {
     Result<Plan> plan =
-        CompilingExaminer.compile(schema, source, layout)
-            .then(_ -> Compiler.compile(schema, source, new Layout.OneProcess()));
+        CompilingExaminer.compile(genesis, source, poll)
+            .then(
+                _ ->
+                    new CompileBudget(CompileBudget.STEPS, poll)
+                        .limit(
+                            source,
+                            () -> Compiler.compile(schema, source, new Layout.OneProcess())))
+            .then(new StartupCost(genesis, source, poll)::check);
     return plan.value()
         .orElseThrow(
             () ->

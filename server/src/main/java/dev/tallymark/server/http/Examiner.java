@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.core.Source;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,6 +20,6 @@ public interface Examiner {
 
   record Busy() implements Verdict {}
 
-  /** Calls back once, on any thread. */
-  void examine(Source source, Consumer<Verdict> done);
+  /** Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned. */
+  void examine(Source source, BooleanSupplier abandoned, Consumer<Verdict> done);
 }

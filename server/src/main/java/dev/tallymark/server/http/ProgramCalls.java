@@ -15,6 +15,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -236,8 +237,11 @@ final class ProgramCalls {
 
   private void examine(
       Exchange exchange, String name, String source, Consumer<Examiner.Accepted> then) {
+    var abandoned = new AtomicBoolean();
+    exchange.whenFinished(() -> abandoned.set(true));
     examiner.examine(
         new Source(name + ".dl", source),
+        abandoned::get,
         verdict ->
             exchange.later(
                 () -> {

@@ -47,7 +47,12 @@ final class Trial {
 
   /** The answers that are final once every depot has closed through a time. */
   static Outcome run(
-      Plan plan, Map<String, List<byte[]>> statics, List<Fact> facts, long since, long through) {
+      Plan plan,
+      Map<String, List<byte[]>> statics,
+      List<Fact> facts,
+      long since,
+      long through,
+      Runnable poll) {
     var trial = new Trial(plan);
     Engine engine = null;
     try {
@@ -59,7 +64,7 @@ final class Trial {
       int streams = Math.max(1, plan.schema().streams().size());
       long horizon = through == Time.FOR_EVER ? Time.NEVER : through;
       engine.advance(new Cut(EVERY_DEPOT, streams, horizon, (_, _) -> through));
-      finish(engine);
+      finish(engine, poll);
       return new Outcome(trial.answers, engine.undefinedResults(), Optional.empty());
     } catch (Runaway e) {
       long undefined = engine == null ? 0 : engine.undefinedResults();
@@ -67,9 +72,10 @@ final class Trial {
     }
   }
 
-  private static void finish(Engine engine) {
+  private static void finish(Engine engine, Runnable poll) {
     long start = System.nanoTime();
     while (!engine.run(SLICE)) {
+      poll.run();
       if (engine.stateBytes() > MAX_STATE_BYTES) {
         throw new Runaway("it kept more than " + (MAX_STATE_BYTES >> 20) + " MiB");
       }

@@ -236,7 +236,7 @@ class ApiTest {
 
   private void serveTally() throws Exception {
     Examiner lenient =
-        (_, done) ->
+        (_, _, done) ->
             done.accept(
                 new Examiner.Accepted(Json.object(), new Outline(List.of(), Optional.empty())));
     this.<Tally>serve(

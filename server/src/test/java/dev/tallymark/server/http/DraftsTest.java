@@ -10,12 +10,17 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.Time;
+import dev.tallymark.server.CompileGuard;
 import dev.tallymark.server.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class DraftsTest {
@@ -54,7 +59,7 @@ class DraftsTest {
 
   @Test
   void anAnalysisSaysWhatEachRelationReads() {
-    JsonNode analysis = drafts.analysis(QUIET);
+    JsonNode analysis = drafts.analysis(QUIET, () -> {});
     assertThat(analysis.at("/outputs/quiet/coordination").asString()).isEqualTo("fleet");
     assertThat(analysis.at("/relations/0/reads").toString()).isEqualTo("[\"scan\",\"region\"]");
   }
@@ -62,7 +67,7 @@ class DraftsTest {
   @Test
   void aDiagnosticHasItsPlace() {
     String source = QUIET.replace("region", "regoin");
-    JsonNode analysis = drafts.analysis(source);
+    JsonNode analysis = drafts.analysis(source, () -> {});
     JsonNode first = analysis.at("/diagnostics/0");
     assertThat(analysis.get("accepted").asBoolean()).isFalse();
     assertThat(source.substring(first.get("start").asInt(), first.get("end").asInt()))
@@ -106,12 +111,50 @@ class DraftsTest {
         .contains("32 MiB");
   }
 
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void thirtyThresholdsComeToAnEnd() {
+    String counts =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj(i -> ", count : { scan{parcel: p, at: u}, u > " + i + " } >= strlen(p)")
+            .collect(Collectors.joining());
+    String source = ".decl out(p: symbol) .output out out(p) :- scan{parcel: p}" + counts + ".";
+    assertThat(drafts.analysis(source, () -> {}).get("diagnostics").findValuesAsString("code"))
+        .isSubsetOf("too-large");
+  }
+
+  @Test
+  void aRuleThatNodesWouldTakeLongToStartIsRefused() {
+    assertThat(drafts.analysis(selfJoin(20), () -> {}).get("accepted").asBoolean()).isTrue();
+    assertThat(drafts.analysis(selfJoin(150), () -> {}).at("/diagnostics/0/code").asString())
+        .isEqualTo("too-large");
+  }
+
+  @Test
+  void aDraftThatNobodyWaitsForIsCancelled() {
+    var abandoned = new CompileGuard(() -> true);
+    assertThatThrownBy(() -> drafts.analysis(selfJoin(150), abandoned))
+        .isInstanceOf(CancellationException.class);
+    String endless = ".decl out(x: number) .output out out(x) :- x = range(0, 1000000000), x < 0.";
+    assertThatThrownBy(() -> drafts.trial(Json.object().put("source", endless), abandoned))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  private static String selfJoin(int atoms) {
+    return IntStream.range(0, atoms)
+        .mapToObj(i -> ", scan{parcel: p, at: u#}, t <= u#, u# <= t + 1h".replace("#", "" + i))
+        .collect(
+            Collectors.joining(
+                "", ".decl out(p: symbol) .output out out(p) :- scan{parcel: p, at: t}", "."));
+  }
+
   private String stopped(String source) {
     return trial(source, "{}", 1).path("stopped").asString("");
   }
 
   private JsonNode trial(String source, String facts, long through) {
     var request = Json.object().put("source", source).put("through", through);
-    return Json.MAPPER.readTree(drafts.trial(request.set("facts", Json.MAPPER.readTree(facts))));
+    return Json.MAPPER.readTree(
+        drafts.trial(request.set("facts", Json.MAPPER.readTree(facts)), () -> {}));
   }
 }
