@@ -9,7 +9,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>tallymark-fuzz</artifactId>
-  <description>Fuzzes what nodes read from each other and from scanners. It has only tests.</description>
+  <description>Fuzzes what nodes read from each other, from scanners and from analysts. It has only tests.</description>
 
   <dependencies>
     <dependency>
@@ -21,6 +21,12 @@
     <dependency>
       <groupId>dev.tallymark</groupId>
       <artifactId>tallymark-fakes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-oracle</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

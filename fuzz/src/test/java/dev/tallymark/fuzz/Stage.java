@@ -121,7 +121,11 @@ final class Stage {
     var schema = Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
     return new Genesis(
         schema,
-        Map.of("route_stop", List.of(), "region", List.of()),
+        Map.of(
+            "route_stop",
+            List.of(Values.encode(List.of("R1", "d000"))),
+            "region",
+            List.of(Values.encode(List.of("d000", "north")))),
         OptionalLong.empty(),
         SmallFleet.genesis(schema, 2, 0, 3, 2).fleet());
   }

@@ -1,0 +1,84 @@
+package dev.tallymark.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.oracle.hostile.HostilePrograms;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Holds hostile programs to the bounds of the compiler and the engine: a few of them, or {@code
+ * -Dfuzz.runs} as {@code bin/fuzz programs} does. Each one's costs go to {@code
+ * fuzz/target/programs.log}.
+ *
+ * <p>The limits here are about ten times what the bounds are meant to allow. They find work that is
+ * not charged for, and are no measure of speed.
+ */
+class HostileProgramsTest {
+  private static final long RUNS = Long.getLong("fuzz.runs", 40);
+  private static final long SEED = Long.getLong("fuzz.seed", 1);
+  private static final int THREADS = Integer.getInteger("fuzz.threads", 2);
+  private static final Path LOG =
+      Path.of(System.getProperty("tallymark.home"), "fuzz/target/programs.log");
+
+  /** As small as the stack that a node examines programs and runs trials on. */
+  private static final long STACK_BYTES = 2 << 20;
+
+  private static final long HANG_MINUTES = 3;
+
+  @Test
+  void noneCostsMoreThanItIsCharged() throws IOException, InterruptedException {
+    var threads =
+        Executors.newFixedThreadPool(
+            THREADS, Thread.ofPlatform().daemon().stackSize(STACK_BYTES).factory());
+    var results = new ArrayList<Future<ProgramCosts>>();
+    for (long run = 0; run < RUNS; run++) {
+      long seed = SEED + run;
+      results.add(threads.submit(() -> new ProgramCosts(HostilePrograms.draw(seed).source())));
+    }
+    var failures = new ArrayList<String>();
+    var outcomes = new ArrayList<String>();
+    try (var log = Files.newBufferedWriter(LOG)) {
+      for (int run = 0; run < RUNS; run++) {
+        String line = HostilePrograms.draw(SEED + run).recipe() + ": ";
+        boolean passed = false;
+        try {
+          ProgramCosts costs = results.get(run).get(HANG_MINUTES, TimeUnit.MINUTES);
+          line += costs;
+          passed = isBounded(costs);
+          outcomes.add(costs.outcome);
+        } catch (ExecutionException | TimeoutException e) {
+          line += e + (e.getCause() == null ? "" : " at " + List.of(e.getCause().getStackTrace()));
+        }
+        log.append(passed ? "" : "FAILED ").append(line).append('\n').flush();
+        if (!passed) {
+          failures.add(line);
+        }
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+    assertThat(failures).isEmpty();
+    if (RUNS >= 40) {
+      // A generator whose programs were all refused would pass anything.
+      assertThat(outcomes).contains("too-large", "finished", "unfinished");
+    }
+  }
+
+  private static boolean isBounded(ProgramCosts costs) {
+    return !costs.outcome.equals("compiler-failed")
+        && costs.examining.cpuMillis < 20_000
+        && costs.starting.cpuMillis < 3_000
+        && costs.slice.cpuMillis < 3_000
+        && costs.slice.allocatedMebibytes < 512;
+  }
+}
