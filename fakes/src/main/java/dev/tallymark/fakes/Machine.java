@@ -8,6 +8,7 @@ import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ public final class Machine<T> {
   private @Nullable Incarnation running;
   private long wallOffset;
   private int starts;
+  private Watchdog watchdog = Watchdog.NONE;
 
   Machine(World world, String name, SplittableRandom random, Function<Host, T> boot) {
     this.world = world;
@@ -76,6 +78,11 @@ public final class Machine<T> {
     }
   }
 
+  /** Takes effect at its next start. */
+  public void watchWith(Watchdog watching) {
+    watchdog = watching;
+  }
+
   /** Does nothing if it is up. */
   public void start() {
     if (running == null) {
@@ -83,7 +90,7 @@ public final class Machine<T> {
       running = incarnation;
       starts++;
       Host host = hostOf(incarnation, disk.open(incarnation));
-      incarnation.run(() -> incarnation.node = boot.apply(host));
+      incarnation.run(() -> incarnation.node = boot.apply(host.watchedBy(watchdog)));
     }
   }
 

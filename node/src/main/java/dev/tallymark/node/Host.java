@@ -14,4 +14,22 @@ public record Host(
     RandomGenerator random,
     Network network,
     Disk disk,
-    Threads threads) {}
+    Threads threads,
+    Watchdog watchdog) {
+
+  public Host(
+      String name,
+      Clock clock,
+      RandomGenerator random,
+      Network network,
+      Disk disk,
+      Threads threads) {
+    this(name, clock, random, network, disk, threads, Watchdog.NONE);
+  }
+
+  /** The same host, and the same further threads, under that watchdog. */
+  public Host watchedBy(Watchdog watching) {
+    Threads watched = purpose -> threads.start(purpose).watchedBy(watching);
+    return new Host(name, clock, random, network, disk, watched, watching);
+  }
+}

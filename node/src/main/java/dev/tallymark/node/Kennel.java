@@ -35,6 +35,7 @@ public final class Kennel {
   private static final int QUEUE_PERCENT = 20;
 
   private final Quotas quotas;
+  private final Watchdog watchdog;
   private final long maxQueued;
   private long queued;
   private final long maxBytes;
@@ -53,6 +54,11 @@ public final class Kennel {
   }
 
   public Kennel(Quotas quotas, long heapBytes, Scratch scratch) {
+    this(quotas, heapBytes, scratch, Watchdog.NONE);
+  }
+
+  public Kennel(Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
+    this.watchdog = watchdog;
     this.quotas = quotas;
     maxBytes = heapBytes / 100 * quotas.heapPercent();
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
@@ -61,7 +67,7 @@ public final class Kennel {
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
   public Leash leash(Deployment program, Clock clock, Runnable wake) {
-    return new Leash(this, quotas, program, clock, wake);
+    return new Leash(this, quotas, watchdog, program, clock, wake);
   }
 
   /** How much waiting input there is room for, beside the quota. */

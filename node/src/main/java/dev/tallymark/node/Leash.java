@@ -54,7 +54,9 @@ public final class Leash {
   private static final int MAX_TUPLE_BYTES = Network.MAX_BODY_BYTES / 2;
 
   private final Kennel kennel;
+  private final Watchdog watchdog;
   private final long program;
+  private final long mark;
   private final int multiple;
   private final long maxWork;
   private final long maxOutput;
@@ -78,7 +80,15 @@ public final class Leash {
 
   private volatile @Nullable String stopped;
 
-  Leash(Kennel kennel, Quotas quotas, Deployment deployment, Clock clock, Runnable wake) {
+  Leash(
+      Kennel kennel,
+      Quotas quotas,
+      Watchdog watchdog,
+      Deployment deployment,
+      Clock clock,
+      Runnable wake) {
+    this.watchdog = watchdog;
+    mark = deployment.mark();
     program = deployment.id();
     multiple = deployment.quotas();
     this.kennel = kennel;
@@ -91,12 +101,16 @@ public final class Leash {
     maxWork = quotas.work() * multiple;
     maxOutput = quotas.outputBytes() * multiple;
     since = clock.steadyMillis();
+    watchdog.verdict(mark).ifPresent(this::stop);
   }
 
   /** Empty, and the program stopped, if no engine can be made for it. */
   public Optional<Engine> create(Engine.Setup setup, Engine.Sink sink) {
+    if (stopped != null) {
+      return Optional.empty();
+    }
     try {
-      return Optional.of(Engines.create(setup, sink, room));
+      return Optional.of(watchdog.watch(mark, 0, () -> Engines.create(setup, sink, room)));
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return Optional.empty();
@@ -146,11 +160,12 @@ public final class Leash {
     long before = engine.work();
     boolean done;
     try {
-      done = engine.run(SLICE);
+      done = watchdog.watch(mark, stateBytes, () -> engine.run(SLICE));
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return false;
     }
+    watchdog.verdict(mark).ifPresent(this::stop);
     work += engine.work() - before;
     workDebt.spend(engine.work() - before);
 

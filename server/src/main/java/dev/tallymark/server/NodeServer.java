@@ -11,6 +11,7 @@ import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.host.Machines;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
+import dev.tallymark.server.host.SamplingWatchdog;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.http.Api;
 import dev.tallymark.server.http.Routes;
@@ -23,6 +24,7 @@ import dev.tallymark.server.wire.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -91,8 +93,17 @@ final class NodeServer {
   }
 
   private <R> Supervisor<R> supervise(RocksSettings settings, Function<Host, Machines<R>> make) {
+    long staticRows = genesis.statics().values().stream().mapToLong(List::size).sum();
+    var watchdog =
+        new SamplingWatchdog(
+            data.resolve("verdicts"), SamplingWatchdog.Limits.usual(staticRows), Halt::now);
     return new Supervisor<>(
-        self.name(), loop, transport::send, new RocksPlace(data, settings), make, Halt::now);
+        self.name(),
+        loop,
+        transport::send,
+        new RocksPlace(data, settings),
+        host -> make.apply(host.watchedBy(watchdog)),
+        Halt::now);
   }
 
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {

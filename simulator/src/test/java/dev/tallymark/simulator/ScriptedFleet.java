@@ -56,7 +56,7 @@ final class ScriptedFleet {
 
   private static final Path NORTHGATE =
       Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
   private static final long PATIENCE_MILLIS = 60_000;
 

@@ -54,7 +54,7 @@ public final class TallyNode implements Tally {
 
     plans = new Plans(host, genesis);
     plans.hasten(catalog.current());
-    var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch());
+    var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     shards =
         IntStream.range(0, genesis.fleet().shards().size())

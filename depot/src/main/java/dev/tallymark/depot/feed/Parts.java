@@ -3,6 +3,7 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
+import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -66,7 +67,12 @@ final class Parts {
     this.works = works;
     this.again = again;
     this.lost = lost;
-    kennel = new Kennel(works.genesis().quotas().atDepot());
+    kennel =
+        new Kennel(
+            works.genesis().quotas().atDepot(),
+            Runtime.getRuntime().maxMemory(),
+            Scratch.NONE,
+            works.host().watchdog());
     extracts = new Extracts(works);
     carries = new Carries(works);
     dispatcher = new Dispatcher(works, again);

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,7 @@ final class SharedExtract {
     }
     long undefinedBefore = extractor.undefinedResults();
     output = 0;
-    if (!lens(extractor).apply(WORK_A_FACT + fact.length) || output > OUTPUT_A_FACT) {
+    if (!evaluate(extractor, WORK_A_FACT + fact.length) || output > OUTPUT_A_FACT) {
       close();
       into.giveUp();
       untried = Math.min(MOST_ENTRIES_UNTRIED, (1 << Math.min(failures++, 30)) - 1);
@@ -130,6 +131,13 @@ final class SharedExtract {
     if (repeats != null) {
       repeats.forget();
     }
+  }
+
+  /** An extract that the watchdog blames is left to its readers, who then answer for it. */
+  private boolean evaluate(Extractor extractor, long fuel) {
+    Watchdog watchdog = works.host().watchdog();
+    return watchdog.verdict(form.id()).isEmpty()
+        && watchdog.watch(form.id(), 0, () -> lens(extractor).apply(fuel));
   }
 
   private Extractor.Lens lens(Extractor extractor) {

@@ -1,0 +1,74 @@
+package dev.tallymark.server.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.server.config.FleetDir;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The verdicts of a node's watchdog, in one file each. They are beside the store and not in it,
+ * because the thread that writes to the store may be the one that is stuck. A verdict that is lost
+ * costs one more restart, so a failing disk is only logged.
+ */
+final class VerdictFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(VerdictFiles.class);
+  private static final Duration STRIKE_LIFE = Duration.ofHours(1);
+
+  private final Path directory;
+  private final Map<Long, String> reasons = new ConcurrentHashMap<>();
+
+  VerdictFiles(Path directory) {
+    this.directory = directory;
+    if (!Files.isDirectory(directory)) {
+      return;
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        String name = String.valueOf(file.getFileName());
+        if (name.matches("[0-9a-f]{1,16}")) {
+          reasons.put(Long.parseUnsignedLong(name, 16), Files.readString(file));
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot read {}: {}", directory, e.toString());
+    }
+  }
+
+  Optional<String> get(long subject) {
+    return reasons.isEmpty() ? Optional.empty() : Optional.ofNullable(reasons.get(subject));
+  }
+
+  /** The first reason stays. */
+  void put(long subject, String reason) {
+    if (reasons.putIfAbsent(subject, reason) == null) {
+      write(Long.toHexString(subject), reason);
+      LOG.error("{} will not run on this node again: {}", Long.toHexString(subject), reason);
+    }
+  }
+
+  /** Notes a failure, and says whether the subject had another shortly before. */
+  boolean strike(long subject) {
+    String name = Long.toHexString(subject) + ".strike";
+    long lastMillis = directory.resolve(name).toFile().lastModified();
+    write(name, "");
+    return Instant.ofEpochMilli(lastMillis).plus(STRIKE_LIFE).isAfter(Instant.now());
+  }
+
+  private void write(String name, String text) {
+    try {
+      FleetDir.write(directory.resolve(name), text.getBytes(UTF_8));
+    } catch (IOException e) {
+      LOG.warn("cannot write to {}: {}", directory, e.toString());
+    }
+  }
+}
