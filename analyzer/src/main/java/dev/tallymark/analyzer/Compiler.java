@@ -1,5 +1,12 @@
 package dev.tallymark.analyzer;
 
+import java.util.Optional;
+import java.util.List;
+import dev.tallymark.seal.Time;
+import dev.tallymark.analyzer.lookback.SinceWarnings;
+import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.plan.Layout;
@@ -17,7 +24,10 @@ public final class Compiler {
   /** Any number above one shows the keys, and none changes what an answer waits for. */
   private static final Layout SEVERAL_SHARDS = new Layout.Fleet(4);
 
-  public record Explained(Plan plan, Explanation explanation) {}
+  public record Explained(Plan plan, LookBack lookBack, Explanation explanation) {}
+
+  /** A plan that is right only on the facts of its look-back, and the analysis behind it. */
+  public record Compiled(Analysis analysis, Plan plan, LookBack lookBack) {}
 
   private Compiler() {}
 
@@ -26,6 +36,14 @@ public final class Compiler {
     return Language.check(schema, source)
         .then(Analyzer::analyze)
         .then(analysis -> Planner.plan(analysis, layout));
+  }
+
+  /** A plan for the answers after a start point, which reads no further back than they need. */
+  public static Result<Compiled> compile(
+      Schema schema, Source source, Layout layout, StartPoint startPoint) {
+    return Language.check(schema, source)
+        .then(Analyzer::analyze)
+        .then(analysis -> plan(analysis, layout, startPoint));
   }
 
   /** What the program would wait for, send and keep on a fleet of several shards. */
@@ -42,18 +60,52 @@ public final class Compiler {
     return new Result<>(both.value().map(Explained::explanation), both.diagnostics());
   }
 
-  /** Both, for the price of one. */
+  /** Both, for the price of one, for all answers on all facts. */
   public static Result<Explained> compileAndExplain(Result<Program> checked, Layout layout) {
-    Result<Analysis> analyzed = checked.then(Analyzer::analyze);
-    Result<Plan> planned = analyzed.then(analysis -> Planner.plan(analysis, layout));
+    return compileAndExplain(checked, layout, StartPoint.BEGINNING);
+  }
+
+  /** The plan and its explanation, which has a warning for each window that a `since` cuts. */
+  public static Result<Explained> compileAndExplain(
+      Result<Program> checked, Layout layout, StartPoint startPoint) {
+    Result<Compiled> result =
+        checked
+            .then(Analyzer::analyze)
+            .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
+            .then(analysis -> plan(analysis, layout, startPoint));
     return new Result<>(
-        planned
+        result
             .value()
             .map(
-                plan ->
+                compiled ->
                     new Explained(
-                        plan,
-                        Explainer.explain(analyzed.orElseThrow(), plan, planned.diagnostics()))),
-        planned.diagnostics());
+                        compiled.plan,
+                        compiled.lookBack,
+                        Explainer.explain(compiled.analysis, compiled.plan, result.diagnostics()))),
+        result.diagnostics());
+  }
+
+  private static Result<Compiled> plan(Analysis whole, Layout layout, StartPoint startPoint) {
+    Result<Compiled> restricted = plan(whole, layout, RestrictedProgram.of(whole, startPoint));
+    // The analyses have limits, so a guard could be what makes one of them give up.
+    return restricted.value().isPresent() || startPoint.start() == Time.NEVER
+        ? restricted
+        : plan(whole, layout, RestrictedProgram.readingEverything(whole, startPoint));
+  }
+
+  private static Result<Compiled> plan(
+      Analysis whole, Layout layout, RestrictedProgram restricted) {
+    Optional<Analysis> analyzed =
+        restricted.program().equals(whole.program())
+            ? Optional.of(whole)
+            : Analyzer.analyze(restricted.program()).value();
+    return new Result<>(analyzed, List.of())
+        .then(
+            analysis ->
+                Planner.plan(analysis, layout)
+                    .then(
+                        plan ->
+                            Result.of(
+                                new Compiled(analysis, plan, restricted.lookBack()), List.of())));
   }
 }

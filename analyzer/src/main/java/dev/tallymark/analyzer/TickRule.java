@@ -52,7 +52,7 @@ final class TickRule {
       if (literal instanceof Literal.Point point) {
         check(rule, point.body(), Stream.concat(holding.stream(), point.body().stream()).toList());
       } else if (literal instanceof Literal.Atom atom
-          && program.relation(atom.relation()).kind() instanceof Relation.Tick(long period)
+          && program.relation(atom.relation()).kind() instanceof Relation.Tick(long period, _)
           && !waitsThrough(rule, holding, atom.arguments().getFirst(), 0)) {
         diagnostics.add(refusal(rule, atom, period));
       }

@@ -85,7 +85,7 @@ final class InvariantTable {
   private Optional<Invariants> derive(String name) {
     Relation relation = program.relation(name);
     List<Variable> columns = Columns.of(relation);
-    if (relation.kind() instanceof Relation.Tick(long period)) {
+    if (relation.kind() instanceof Relation.Tick(long period, _)) {
       Linear tick = Linear.of(columns.getFirst());
       return Optional.of(new Invariants(Map.of(tick, List.of(tick.floor(period))), List.of()));
     }

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.need;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.bound.Linear;
@@ -97,6 +98,11 @@ public final class Needs {
     Linear limit = Linear.of(high);
     Context context = invariants.context(body, Variables.of(high));
     return Order.leastAtMost(context.above(Linear.of(low)), List.of(limit));
+  }
+
+  /** Gives constants that a term is at most, for every binding of the body. */
+  public Function<Linear, List<Linear>> upperBounds(List<Literal> body) {
+    return invariants.context(body, Set.of())::above;
   }
 
   InvariantTable invariants() {

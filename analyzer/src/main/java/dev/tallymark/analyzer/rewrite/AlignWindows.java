@@ -62,7 +62,7 @@ public final class AlignWindows {
 
   private void notePeriod(Literal literal, Map<Variable, Long> periods) {
     if (literal instanceof Literal.Atom atom
-        && names.relation(atom.relation()).kind() instanceof Relation.Tick(long period)
+        && names.relation(atom.relation()).kind() instanceof Relation.Tick(long period, _)
         && atom.arguments().getFirst() instanceof Variable start) {
       periods.put(start, period);
     } else if (literal instanceof Comparison(var operator, Variable start, Term.Call call, _)

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.share;
 
+import java.util.OptionalLong;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -58,12 +59,15 @@ final class FormReader {
             .findFirst()
             .orElseThrow();
       }
-      case 1 ->
-          new Relation(
-              madeUp, List.of(column(Type.TIME)), new Relation.Tick(in.signed()), Span.NOWHERE);
+      case 1 -> tick(madeUp, new Relation.Tick(in.signed()));
+      case 3 -> tick(madeUp, new Relation.Tick(in.signed(), OptionalLong.of(in.signed())));
       default ->
           new Relation(madeUp, in.list(_ -> column(type())), new Relation.Derived(), Span.NOWHERE);
     };
+  }
+
+  private static Relation tick(String name, Relation.Tick kind) {
+    return new Relation(name, List.of(column(Type.TIME)), kind, Span.NOWHERE);
   }
 
   private static Column column(Type type) {

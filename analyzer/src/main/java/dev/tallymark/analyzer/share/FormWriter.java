@@ -42,7 +42,10 @@ final class FormWriter {
   private void relation(Relation relation) {
     switch (relation.kind()) {
       case Relation.Stream _, Relation.Static _ -> out.octet(0).text(relation.name());
-      case Relation.Tick(long period) -> out.octet(1).signed(period);
+      case Relation.Tick(long period, var from) -> {
+        out.octet(from.isPresent() ? 3 : 1).signed(period);
+        from.ifPresent(out::signed);
+      }
       default -> {
         out.octet(2);
         each(relation.columns(), column -> type(column.type()));

@@ -116,8 +116,8 @@ public final class StageEngine implements Engine {
     } else if (relation.kind() instanceof Relation.Stream) {
       int stream = setup.schema().streamNumber(relation.name());
       streams[stream] = new Port(table, codec, circuit.shape.usedColumns(relation));
-    } else if (relation.kind() instanceof Relation.Tick(long period)) {
-      tickers.add(new Ticker(table, period, since));
+    } else if (relation.kind() instanceof Relation.Tick(long period, var from)) {
+      tickers.add(new Ticker(table, period, from.orElse(since)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.language.core;
 
+import java.util.OptionalLong;
 import java.util.List;
 
 /** A declared relation, or one that a pass made up; the latter's name is no identifier. */
@@ -29,8 +30,16 @@ public record Relation(String name, List<Column> columns, Kind kind, Span span) 
 
   public record Derived() implements Kind {}
 
-  /** One column: each multiple of the period from {@code since} to the greatest finite close. */
-  public record Tick(long period) implements Kind {}
+  /**
+   * One column: each multiple of the period up to the greatest finite close.
+   *
+   * @param from no tick is earlier. If it is empty, they begin where the facts that are read do.
+   */
+  public record Tick(long period, OptionalLong from) implements Kind {
+    public Tick(long period) {
+      this(period, OptionalLong.empty());
+    }
+  }
 
   /** The position of the first column with this role, or -1. */
   public int indexOf(Column.Role role) {

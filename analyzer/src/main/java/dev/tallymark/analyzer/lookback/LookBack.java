@@ -1,0 +1,36 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The facts that a program reads for its start point. {@link Time#NEVER} stands for all of them.
+ *
+ * @param readsFrom for each stream that it reads, the least clock of a fact that it uses
+ */
+public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom) {
+  /** The least clock that it reads in any stream. Depots need not look at an earlier fact. */
+  public long earliest() {
+    return readsFrom.isEmpty()
+        ? startPoint.since().orElse(startPoint.start())
+        : Collections.min(readsFrom.values());
+  }
+
+  public void write(Out out) {
+    startPoint.write(out);
+    out.list(readsFrom.entrySet(), (from, o) -> o.text(from.getKey()).signed(from.getValue()));
+  }
+
+  public static LookBack read(In in) {
+    StartPoint startPoint = StartPoint.read(in);
+    var readsFrom = new TreeMap<String, Long>();
+    for (int left = in.index(); left > 0; left--) {
+      readsFrom.put(in.text(), in.signed());
+    }
+    return new LookBack(startPoint, Collections.unmodifiableSortedMap(readsFrom));
+  }
+}

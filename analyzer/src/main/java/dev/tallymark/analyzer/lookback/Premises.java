@@ -1,0 +1,121 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Literals that are taken to hold together, and the constant bounds that follow from them. */
+final class Premises {
+  /** No clock is further from 1970, so a bound beyond it says nothing about one. */
+  private static final long MAX_CLOCK = 1L << 53;
+
+  private final Needs needs;
+  private final List<Literal> literals;
+  private @Nullable Function<Linear, List<Linear>> above;
+
+  Premises(Needs needs, List<Literal> literals) {
+    this.needs = needs;
+    this.literals = literals;
+  }
+
+  Premises and(List<? extends Literal> more) {
+    return new Premises(needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList());
+  }
+
+  /** With each term at or above its bound as well. */
+  Premises and(List<? extends Term> terms, LowerBounds bounds) {
+    return and(atLeast(terms, bounds));
+  }
+
+  int size() {
+    return literals.size();
+  }
+
+  LowerBounds lowerBounds(List<? extends Term> terms) {
+    return new LowerBounds(terms.stream().map(this::lowerBound).toList());
+  }
+
+  /** Whether it can be shown that the term never exceeds the limit. */
+  boolean provesAtMost(Term term, long limit) {
+    return constantsAbove(Linear.of(term)).anyMatch(bound -> bound <= limit);
+  }
+
+  /** The comparisons that hold each term at or above its bound. */
+  static List<Literal> atLeast(List<? extends Term> terms, LowerBounds bounds) {
+    var comparisons = new ArrayList<Literal>();
+    for (int i = 0; i < terms.size(); i++) {
+      if (bounds.get(i) != Time.NEVER) {
+        comparisons.add(atLeast(terms.get(i), bounds.get(i)));
+      }
+    }
+    return comparisons;
+  }
+
+  static Literal atLeast(Term term, long bound) {
+    return new Literal.Comparison(
+        Literal.Operator.GREATER_OR_EQUAL,
+        term,
+        new Term.Numeric(bound, term.type()),
+        Span.NOWHERE);
+  }
+
+  private long lowerBound(Term term) {
+    if (!Linear.isInteger(term.type())) {
+      return Time.NEVER;
+    }
+    return constantsAbove(Linear.of(term).times(-1))
+        .map(bound -> -bound)
+        .filter(bound -> bound > -MAX_CLOCK)
+        .max()
+        .orElse(Time.NEVER);
+  }
+
+  private LongStream constantsAbove(Linear term) {
+    if (above == null) {
+      above = needs.upperBounds(literals);
+      List<Literal> dividends = boundsOfDividends();
+      if (!dividends.isEmpty()) {
+        above = needs.upperBounds(and(dividends).literals);
+      }
+    }
+    return above.apply(term).stream().filter(Linear::isConstant).mapToLong(Linear::constant);
+  }
+
+  /** Needs are upper bounds, so their analysis has no rule to bound a dividend from below. */
+  private List<Literal> boundsOfDividends() {
+    var found = new ArrayList<Literal>();
+    for (Literal literal : literals) {
+      if (literal instanceof Literal.Comparison comparison) {
+        boundDividends(comparison.left(), found);
+        boundDividends(comparison.right(), found);
+      }
+    }
+    return found;
+  }
+
+  private void boundDividends(Term term, List<Literal> found) {
+    if (!(term instanceof Term.Call call)) {
+      return;
+    }
+    call.arguments().forEach(argument -> boundDividends(argument, found));
+    if (call.functor() == Functor.DIVIDE
+        && call.arguments().getLast() instanceof Term.Numeric(long divisor, _)
+        && divisor > 0) {
+      // Division rounds towards zero, so only a positive quotient starts at its multiple.
+      long quotient = lowerBound(call);
+      if (quotient > 0 && quotient < MAX_CLOCK / divisor) {
+        found.add(atLeast(call.arguments().getFirst(), quotient * divisor));
+      }
+    }
+  }
+}

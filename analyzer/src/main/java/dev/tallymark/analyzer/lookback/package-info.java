@@ -1,0 +1,5 @@
+/**
+ * How far back a program must read to give the answers after its start, and the guards that keep it
+ * from answering out of a window that it has read in part.
+ */
+package dev.tallymark.analyzer.lookback;

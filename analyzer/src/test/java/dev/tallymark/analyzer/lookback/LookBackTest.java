@@ -1,0 +1,182 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.language.core.Type;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Literal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.PlanText;
+import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LookBackTest {
+  private static final long HOUR = 3_600_000;
+  private static final long START = time("2027-01-04T21:20:00Z");
+  private static final String OUT = ".decl out(p: symbol, t: time) .output out\n";
+  private static final String DAILY_COUNT =
+      """
+      .decl daily(day: time, scans: number) .output daily
+      daily(w, n) :- tick(1d, w), n = count : { scan{at: t}, bucket(t, 1d) = w }.""";
+
+  @ParameterizedTest
+  @CsvSource({
+    "missing,                  scan,     2027-01-03T21:20:00.001Z",
+    "missing_unless_contained, scan,     2027-01-03T21:20:00.001Z",
+    "missing_unless_contained, packed,   2027-01-03T21:20:00.001Z",
+    "not_received,             dispatch, 2027-01-04T09:20:00.001Z",
+    "not_received,             scan,     2027-01-04T09:20:00.001Z",
+    "worst_depot,              scan,     2027-01-03T21:00:00Z",
+    "late_per_route,           scan,     2027-01-04T21:00:00Z",
+    "route_in_trouble,         scan,     2027-01-04T21:00:00Z",
+    "no_deliveries,            scan,     2027-01-04T21:00:00Z",
+    "cut_off,                  dispatch, 2027-01-04T00:00:00Z",
+    "moved_while_held,         scan,     2027-01-04T21:20:00.001Z",
+    "moved_while_held,         customs,  everything",
+    "page_once,                scan,     everything",
+    "reached,                  dispatch, everything"
+  })
+  void eachExampleReadsBackAsFarAsItsAnswersNeed(String example, String stream, String from) {
+    assertThat(readsFrom(Analyzed.example(example).text()))
+        .containsEntry(stream, from.equals("everything") ? Time.NEVER : time(from));
+  }
+
+  /** A guard has the start in it, and so would keep the plan from sharing work with its like. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "missing",
+        "missing_unless_contained",
+        "not_received",
+        "worst_depot",
+        "late_per_route",
+        "route_in_trouble",
+        "no_deliveries",
+        "cut_off",
+        "page_once",
+        "reached"
+      })
+  void theExamplesNeedNoGuard(String example) {
+    assertThat(PlanText.of(compile(Analyzed.example(example).text()).plan()))
+        .isEqualTo(PlanText.of(Plans.example(example, Plans.SHARDED)));
+  }
+
+  @Test
+  void aDailyCountReadsBackToMidnightAndMakesNoEarlierTick() {
+    long midnight = time("2027-01-04T00:00:00Z");
+    assertThat(readsFrom(DAILY_COUNT)).isEqualTo(Map.of("scan", midnight));
+    assertThat(
+            compile(DAILY_COUNT).plan().stages().stream()
+                .flatMap(stage -> stage.tables().stream())
+                .map(Table::relation)
+                .map(Relation::kind)
+                .filter(Relation.Tick.class::isInstance))
+        .containsOnly(new Relation.Tick(24 * HOUR, OptionalLong.of(midnight)));
+  }
+
+  @Test
+  void aRuleOnOneFactReadsNothingEarlier() {
+    assertThat(readsFrom(OUT + "out(p, t) :- scan{parcel: p, due: t}."))
+        .isEqualTo(Map.of("scan", START + 1));
+    assertThat(readsFrom(OUT + "out(p, t) :- scan_late{parcel: p, at: t}."))
+        .isEqualTo(Map.of("scan_late", START + 1));
+    assertThat(readsFrom(".output dispatch")).isEqualTo(Map.of("dispatch", START + 1));
+  }
+
+  @Test
+  void aJoinReadsBackAsFarAsItsFactsCanBeApart() {
+    String join = OUT + "out(p, t) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u";
+    assertThat(readsFrom(join + ", u <= t + 5h.")).containsEntry("scan", START + 1 - 5 * HOUR);
+    assertThat(readsFrom(join + ".")).containsEntry("scan", Time.NEVER);
+  }
+
+  @Test
+  void aWindowIntoThePastIsGuarded() {
+    String first =
+        OUT + "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t - 2h <= u, u < t }.";
+    assertThat(readsFrom(first)).containsEntry("scan", START + 1 - 2 * HOUR);
+    assertThat(compile(first).analysis().program().rules().getFirst().body())
+        .last()
+        .extracting(guard -> ((Literal.Comparison) guard).right())
+        .isEqualTo(
+            new Term.Numeric(
+                START + 1, Type.TIME));
+  }
+
+  @Test
+  void windowsMadeByDivisionAreBoundedToo() {
+    String hourly =
+        """
+        .decl seen(p: symbol, h: number) .decl out(h: number, n: number) .output out
+        seen(p, t / 1h) :- scan{parcel: p, at: t}.
+        out(h, n) :- seen(_, h), n = count : seen(_, h).""";
+    assertThat(readsFrom(hourly)).containsEntry("scan", time("2027-01-04T21:00:00Z"));
+  }
+
+  @Test
+  void aBoundThatTheAuthorWroteEndsARecursionsLookBack() {
+    String bounded =
+        Analyzed.example("reached").text().replace("next: b}", "next: b, at: t}, t >= 1000");
+    assertThat(readsFrom(bounded)).isEqualTo(Map.of("dispatch", 1000L));
+  }
+
+  @Test
+  void sinceLimitsTheLookBack() {
+    var both = new StartPoint(START, OptionalLong.of(START - HOUR));
+    assertThat(explained(Analyzed.example("missing").text(), both).lookBack().earliest())
+        .isEqualTo(START - HOUR);
+  }
+
+  @Test
+  void sinceWarnsOfTheWindowsThatItCuts() {
+    assertThat(warnings(DAILY_COUNT, START))
+        .singleElement()
+        .asString()
+        .contains("line 2", "`scan` from 2027-01-04T00:00:00Z", "`start`");
+    assertThat(warnings(Analyzed.example("moved_while_held").text(), START))
+        .isNotEmpty()
+        .allMatch(warning -> warning.contains("all facts of `customs`"));
+    assertThat(warnings(DAILY_COUNT, time("2027-01-04T00:00:00Z"))).isEmpty();
+    assertThat(warnings(DAILY_COUNT, 0)).isEmpty();
+    assertThat(warnings(OUT + "out(p, t) :- scan{parcel: p, at: t}.", START)).isEmpty();
+  }
+
+  private static List<String> warnings(String text, long since) {
+    return explained(text, StartPoint.hidingBefore(since)).explanation().warnings().stream()
+        .filter(warning -> warning.contains("`since`"))
+        .toList();
+  }
+
+  private static Compiler.Explained explained(String text, StartPoint startPoint) {
+    return Compiler.compileAndExplain(
+            Language.check(Analyzed.SCHEMA, new Source("test.dl", text)), Plans.SHARDED, startPoint)
+        .orElseThrow();
+  }
+
+  private static Compiler.Compiled compile(String text) {
+    return Compiler.compile(
+            Analyzed.SCHEMA, new Source("test.dl", text), Plans.SHARDED, StartPoint.at(START))
+        .orElseThrow();
+  }
+
+  private static Map<String, Long> readsFrom(String text) {
+    return compile(text).lookBack().readsFrom();
+  }
+
+  private static long time(String iso) {
+    return Instant.parse(iso).toEpochMilli();
+  }
+}
