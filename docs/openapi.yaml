@@ -181,7 +181,8 @@ paths:
       description: Takes an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: since, in: query, description: 'It sees facts from this time on: by default now, or 0 under a manual clock.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
@@ -506,6 +507,7 @@ components:
   schemas:
     Time: {type: integer, format: int64, description: Milliseconds since 1970. 9223372036854775807 is for ever.}
     TimeOrNull: {type: [integer, 'null'], format: int64}
+    ReadsFrom: {type: object, description: 'For each stream, the earliest clock that the program reads, or null for everything.', additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}}
     TimeIn: {type: [integer, string], description: 'Milliseconds, or ISO 8601 with an offset.'}
     Row: {type: object, description: Values by column name., additionalProperties: {type: [string, number]}}
     Label:
@@ -560,11 +562,13 @@ components:
         to: {type: string}
     ProgramSummary:
       type: object
-      required: [name, id, since, author]
+      required: [name, id, start, since, author]
       properties:
         name: {type: string}
         id: {type: integer, format: int64}
+        start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         suspended: {type: string, description: 'The reason.'}
     Meters:
@@ -588,11 +592,13 @@ components:
     Program:
       description: 'Only GET gives those from `source` on.'
       type: object
-      required: [name, id, since, author, outputs, rules, leaves, state, warnings]
+      required: [name, id, start, since, author, outputs, rules, leaves, state, warnings]
       properties:
         name: {type: string}
         id: {type: integer, format: int64}
+        start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         suspended: {type: string, description: 'The reason.'}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
@@ -617,6 +623,7 @@ components:
       properties:
         id: {type: [string, 'null']}
         needs: {type: array, items: {$ref: '#/components/schemas/Need'}}
+        since: {$ref: '#/components/schemas/Time', description: 'Only if the program was deployed with one: the answer is true of the facts from then on.'}
     Answer:
       description: 'The data of an `answer` event. A relation and a row identify it.'
       type: object
@@ -759,11 +766,13 @@ components:
         output_quota: {type: integer, format: int64}
     ProgramCost:
       type: object
-      required: [name, id, since, author, through, answers]
+      required: [name, id, start, since, author, through, answers]
       properties:
         name: {type: string}
         id: {type: integer, format: int64}
+        start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         suspended: {type: string, description: 'The reason.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}

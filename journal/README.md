@@ -83,6 +83,9 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A seal is verified by counting again](a-seal-is-verified-by-counting-again.md): at the depot, from the entries, and what expiry leaves of that.
 - [An analyst's test says what is new](an-analysts-test-says-what-is-new.md): so that "not yet" can fail.
 
+## Deploying
+- [The look-back is derived from the outputs down, and guarded in the rules](look-back-is-derived-top-down-and-guarded-in-the-rules.md): `start` chooses answers, never facts.
+
 ## Measuring
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
 - [Two billion facts](two-billion-facts.md): what only the full size showed.

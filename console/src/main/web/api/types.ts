@@ -109,6 +109,7 @@ export type Program = {
   name: string;
   id: number;
   author: string;
+  start: number | null;
   since: number;
   through: number | null;
   answers: number;

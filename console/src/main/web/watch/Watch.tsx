@@ -92,7 +92,9 @@ function Watched({ program }: { program: Program }) {
       <div className="toolbar title">
         <h1>{program.name}</h1>
         <span className="muted grow">
-          by {program.author}, on facts since {time(program.since)}
+          by {program.author},{" "}
+          {program.start === null ? "all answers" : `answers after ${time(program.start)}`}
+          {program.since !== 0 && ` on facts since ${time(program.since)}`}
         </span>
         <Link className="button" href={`/why/${program.name}`}>
           <Hourglass /> Why not yet?

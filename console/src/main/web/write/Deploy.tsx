@@ -20,11 +20,11 @@ export function Deploy({
   onClose: () => void;
 }) {
   const [name, setName] = useState(Object.keys(analysis.outputs)[0] ?? "");
-  const [since, setSince] = useState("");
+  const [start, setStart] = useState("");
   const [, go] = useLocation();
   const deploy = useMutation({
     mutationFn: () =>
-      text(programPath(name) + (since.trim() && `?since=${encodeURIComponent(since.trim())}`), {
+      text(programPath(name) + (start.trim() && `?start=${encodeURIComponent(start.trim())}`), {
         method: "PUT",
         body: source,
       }),
@@ -48,14 +48,14 @@ export function Deploy({
         />
       </label>
       <label>
-        Use facts since
+        Give answers from
         <input
-          placeholder={schema.clock === "wall" ? "now" : "1970-01-01T00:00:00Z"}
-          value={since}
-          onChange={(event) => setSince(event.target.value)}
+          placeholder={schema.clock === "wall" ? "now" : "the beginning"}
+          value={start}
+          onChange={(event) => setStart(event.target.value)}
         />
         <small>
-          A time such as 2026-03-02T08:00:00Z. The depots read their logs again from then.
+          A time such as 2026-03-02T08:00:00Z. The depots read as far back as those answers need.
         </small>
       </label>
       <ul>

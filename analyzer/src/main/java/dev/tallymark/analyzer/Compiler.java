@@ -1,14 +1,11 @@
 package dev.tallymark.analyzer;
 
-import java.util.Optional;
-import java.util.List;
-import dev.tallymark.seal.Time;
-import dev.tallymark.analyzer.lookback.SinceWarnings;
-import dev.tallymark.analyzer.lookback.RestrictedProgram;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.SinceWarnings;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
@@ -17,6 +14,9 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */

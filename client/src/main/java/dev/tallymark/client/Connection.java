@@ -62,7 +62,8 @@ public final class Connection implements AutoCloseable {
                   data.required("row"),
                   data.path("final").asBoolean(false),
                   data.at("/seal/id").stringValueOpt(),
-                  data.at("/seal/needs").valueStream().map(Connection::need).toList()));
+                  data.at("/seal/needs").valueStream().map(Connection::need).toList(),
+                  data.at("/seal/since").longValueOpt()));
       default -> Optional.empty();
     };
   }

@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,10 +20,22 @@ public sealed interface Event {
    * A relation and a row identify an answer.
    *
    * @param seal names the evidence, unless the answer needed none
+   * @param since if present, the answer is true only of the facts from that time on
    */
   record Answer(
-      String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs)
+      String relation,
+      JsonNode row,
+      boolean isFinal,
+      Optional<String> seal,
+      List<Need> needs,
+      OptionalLong since)
       implements Event {
+    /** An answer that rests on all facts. */
+    public Answer(
+        String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs) {
+      this(relation, row, isFinal, seal, needs, OptionalLong.empty());
+    }
+
     /** The event's data, as the HTTP interface has it. */
     public ObjectNode json() {
       ObjectNode json =
@@ -40,6 +53,7 @@ public sealed interface Event {
                 names -> names.forEach(one.putArray("depots")::add),
                 () -> one.put("depots", "all"));
       }
+      since.ifPresent(time -> json.withObjectProperty("seal").put("since", time));
       return json;
     }
 

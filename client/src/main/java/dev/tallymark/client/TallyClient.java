@@ -27,13 +27,23 @@ public final class TallyClient {
     nodes = new Nodes(tallies, token, patience, trust);
   }
 
-  /** Starts a program, from now on, and returns its analysis. A refusal has its diagnostics. */
+  /**
+   * Starts a program for the answers from now on, or for all answers under a manual clock, and
+   * returns its analysis. It reads as far back as those answers need. A refusal has its
+   * diagnostics.
+   */
   public JsonNode add(String program, String source) throws IOException, InterruptedException {
     return nodes.call("PUT", path(program), source);
   }
 
-  /** Starts a program over the facts whose clock is at or after a time. */
-  public JsonNode add(String program, String source, long since)
+  /** Starts a program for the answers that become final after a time. They rest on all facts. */
+  public JsonNode addStartingAt(String program, String source, long start)
+      throws IOException, InterruptedException {
+    return nodes.call("PUT", path(program) + "?start=" + start, source);
+  }
+
+  /** Starts a program that sees no fact before a time, which may change what its answers say. */
+  public JsonNode addSince(String program, String source, long since)
       throws IOException, InterruptedException {
     return nodes.call("PUT", path(program) + "?since=" + since, source);
   }

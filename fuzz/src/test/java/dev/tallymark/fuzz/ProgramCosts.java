@@ -2,6 +2,7 @@ package dev.tallymark.fuzz;
 
 import com.sun.management.ThreadMXBean;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
@@ -65,7 +66,9 @@ final class ProgramCosts {
     var source = new Source("hostile.dl", text);
     Result<?> examined =
         examining.measure(
-            () -> CompilingExaminer.compile(GENESIS, source, new CompileGuard(() -> false)));
+            () ->
+                CompilingExaminer.compile(
+                    GENESIS, source, StartPoint.at(1), new CompileGuard(() -> false)));
     outcome =
         examined.diagnostics().stream()
             .filter(diagnostic -> diagnostic.severity() == Diagnostic.Severity.ERROR)

@@ -1,6 +1,7 @@
 package dev.tallymark.server;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.Diagnostics;
@@ -58,19 +59,20 @@ public final class CompilingExaminer implements Examiner {
   }
 
   @Override
-  public void examine(Source source, BooleanSupplier abandoned, Consumer<Verdict> done) {
+  public void examine(
+      Source source, StartPoint startPoint, BooleanSupplier abandoned, Consumer<Verdict> done) {
     try {
-      threads.execute(() -> done.accept(verdict(source, abandoned)));
+      threads.execute(() -> done.accept(verdict(source, startPoint, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }
   }
 
-  private Verdict verdict(Source source, BooleanSupplier abandoned) {
+  private Verdict verdict(Source source, StartPoint startPoint, BooleanSupplier abandoned) {
     try {
       return abandoned.getAsBoolean()
           ? new Busy()
-          : verdict(compile(genesis, source, new CompileGuard(abandoned)));
+          : verdict(compile(genesis, source, startPoint, new CompileGuard(abandoned)));
     } catch (CancellationException _) {
       return new Busy();
     }
@@ -81,10 +83,11 @@ public final class CompilingExaminer implements Examiner {
    *
    * @param poll may throw a {@link CancellationException}, which is passed on
    */
-  public static Result<Accepted> compile(Genesis genesis, Source source, Runnable poll) {
+  public static Result<Accepted> compile(
+      Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
     try {
       return new CompileBudget(CompileBudget.STEPS, poll)
-          .limit(source, () -> accept(genesis, source, poll));
+          .limit(source, () -> accept(genesis, source, startPoint, poll));
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -98,18 +101,22 @@ public final class CompilingExaminer implements Examiner {
     }
   }
 
-  private static Result<Accepted> accept(Genesis genesis, Source source, Runnable poll) {
+  private static Result<Accepted> accept(
+      Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
     Result<Program> checked = Language.check(genesis.schema(), source);
     List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
     if (!inputs.isEmpty()) {
       return Result.refused(inputs);
     }
-    return Compiler.compileAndExplain(checked, new Layout.Fleet(genesis.fleet().shards().size()))
+    var layout = new Layout.Fleet(genesis.fleet().shards().size());
+    return Compiler.compileAndExplain(checked, layout, startPoint)
         .then(
             both -> {
               var accepted =
                   new Accepted(
-                      (ObjectNode) Json.tree(both.explanation()), FindExtracts.in(both.plan()));
+                      (ObjectNode) Json.tree(both.explanation()),
+                      FindExtracts.in(both.plan()),
+                      both.lookBack());
               return new StartupCost(genesis, source, poll)
                   .check(both.plan(), accepted.outline())
                   .then(_ -> Result.of(accepted, List.of()));

@@ -56,6 +56,7 @@ final class Judge {
 
   private final Set<Overtaken> overtaken = new LinkedHashSet<>();
   private @Nullable Set<Row> model;
+  private @Nullable Set<Row> beforeItsStart;
   private @Nullable Plan inOneProcess;
 
   private OptionalLong idleSince = OptionalLong.empty();
@@ -124,6 +125,23 @@ final class Judge {
             .contains(row);
   }
 
+  /** Whether its {@code start} lets it be left out. Only when every depot has closed for ever. */
+  boolean isBeforeItsStart(Row row) {
+    long start = program.startPoint().start();
+    if (beforeItsStart == null) {
+      beforeItsStart = start == Time.NEVER ? Set.of() : finalThrough(start);
+    }
+    return beforeItsStart.contains(row);
+  }
+
+  /** How many answers came from a look-back that left some facts unread. */
+  long answersOnPart() {
+    boolean cut =
+        program.since() > program.startPoint().firstFact()
+            && !factsThrough(program.since() - 1).isEmpty();
+    return cut ? answers.size() : 0;
+  }
+
   Seals seals() {
     return seals;
   }
@@ -187,7 +205,9 @@ final class Judge {
     seals.checkNewcomers();
     for (Overtaken one : overtaken) {
       Violation.check(
-          mayHaveExpired(one.row, one.expiredThrough) || !isFinalThrough(one.row, one.progress),
+          mayHaveExpired(one.row, one.expiredThrough)
+              || isBeforeItsStart(one.row)
+              || !isFinalThrough(one.row, one.progress),
           "progress is honest",
           one,
           program);
@@ -200,16 +220,20 @@ final class Judge {
    * the oracle.
    */
   private boolean isFinalThrough(Row row, long through) {
-    if (!modelOf(through, Math.min(horizon(), through)).contains(row)) {
-      return false;
-    }
+    return modelOf(through, Math.min(horizon(), through)).contains(row)
+        && finalThrough(through).contains(row);
+  }
+
+  /** What one engine gives for the whole program, on the facts and closes up to a time. */
+  private Set<Row> finalThrough(long through) {
     Genesis genesis = cluster.genesis();
     Plan plan = planInOneProcess();
     Stage stage = plan.stages().getFirst();
     var rows = new HashSet<Row>();
     Engine engine =
         Engines.create(
-            new Engine.Setup(genesis.schema(), stage, genesis.statics(), program.since()),
+            new Engine.Setup(
+                genesis.schema(), stage, genesis.statics(), program.startPoint().since().orElse(0)),
             (send, tuple) ->
                 rows.add(
                     rowOf(
@@ -226,7 +250,7 @@ final class Judge {
             genesis.schema().streams().size(),
             Math.min(horizon(), through),
             (_, _) -> through));
-    return engine.run(Long.MAX_VALUE) && rows.contains(row);
+    return engine.run(Long.MAX_VALUE) ? rows : Set.of();
   }
 
   private Plan planInOneProcess() {

@@ -113,6 +113,7 @@ public final class Simulation {
     IntStream.range(0, shape.newcomers())
         .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i), nemesis));
     addFamilies();
+    addLateStarters();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(
@@ -180,6 +181,14 @@ public final class Simulation {
       var families = new Families(own.split(), workload);
       IntStream.range(0, own.between(3, 6))
           .forEach(i -> addProgram("f" + i, families::member, own.percent(25)));
+    }
+  }
+
+  /** In some runs there are programs that give only the answers after a {@code start}. */
+  private void addLateStarters() {
+    var own = new Dice(new SplittableRandom(seed ^ 0x57A27));
+    for (int i = own.percent(25) ? own.between(1, 3) : 0; i > 0; i--) {
+      addProgram("s" + i, name -> workload.startingLater(name, own), own.percent(20));
     }
   }
 
@@ -430,6 +439,7 @@ public final class Simulation {
                             .filter(
                                 row ->
                                     !one.rows().contains(row)
+                                        && !one.judge().isBeforeItsStart(row)
                                         && !one.judge().mayHaveExpired(row, one.expiredThrough()))
                             .map(row -> row + " is missing for " + one)));
     // Time for an answer too many.
@@ -445,6 +455,8 @@ public final class Simulation {
                         !running.stream()
                             .allMatch(judge -> judge.seals().areAllAt(machine.node().tally())))
                 .map(Machine::name));
+    seen.put(
+        "answers on part of the history", running.stream().mapToLong(Judge::answersOnPart).sum());
     seen.put("answers", running.stream().mapToLong(judge -> judge.model().size()).sum());
   }
 

@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.engine.Values;
@@ -19,6 +20,7 @@ import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.Variants;
+import dev.tallymark.oracle.random.WindowedPrograms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,13 +112,42 @@ final class Workload {
   /** As the node that accepts it would send it on. */
   Change.AddProgram outlined(Change.AddProgram program) {
     var source = new Source(program.name(), program.source());
+    var layout = new Layout.Fleet(shape.shards());
     return program.with(
         FindExtracts.in(
-            Compiler.compile(SCHEMA, source, new Layout.Fleet(shape.shards())).orElseThrow()));
+            program.options().lookBack().isEmpty()
+                ? Compiler.compile(SCHEMA, source, layout).orElseThrow()
+                : Compiler.compile(SCHEMA, source, layout, program.startPoint())
+                    .orElseThrow()
+                    .plan()));
+  }
+
+  /** One with a {@code start}, and mostly with windows that let it leave early facts unread. */
+  Change.AddProgram startingLater(String name, Dice own) {
+    while (true) {
+      String text =
+          own.percent(80)
+              ? WindowedPrograms.of(own.random())
+              : RandomCases.of(own.random().nextLong()).program();
+      var startPoint =
+          new StartPoint(
+              eventTime(own.between(0, 15)),
+              own.percent(15)
+                  ? OptionalLong.of(eventTime(own.between(1, 6)))
+                  : OptionalLong.empty());
+      Optional<Compiler.Compiled> compiled =
+          Compiler.compile(
+                  SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards()), startPoint)
+              .value();
+      if (compiled.isPresent() && !(shape.wallClock() && text.contains("tick("))) {
+        return new Change.AddProgram(name, text, 0, true).with(compiled.get().lookBack());
+      }
+    }
   }
 
   Oracle oracle(Deployment program) {
-    return new Oracle(SCHEMA_TEXT, statics, program.source(), program.since());
+    return new Oracle(
+        SCHEMA_TEXT, statics, program.source(), program.startPoint().since().orElse(0));
   }
 
   /** Facts of a depot, by the time of the script that they belong to. */

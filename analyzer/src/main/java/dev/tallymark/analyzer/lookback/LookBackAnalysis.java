@@ -69,7 +69,9 @@ final class LookBackAnalysis {
     return analysis.work <= MAX_WORK ? Optional.of(analysis) : Optional.empty();
   }
 
-  /** The least clock of a stream, or the least tick, that is needed. It is never after the start. */
+  /**
+   * The least clock of a stream, or the least tick, that is needed. It is never after the start.
+   */
   long readsFrom(String input) {
     return Math.min(start + 1, inputs.getOrDefault(input, Time.FOR_EVER));
   }

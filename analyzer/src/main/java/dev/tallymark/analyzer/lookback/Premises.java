@@ -1,8 +1,8 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.language.core.Functor;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;

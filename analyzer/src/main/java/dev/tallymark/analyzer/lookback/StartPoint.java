@@ -35,6 +35,11 @@ public record StartPoint(long start, OptionalLong since) {
     return since.orElse(0);
   }
 
+  /** A {@code since} of 0 counts as none, since that is how none is shown. */
+  public boolean asksTheSameAs(StartPoint other) {
+    return start == other.start && since.orElse(0) == other.since.orElse(0);
+  }
+
   public void write(Out out) {
     out.signed(start).flag(since.isPresent());
     since.ifPresent(out::signed);

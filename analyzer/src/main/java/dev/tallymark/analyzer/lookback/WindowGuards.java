@@ -16,8 +16,8 @@ import java.util.Optional;
  * Finds the comparisons that keep a rule from judging a negation or an aggregate over a window that
  * is read in part. With them, every row that is derived is a row of the whole model.
  *
- * <p>Most rules need none, since a candidate that is read at all has its window within what is read.
- * That matters, because programs whose rules differ in a constant share less work.
+ * <p>Most rules need none, since a candidate that is read at all has its window within what is
+ * read. That matters, because programs whose rules differ in a constant share less work.
  */
 final class WindowGuards {
   private static final Literal NEVER_HOLDS =
@@ -30,7 +30,8 @@ final class WindowGuards {
   private final Needs whenCutOff;
 
   /**
-   * @param cutOff for each stream and tick of which rows are left unread, the least time that is read
+   * @param cutOff for each stream and tick of which rows are left unread, the least time that is
+   *     read
    */
   WindowGuards(Program program, Needs needs, LookBackAnalysis analysis, Map<String, Long> cutOff) {
     this.program = program;

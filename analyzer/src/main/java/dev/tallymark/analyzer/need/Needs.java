@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.need;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.bound.Linear;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**

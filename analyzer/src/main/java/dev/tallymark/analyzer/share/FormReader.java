@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.share;
 
-import java.util.OptionalLong;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -19,6 +18,7 @@ import dev.tallymark.seal.In;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Reads what {@link FormWriter} wrote, and makes up the names that it left out. */

@@ -1,8 +1,5 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.language.core.Type;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Literal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
@@ -11,8 +8,11 @@ import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
 import java.time.Instant;
 import java.util.List;
@@ -106,14 +106,13 @@ class LookBackTest {
   @Test
   void aWindowIntoThePastIsGuarded() {
     String first =
-        OUT + "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t - 2h <= u, u < t }.";
+        OUT
+            + "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t - 2h <= u, u < t }.";
     assertThat(readsFrom(first)).containsEntry("scan", START + 1 - 2 * HOUR);
     assertThat(compile(first).analysis().program().rules().getFirst().body())
         .last()
         .extracting(guard -> ((Literal.Comparison) guard).right())
-        .isEqualTo(
-            new Term.Numeric(
-                START + 1, Type.TIME));
+        .isEqualTo(new Term.Numeric(START + 1, Type.TIME));
   }
 
   @Test

@@ -124,7 +124,7 @@ final class Analysts implements AutoCloseable {
 
   private void add(String name, String workload, long since)
       throws IOException, InterruptedException {
-    client.add(name, Workload.named(workload, home).source(), since);
+    client.addSince(name, Workload.named(workload, home).source(), since);
     logbook.added(name, workload, since);
     followers.put(
         name,

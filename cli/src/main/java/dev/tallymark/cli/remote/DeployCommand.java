@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "deploy",
     description = "Starts a program on the fleet.",
-    footer = "%nExample: tallymark deploy missing.dl --since now-24h")
+    footer = "%nExample: tallymark deploy missing.dl --start now-24h")
 public final class DeployCommand extends RemoteCommand {
   @Parameters(
       paramLabel = "PROGRAM.dl",
@@ -27,10 +28,19 @@ public final class DeployCommand extends RemoteCommand {
   private @Nullable String name;
 
   @Option(
+      names = "--start",
+      paramLabel = "T",
+      converter = Times.TimeConverter.class,
+      description =
+          "It gives the answers that become final after this time, and reads as far back as they"
+              + " need. Default: now, or the beginning under a manual clock or with --since.")
+  private @Nullable Long start;
+
+  @Option(
       names = "--since",
       paramLabel = "T",
       converter = Times.TimeConverter.class,
-      description = "It sees the facts from this time on. Default: now, or 0 under a manual clock.")
+      description = "Hides the facts before this time, which may change the answers.")
   private @Nullable Long since;
 
   @Override
@@ -45,10 +55,7 @@ public final class DeployCommand extends RemoteCommand {
     String source = Whereabouts.read(file);
     JsonNode added;
     try {
-      added =
-          fleet
-              .asAnalyst()
-              .call("PUT", program(chosen) + (since == null ? "" : "?since=" + since), source);
+      added = fleet.asAnalyst().call("PUT", program(chosen) + query(), source);
     } catch (Refused e) {
       if (e.status() != 422) {
         throw e;
@@ -66,14 +73,44 @@ public final class DeployCommand extends RemoteCommand {
     return show(
         added,
         () -> {
-          say(
-              chosen
-                  + " is deployed, on the facts since "
-                  + Times.show(added.path("since").asLong())
-                  + ".");
+          say(chosen + " is deployed, for " + answers(added) + ".");
+          reads(added).forEach(line -> say("  it reads " + line));
           outputs(added).forEach(line -> say("  " + line));
           say("Watch it with `tallymark tail " + chosen + "`.");
         });
+  }
+
+  private String query() {
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (start != null) {
+      query.add("start=" + start);
+    }
+    if (since != null) {
+      query.add("since=" + since);
+    }
+    return query.toString();
+  }
+
+  /** Which answers a program gives, in words. */
+  static String answers(JsonNode program) {
+    JsonNode start = program.path("start");
+    long since = program.path("since").asLong();
+    return (start.isNumber() ? "the answers after " + Times.show(start.asLong()) : "all answers")
+        + (since == 0 ? "" : " on the facts since " + Times.show(since));
+  }
+
+  /** How far back it reads each stream, in words. */
+  static List<String> reads(JsonNode program) {
+    var lines = new ArrayList<String>();
+    program
+        .path("reads_from")
+        .forEachEntry(
+            (stream, from) ->
+                lines.add(
+                    from.isNull()
+                        ? "all of " + stream
+                        : stream + " from " + Times.show(from.asLong())));
+    return lines;
   }
 
   /** What each output waits for. */

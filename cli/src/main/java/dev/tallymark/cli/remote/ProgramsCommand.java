@@ -37,13 +37,13 @@ public final class ProgramsCommand extends Family {
           .valueStream()
           .filter(one -> author == null || one.path("author").asString().equals(author))
           .forEach(programs::add);
-      var table = new Table("NAME", "AUTHOR", "SINCE", "STATE");
+      var table = new Table("NAME", "AUTHOR", "GIVES", "STATE");
       programs.forEach(
           one ->
               table.row(
                   one.path("name").asString(),
                   one.path("author").asString(),
-                  Times.show(one.path("since").asLong()),
+                  DeployCommand.answers(one),
                   state(one)));
       return show(
           reply,
@@ -75,7 +75,7 @@ public final class ProgramsCommand extends Family {
           new Table()
               .row("name", name)
               .row("author", program.path("author").asString())
-              .row("since", Times.show(program.path("since").asLong()))
+              .row("gives", DeployCommand.answers(program))
               .row("state", state(program));
       program
           .path("stopped_twins")
@@ -84,6 +84,7 @@ public final class ProgramsCommand extends Family {
                   table.row(
                       "stopped on",
                       twin.path("node").asString() + ": " + twin.path("reason").asString()));
+      DeployCommand.reads(program).forEach(stream -> table.row("reads", stream));
       DeployCommand.outputs(program).forEach(output -> table.row("output", output));
       program
           .path("meters")

@@ -8,7 +8,6 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.seal.Time;
-import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,8 +19,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tallymark tail}. */
 @Command(
@@ -113,7 +110,7 @@ public final class TailCommand extends RemoteCommand {
     } else if (event instanceof Event.Answer answer
         && printed < limit
         && (relation == null || relation.equals(answer.relation()))) {
-      out().println(json ? asJson(answer).toString() : Table.printable(asText(answer)));
+      out().println(json ? answer.json().toString() : Table.printable(asText(answer)));
       printed++;
     }
   }
@@ -170,23 +167,5 @@ public final class TailCommand extends RemoteCommand {
             });
     answer.seal().ifPresent(id -> line.append("  (seal " + id + ")"));
     return line.toString();
-  }
-
-  /** As the node sent it. */
-  private static JsonNode asJson(Event.Answer answer) {
-    ObjectNode json = Json.object().put("relation", answer.relation()).set("row", answer.row());
-    ArrayNode needs =
-        json.put("final", answer.isFinal())
-            .putObject("seal")
-            .put("id", answer.seal().orElse(null))
-            .putArray("needs");
-    for (Event.Need need : answer.needs()) {
-      needs
-          .addObject()
-          .put("stream", need.stream())
-          .put("through", need.through())
-          .set("depots", need.depots().<JsonNode>map(Json::tree).orElseGet(() -> Json.tree("all")));
-    }
-    return json;
   }
 }

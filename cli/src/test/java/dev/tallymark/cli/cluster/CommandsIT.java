@@ -82,7 +82,7 @@ class CommandsIT {
       Node survivor = cluster.node("d000-b");
       long before = System.currentTimeMillis();
       assertThat(
-              tally.call("PUT", "/v1/programs/seen", SEEN).is(201).json().get("since").longValue())
+              tally.call("PUT", "/v1/programs/seen", SEEN).is(201).json().get("start").longValue())
           .isGreaterThanOrEqualTo(before);
       tally.call("PUT", "/v1/programs/seen", SEEN).is(200);
       survivor.call("POST", "/v1/close", "{\"through\": " + (before + 3_600_000) + "}").is(400);

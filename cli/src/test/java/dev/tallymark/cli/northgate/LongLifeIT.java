@@ -1,6 +1,7 @@
 package dev.tallymark.cli.northgate;
 
 import static dev.tallymark.cli.northgate.Northgate.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.cli.cluster.Cluster;
@@ -19,7 +20,9 @@ class LongLifeIT {
     try (var fleet = new Northgate(temp, 7, 2)) {
       for (String name : Workload.NORTHGATE) {
         if (!name.equals("cut_off")) { // which has no answers with only two depots
-          fleet.add(name, Cluster.program(name));
+          // The fact at -1 below is not among those that the answers are compared with.
+          fleet.clients.analyst().addSince(name, Cluster.program(name), 0);
+          fleet.follow(name, Cluster.program(name));
         }
       }
       fleet.clients.admin().retain(Optional.of(Duration.ofHours(8)), Optional.empty());
@@ -37,6 +40,10 @@ class LongLifeIT {
           .node("t0")
           .insist("PUT", "/v1/programs/old?since=0", Cluster.program("missing"))
           .is(422);
+      Node tally = fleet.cluster.node("t0");
+      String lookingBack = "/v1/programs/old?start=" + 20 * HOUR;
+      assertThat(tally.insist("PUT", lookingBack, Cluster.program("missing")).is(422).text())
+          .contains("have expired", "`since`");
 
       for (Node node : fleet.cluster.nodes()) {
         fleet.player.play((hour + 3) * HOUR);

@@ -74,6 +74,11 @@ final class Northgate implements AutoCloseable {
 
   void add(String name, String source) throws Exception {
     clients.analyst().add(name, source);
+    follow(name, source);
+  }
+
+  /** Collects the answers of a program that has been added. */
+  void follow(String name, String source) throws Exception {
     sources.put(name, source);
     inboxes.put(name, new Inbox(clients.analyst(), name, 1 + inboxes.size() % 2));
   }

@@ -1,7 +1,7 @@
 package dev.tallymark.language.core;
 
-import java.util.OptionalLong;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A declared relation, or one that a pass made up; the latter's name is no identifier. */
 public record Relation(String name, List<Column> columns, Kind kind, Span span) {

@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +11,7 @@ import java.util.OptionalLong;
 public sealed interface Change {
   /**
    * Refused if the name holds another program, the catalog is full, or facts since then may have
-   * expired. Without {@code exactSince}, any since is the same.
+   * expired. Without {@code exactSince}, any start point is the same.
    */
   record AddProgram(
       String name,
@@ -30,6 +32,16 @@ public sealed interface Change {
     /** Spares the depots compiling it. */
     public AddProgram with(Outline made) {
       return with(options.withOutline(made));
+    }
+
+    /** It reads the facts of that look-back, whatever {@code since} it had. */
+    public AddProgram with(LookBack lookBack) {
+      return new AddProgram(
+          name, source, lookBack.earliest(), exactSince, author, options.withLookBack(lookBack));
+    }
+
+    public StartPoint startPoint() {
+      return options.startPoint(since);
     }
 
     public AddProgram with(ProgramOptions chosen) {

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -10,6 +11,9 @@ import java.util.Optional;
  *
  * @param id the version of the catalog that added it, or last resumed it. So a node can tell a
  *     program that is gone from one that it has not heard of yet.
+ * @param since the least clock of a fact that it reads, or {@code Time.NEVER} if it reads them all.
+ *     It follows from the {@link #startPoint}, and need not be a {@code since} that its author
+ *     gave.
  * @param origin its first id. Its answers are kept under this, so they outlast a resumption, which
  *     to depots and twins is one program removed and another added.
  * @param quotas how many times the fleet's quotas of work and output it may use
@@ -33,6 +37,11 @@ public record Deployment(
 
   public Optional<Outline> outline() {
     return options.outline();
+  }
+
+  /** What its author asked for. */
+  public StartPoint startPoint() {
+    return options.startPoint(since);
   }
 
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */

@@ -50,9 +50,13 @@ public record Planned(
 
   private static Planned compile(Deployment program, Genesis genesis) {
     var layout = new Layout.Fleet(genesis.fleet().shards().size());
+    var source = new Source(program.name(), program.source());
     Plan plan =
-        Compiler.compile(genesis.schema(), new Source(program.name(), program.source()), layout)
-            .orElseThrow();
+        program.options().lookBack().isEmpty()
+            ? Compiler.compile(genesis.schema(), source, layout).orElseThrow()
+            : Compiler.compile(genesis.schema(), source, layout, program.startPoint())
+                .orElseThrow()
+                .plan();
     Outline outline = FindExtracts.in(plan);
     // Depots go by the catalog's. Tuples of any other extract would be dropped, and seem absent.
     Invariant.check(

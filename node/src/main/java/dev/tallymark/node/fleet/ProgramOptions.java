@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -11,9 +13,12 @@ import java.util.Optional;
  * program into the catalog. Each field has a tag, and a default for programs stored without it.
  *
  * @param outline made by the node that accepted the program. Without one, each depot compiles it.
+ * @param lookBack its start point and what that makes it read. A program without one was deployed
+ *     with a {@code since} alone.
  */
-public record ProgramOptions(Optional<Outline> outline) {
-  public static final ProgramOptions DEFAULT = new ProgramOptions(Optional.empty());
+public record ProgramOptions(Optional<Outline> outline, Optional<LookBack> lookBack) {
+  public static final ProgramOptions DEFAULT =
+      new ProgramOptions(Optional.empty(), Optional.empty());
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -21,13 +26,26 @@ public record ProgramOptions(Optional<Outline> outline) {
   private static final int TAGGED = 2;
 
   private static final int OUTLINE_TAG = 1;
+  private static final int LOOK_BACK_TAG = 3;
 
   public ProgramOptions withOutline(Outline made) {
-    return new ProgramOptions(Optional.of(made));
+    return new ProgramOptions(Optional.of(made), lookBack);
+  }
+
+  public ProgramOptions withLookBack(LookBack derived) {
+    return new ProgramOptions(outline, Optional.of(derived));
+  }
+
+  /** The start point of a program that reads the facts from that time on. */
+  StartPoint startPoint(long since) {
+    return lookBack.map(LookBack::startPoint).orElseGet(() -> StartPoint.hidingBefore(since));
   }
 
   public void write(Out out) {
-    new TaggedFields().putIfPresent(OUTLINE_TAG, outline, Outline::write).write(out.octet(TAGGED));
+    new TaggedFields()
+        .putIfPresent(OUTLINE_TAG, outline, Outline::write)
+        .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
+        .write(out.octet(TAGGED));
   }
 
   public static ProgramOptions read(In in) {
@@ -40,6 +58,7 @@ public record ProgramOptions(Optional<Outline> outline) {
   }
 
   private static ProgramOptions of(TaggedFields fields) {
-    return new ProgramOptions(fields.get(OUTLINE_TAG, Outline::read));
+    return new ProgramOptions(
+        fields.get(OUTLINE_TAG, Outline::read), fields.get(LOOK_BACK_TAG, LookBack::read));
   }
 }

@@ -39,7 +39,10 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
   /** Until when a suspended program can be resumed, to follow its reason. Empty if for ever. */
   public String resumable(long since) {
     if (!hasAllSince(since)) {
-      return ". It cannot be resumed, for facts that it reads have expired: add it again with a later `since`";
+      return ". It cannot be resumed, for facts that it reads have expired: add it again with a later `start`, or with a `since`";
+    }
+    if (since == Time.NEVER && factsMillis.isPresent()) {
+      return ". It reads all facts, so it can be resumed only until the first of them expire";
     }
     return factsMillis.isEmpty()
         ? ""

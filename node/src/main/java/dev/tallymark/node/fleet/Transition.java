@@ -72,7 +72,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (held != null) {
       return unchanged(
           fleet,
-          held.source().equals(add.source()) && (!add.exactSince() || held.since() == add.since()));
+          held.source().equals(add.source())
+              && (!add.exactSince() || held.startPoint().asksTheSameAs(add.startPoint())));
     }
     if (!fleet.retention().hasAllSince(add.since())) {
       return unchanged(fleet, false);

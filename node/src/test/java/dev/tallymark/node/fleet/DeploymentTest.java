@@ -2,12 +2,16 @@ package dev.tallymark.node.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DeploymentTest {
@@ -15,7 +19,11 @@ class DeploymentTest {
 
   @Test
   void readsWhatItWrote() {
-    Deployment program = with(ProgramOptions.DEFAULT.withOutline(OUTLINE));
+    Deployment program =
+        with(
+            ProgramOptions.DEFAULT
+                .withOutline(OUTLINE)
+                .withLookBack(new LookBack(StartPoint.at(9), new TreeMap<>(Map.of("scan", -5L)))));
     var out = new Out();
     program.write(out);
     assertThat(read(out)).isEqualTo(program);

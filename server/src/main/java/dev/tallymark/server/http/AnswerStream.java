@@ -23,6 +23,7 @@ final class AnswerStream {
   private final Exchange exchange;
   private final Schema schema;
   private Tally.@Nullable Subscription subscription;
+  private long since;
   private boolean scheduled;
   private boolean spoke;
 
@@ -33,6 +34,7 @@ final class AnswerStream {
   }
 
   void start(Deployment program, Optional<String> cursor) {
+    since = program.startPoint().since().orElse(0);
     subscription =
         session
             .ask(machines -> subscribe(machines.role(), program, cursor))
@@ -78,7 +80,7 @@ final class AnswerStream {
     List<Tally.Event> events = session.ask(_ -> source.poll(BATCH_EVENTS));
     if (!events.isEmpty()) {
       spoke = true;
-      exchange.response().write(Events.text(schema, events));
+      exchange.response().write(Events.text(schema, since, events));
     }
   }
 

@@ -29,9 +29,9 @@ final class CostsJson {
               .put("name", program.name())
               .put("id", program.id())
               .put("author", program.author())
-              .put("since", program.since())
               .put("through", FleetJson.time(output.progress()))
               .put("answers", output.answers());
+      one.setAll(StartJson.of(program));
       output.suspended().ifPresent(reason -> one.put("suspended", reason));
       if (bills.get(program.id()) instanceof Leash.Bill bill) {
         one.putObject("cost")

@@ -2,6 +2,7 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Diagnostics;
@@ -48,7 +49,8 @@ final class Drafts {
 
   ObjectNode analysis(String text, Runnable poll) {
     var source = new Source("draft.dl", text);
-    Result<Examiner.Accepted> result = CompilingExaminer.compile(genesis, source, poll);
+    Result<Examiner.Accepted> result =
+        CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll);
     ObjectNode json = Json.object().put("accepted", result.value().isPresent());
     json.set("diagnostics", CompilingExaminer.json(result.diagnostics()));
     if (result.value().isPresent()) {
@@ -93,7 +95,7 @@ final class Drafts {
   /** A trial refuses what the fleet would. */
   private Plan plan(Source source, Runnable poll) {
     Result<Plan> plan =
-        CompilingExaminer.compile(genesis, source, poll)
+        CompilingExaminer.compile(genesis, source, StartPoint.BEGINNING, poll)
             .then(
                 _ ->
                     new CompileBudget(CompileBudget.STEPS, poll)

@@ -11,7 +11,7 @@ import tools.jackson.core.JsonGenerator;
 final class Events {
   private Events() {}
 
-  static String text(Schema schema, List<Tally.Event> events) {
+  static String text(Schema schema, long since, List<Tally.Event> events) {
     var text = new JsonText();
     for (Tally.Event event : events) {
       text.raw("event: ").raw(nameOf(event)).raw("\n");
@@ -20,7 +20,7 @@ final class Events {
       }
       JsonGenerator json = text.raw("data: ").json().writeStartObject();
       switch (event) {
-        case Tally.Answer answer -> answer(text, schema, answer);
+        case Tally.Answer answer -> answer(text, schema, since, answer);
         case Tally.Progress progress -> json.writeNumberProperty("through", progress.through());
         case Tally.Expired expired -> json.writeNumberProperty("through", expired.through());
         case Tally.Status status ->
@@ -41,7 +41,7 @@ final class Events {
     };
   }
 
-  private static void answer(JsonText text, Schema schema, Tally.Answer answer) {
+  private static void answer(JsonText text, Schema schema, long since, Tally.Answer answer) {
     JsonGenerator json = text.json();
     json.writeStringProperty("relation", answer.relation().name()).writeName("row");
     text.row(answer.relation(), answer.values());
@@ -49,7 +49,12 @@ final class Events {
     answer.seal().ifPresentOrElse(json::writeString, json::writeNull);
     json.writeArrayPropertyStart("needs");
     answer.need().parts().forEach(part -> need(json, schema, part));
-    json.writeEndArray().writeEndObject();
+    json.writeEndArray();
+    if (since > 0) {
+      // The answer is true only of the facts from then on, so whoever keeps it must keep that too.
+      json.writeNumberProperty("since", since);
+    }
+    json.writeEndObject();
   }
 
   static void need(JsonGenerator json, Schema schema, Need.Part part) {

@@ -1,5 +1,7 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.core.Source;
 import java.util.function.BooleanSupplier;
@@ -13,7 +15,7 @@ public interface Examiner {
   sealed interface Verdict {}
 
   /** {@code outline} goes into the catalog, for the depots. */
-  record Accepted(ObjectNode analysis, Outline outline) implements Verdict {}
+  record Accepted(ObjectNode analysis, Outline outline, LookBack lookBack) implements Verdict {}
 
   /** {@code text} is for people, and {@code diagnostics} the same for programs. */
   record Refused(String text, JsonNode diagnostics) implements Verdict {}
@@ -21,5 +23,6 @@ public interface Examiner {
   record Busy() implements Verdict {}
 
   /** Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned. */
-  void examine(Source source, BooleanSupplier abandoned, Consumer<Verdict> done);
+  void examine(
+      Source source, StartPoint startPoint, BooleanSupplier abandoned, Consumer<Verdict> done);
 }

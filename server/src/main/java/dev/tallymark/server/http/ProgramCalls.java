@@ -2,11 +2,13 @@ package dev.tallymark.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
+import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
@@ -14,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -84,20 +85,26 @@ final class ProgramCalls {
           400,
           "A program's name is up to 128 letters, digits, `_`, `-` and `.`, and starts with none of the last two.");
     }
-    Optional<Long> given = exchange.query("since").map(ProgramCalls::since);
-    long since = given.orElse(wallClock ? System.currentTimeMillis() : 0);
+    Optional<StartPoint> given = StartJson.ofQuery(exchange);
+    StartPoint startPoint =
+        given.orElse(wallClock ? StartPoint.at(System.currentTimeMillis()) : StartPoint.BEGINNING);
     bodies.whole(
         exchange,
         MAX_SOURCE_BYTES,
         bytes -> {
           var change =
               new Change.AddProgram(
-                  name, decode(bytes), since, given.isPresent(), exchange.bearer().name());
+                  name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
           examine(
               exchange,
               name,
               change.source(),
-              accepted -> add(exchange, change.with(accepted.outline()), accepted.analysis()));
+              startPoint,
+              accepted ->
+                  add(
+                      exchange,
+                      change.with(accepted.outline()).with(accepted.lookBack()),
+                      accepted.analysis()));
         });
   }
 
@@ -111,7 +118,7 @@ final class ProgramCalls {
           }
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
-            RetentionCalls.requireFactsSince(session, change.since(), "Give a later `since`.");
+            RetentionCalls.requireFactsSince(session, change.since(), adviceOnExpiry(change));
             throw new Problem(
                 409,
                 "There is no room for this program. " + ProgramQuota.RULES + " Delete some first.");
@@ -121,15 +128,37 @@ final class ProgramCalls {
                 409,
                 "`"
                     + change.name()
-                    + "` holds another program, or this one with another `since`. Delete it first, or choose another name.");
+                    + "` holds another program, or this one with another `start` or `since`. Delete it first, or choose another name.");
           }
           if (program == null || !program.source().equals(change.source())) {
             throw new Problem(409, "The program was added, but somebody has already removed it.");
           }
           exchange.response().putHeader("Location", "/v1/programs/" + program.name());
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
-          exchange.reply(status, summary(session, program).setAll(analysis));
+          ObjectNode body = summary(session, program);
+          if (program.startPoint().equals(change.startPoint())) {
+            exchange.reply(status, body.setAll(analysis));
+          } else {
+            replyWithAnalysis(exchange, program, body);
+          }
         });
+  }
+
+  private static String adviceOnExpiry(Change.AddProgram change) {
+    String since =
+        "a `since` after the expired facts. That hides all earlier facts, so answers may differ.";
+    return change.since() == Time.NEVER && change.startPoint().start() != Time.NEVER
+        ? "Bound its rules in time, or give " + since
+        : "Give a later `start`, or " + since;
+  }
+
+  private void replyWithAnalysis(Exchange exchange, Deployment program, ObjectNode body) {
+    examine(
+        exchange,
+        program.name(),
+        program.source(),
+        program.startPoint(),
+        accepted -> exchange.reply(200, body.setAll(accepted.analysis())));
   }
 
   void list(Exchange exchange) {
@@ -151,11 +180,7 @@ final class ProgramCalls {
         (program, usage) -> {
           ObjectNode body = summary(session, program).put("source", program.source());
           body.put("quotas", program.quotas()).setAll(UsageJson.of(usage));
-          examine(
-              exchange,
-              program.name(),
-              program.source(),
-              accepted -> exchange.reply(200, body.setAll(accepted.analysis())));
+          replyWithAnalysis(exchange, program, body);
         });
   }
 
@@ -201,7 +226,7 @@ final class ProgramCalls {
             RetentionCalls.requireFactsSince(
                 session,
                 program.since(),
-                "Resuming evaluates it afresh, so add it again with a later `since` instead.");
+                "Resuming evaluates it afresh, so add it again with a later `start`, or with a `since`, instead.");
           }
           session.exchange().reply(200, body);
         });
@@ -236,11 +261,16 @@ final class ProgramCalls {
   }
 
   private void examine(
-      Exchange exchange, String name, String source, Consumer<Examiner.Accepted> then) {
+      Exchange exchange,
+      String name,
+      String source,
+      StartPoint startPoint,
+      Consumer<Examiner.Accepted> then) {
     var abandoned = new AtomicBoolean();
     exchange.whenFinished(() -> abandoned.set(true));
     examiner.examine(
         new Source(name + ".dl", source),
+        startPoint,
         abandoned::get,
         verdict ->
             exchange.later(
@@ -263,20 +293,12 @@ final class ProgramCalls {
         Json.object()
             .put("name", program.name())
             .put("id", program.id())
-            .put("since", program.since());
+            .setAll(StartJson.of(program));
     json.put("author", program.author());
     session
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));
     return json;
-  }
-
-  private static long since(String text) {
-    OptionalLong since = Times.ofQuery(text);
-    if (since.isEmpty() || !Times.isClock(since.getAsLong())) {
-      throw new Problem(400, "`since` must be " + Times.FORMS + ", within 2^53 ms of 1970.");
-    }
-    return since.getAsLong();
   }
 
   private static int multiple(String text) {

@@ -44,8 +44,11 @@ final class RetentionCalls {
     Retention retention = retention(session);
     if (!retention.hasAllSince(since)) {
       String detail =
-          "Facts with a clock up to %d have expired, and this program reads those since %d. %s"
-              .formatted(retention.expiredThrough(), since, advice);
+          "Facts with a clock up to %d have expired, and this program reads %s. %s"
+              .formatted(
+                  retention.expiredThrough(),
+                  since == Time.NEVER ? "all facts" : "those from " + since,
+                  advice);
       ObjectNode diagnostic = Json.object().put("severity", "error").put("message", detail);
       throw new Problem(422, detail)
           .with("expired_through", retention.expiredThrough())

@@ -4,6 +4,7 @@ import static dev.tallymark.server.Waits.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Recount;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -236,9 +238,12 @@ class ApiTest {
 
   private void serveTally() throws Exception {
     Examiner lenient =
-        (_, _, done) ->
+        (_, startPoint, _, done) ->
             done.accept(
-                new Examiner.Accepted(Json.object(), new Outline(List.of(), Optional.empty())));
+                new Examiner.Accepted(
+                    Json.object(),
+                    new Outline(List.of(), Optional.empty()),
+                    new LookBack(startPoint, new TreeMap<>())));
     this.<Tally>serve(
         new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }

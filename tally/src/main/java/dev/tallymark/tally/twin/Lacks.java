@@ -76,7 +76,7 @@ public final class Lacks {
               (depot, programs) ->
                   lose(
                       programs,
-                      "no node has a copy, and %s has expired facts that it was built from. Add the program again, with a later `since`"
+                      "no node has a copy, and %s has expired facts that it was built from. Add the program again, with a later `start`, or with a `since`"
                           .formatted(depot)));
     }
   }

@@ -1,0 +1,105 @@
+package dev.tallymark.cli.cluster;
+
+import static dev.tallymark.cli.cluster.Cluster.program;
+import static dev.tallymark.cli.cluster.Cluster.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Programs that are deployed in the middle of a history. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StartIT {
+  private static final long HOUR = 3_600_000;
+  private static final long DAY = 24 * HOUR;
+  private static final long EVENING = 2 * DAY + 21 * HOUR;
+  private static final long END = 5 * DAY;
+  private static final String DAILY =
+      """
+      .decl daily(day: time, scans: number) .output daily
+      daily(w, n) :- tick(1d, w), n = count : { scan{at: t}, bucket(t, 1d) = w }, n > 0.""";
+  private static final String RETURNING =
+      """
+      .state known(parcel: symbol)
+      +known(p) @ t :- scan{parcel: p, at: t}.
+      .decl again(parcel: symbol) .output again
+      again(p) :- scan{parcel: p, at: t}, known(p) @ t.""";
+
+  private Cluster cluster;
+  private Node tally;
+
+  @BeforeAll
+  void up(@TempDir Path temp) throws Exception {
+    cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "manual");
+    tally = cluster.node("t0");
+    List<String> scans =
+        List.of(
+            scan("old", "d000", HOUR),
+            scan("regular", "d000", 2 * HOUR),
+            scan("under way", "d000", 2 * DAY + HOUR),
+            scan("morning", "d000", 2 * DAY + 9 * HOUR),
+            scan("regular", "d000", EVENING + HOUR));
+    cluster.node("d000-a").insist("POST", "/v1/facts/scan", String.join("\n", scans)).is(200);
+    cluster.closeAll(END);
+  }
+
+  @AfterAll
+  void down() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aDailyCountThatStartsInTheEveningCountsTheWholeDay() throws Exception {
+    JsonNode added = put("daily?start=" + EVENING, DAILY).is(201).json();
+    assertThat(added.get("start").longValue()).isEqualTo(EVENING);
+    assertThat(added.at("/reads_from/scan").longValue()).isEqualTo(2 * DAY);
+    try (Subscriber daily = tally.subscribe("daily")) {
+      assertThat(daily.through(END).column("scans")).containsExactly("3");
+      assertThat(daily.answers().getFirst().get("seal").has("since")).isFalse();
+    }
+    assertThat(put("daily", DAILY).is(200).json()).isEqualTo(added);
+    put("daily?start=" + EVENING, DAILY).is(200);
+    put("daily?start=1", DAILY).is(409);
+    put("daily?since=0", DAILY).is(409);
+    put("other?start=soon", DAILY).is(400);
+  }
+
+  @Test
+  void missingKnowsOfTheParcelsThatAreUnderWay() throws Exception {
+    JsonNode added = put("missing?start=" + EVENING, program("missing")).is(201).json();
+    assertThat(added.at("/reads_from/scan").longValue()).isEqualTo(EVENING - DAY + 1);
+    try (Subscriber missing = tally.subscribe("missing")) {
+      assertThat(missing.through(END).column("parcel"))
+          .containsExactlyInAnyOrder("under way", "morning", "regular");
+    }
+  }
+
+  @Test
+  void aStateRemembersAllOfHistory() throws Exception {
+    JsonNode added = put("again?start=" + EVENING, RETURNING).is(201).json();
+    assertThat(added.at("/reads_from/scan").isNull()).isTrue();
+    try (Subscriber again = tally.subscribe("again")) {
+      assertThat(again.through(END).column("parcel")).containsExactly("regular");
+    }
+  }
+
+  @Test
+  void sinceStillHidesFactsAndSaysSo() throws Exception {
+    JsonNode added = put("cut?since=" + EVENING, program("missing")).is(201).json();
+    assertThat(added.get("warnings").toString()).contains("`since` cuts a window");
+    try (Subscriber cut = tally.subscribe("cut")) {
+      assertThat(cut.through(END).column("parcel")).containsExactly("regular");
+      assertThat(cut.answers().getFirst().at("/seal/since").longValue()).isEqualTo(EVENING);
+    }
+  }
+
+  private Reply put(String nameAndQuery, String source) throws Exception {
+    return tally.call("PUT", "/v1/programs/" + nameAndQuery, source);
+  }
+}

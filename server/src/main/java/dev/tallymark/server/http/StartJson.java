@@ -1,0 +1,59 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A program's {@code start}, {@code since} and {@code reads_from}, as clients write and see them.
+ */
+final class StartJson {
+  private StartJson() {}
+
+  /** Empty if the query names neither time. A {@code since} alone asks for all of its answers. */
+  static Optional<StartPoint> ofQuery(Exchange exchange) {
+    OptionalLong start = time(exchange, "start");
+    OptionalLong since = time(exchange, "since");
+    return start.isEmpty() && since.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new StartPoint(start.orElse(Time.NEVER), since));
+  }
+
+  /** A program that was stored before look-backs were has no {@code reads_from}. */
+  static ObjectNode of(Deployment program) {
+    StartPoint asked = program.startPoint();
+    ObjectNode json =
+        Json.object().put("start", orNull(asked.start())).put("since", asked.since().orElse(0));
+    program.options().lookBack().ifPresent(lookBack -> json.set("reads_from", of(lookBack)));
+    return json;
+  }
+
+  static ObjectNode of(LookBack lookBack) {
+    ObjectNode json = Json.object();
+    lookBack.readsFrom().forEach((stream, from) -> json.put(stream, orNull(from)));
+    return json;
+  }
+
+  private static @Nullable Long orNull(long time) {
+    return time == Time.NEVER ? null : time;
+  }
+
+  private static OptionalLong time(Exchange exchange, String name) {
+    Optional<String> text = exchange.query(name);
+    if (text.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    OptionalLong time = Times.ofQuery(text.get());
+    if (time.isEmpty() || !Times.isClock(time.getAsLong())) {
+      throw new Problem(
+          400, "`%s` must be %s, within 2^53 ms of 1970.".formatted(name, Times.FORMS));
+    }
+    return time;
+  }
+}
