@@ -262,7 +262,7 @@ paths:
       responses:
         '200':
           description: 'Furthest behind first. `through` is -1 before the first close.'
-          content: {application/json: {schema: {type: object, required: [depots], properties: {depots: {type: array, items: {$ref: '#/components/schemas/Holdup'}}}}}}
+          content: {application/json: {schema: {type: object, required: [depots], properties: {depots: {type: array, items: {$ref: '#/components/schemas/Holdup'}}, troubles: {$ref: '#/components/schemas/Troubles'}}}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/seals/{id}:
@@ -689,6 +689,16 @@ components:
         silent_ms: {type: integer, format: int64}
         late_facts: {type: integer, format: int64}
         backfilling: {type: integer, format: int64}
+    Troubles:
+      description: 'The sites that need an operator.'
+      type: array
+      items:
+        type: object
+        required: [depot, cause, detail]
+        properties:
+          depot: {type: string}
+          cause: {type: string, enum: [old_copy, wrong_clock]}
+          detail: {type: string}
     Shard:
       type: object
       required: [shard, twins, leaving]
@@ -752,6 +762,7 @@ components:
         now: {$ref: '#/components/schemas/Time'}
         leading: {type: object, additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}}
         depots: {type: array, items: {$ref: '#/components/schemas/Depot'}}
+        troubles: {$ref: '#/components/schemas/Troubles'}
         tallies: {type: array, items: {$ref: '#/components/schemas/TallyNode'}}
         twins: {type: array, items: {$ref: '#/components/schemas/Twin'}}
     Cost:
@@ -786,6 +797,8 @@ components:
         name: {type: string}
         checked: {type: boolean}
         whole: {type: boolean}
+        warning: {type: string}
+        troubles: {$ref: '#/components/schemas/Troubles'}
     Schema:
       type: object
       required: [clock, streams, statics, types]

@@ -54,6 +54,9 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Where a close spends its time](where-a-close-spends-its-time.md): no step was slow, and our guesses were wrong.
 - [A hub without a flag](a-hub-without-a-flag.md): a busy depot without the optimizing compiler.
 
+## Silent and lost sites
+- [A site that is an old copy stops](an-old-copy-is-recorded-in-the-catalog.md): the catalog records a point that its log lacks; tally nodes settle a dispute of clocks.
+
 ## Long life on the tally nodes
 - [A twin is copied with its outboxes](a-twin-is-copied-with-its-outboxes.md): trimming, floors, and what to do when nobody has a copy.
 - [A move is a third twin](a-move-is-a-third-twin.md): taking over a shard with never fewer than two copies.

@@ -89,10 +89,12 @@ export type Twin = { shard: number; node: string } & (
       entries_known: number;
     }
 );
+export type Trouble = { depot: string; cause: string; detail: string };
 export type Fleet = {
   now: number;
   leading: Record<string, number | null>;
   depots: Depot[];
+  troubles: Trouble[];
   tallies: TallyNode[];
   twins: Twin[];
 };

@@ -11,6 +11,7 @@ import { DepotMap } from "./DepotMap";
 import { HeldBackCell } from "./Holders";
 import { isBehind, quotaTone, quotaUsed } from "./lag";
 import { ProgramPanel } from "./ProgramPanel";
+import { Troubles } from "./Troubles";
 
 export function Why({ name }: { name?: string }) {
   const fleet = useFleet();
@@ -20,6 +21,7 @@ export function Why({ name }: { name?: string }) {
         <Loaded query={fleet}>
           {(fleet) => (
             <div className="page">
+              <Troubles />
               <DepotMap fleet={fleet} schema={schema} />
               <Programs name={name} fleet={fleet} schema={schema} />
             </div>

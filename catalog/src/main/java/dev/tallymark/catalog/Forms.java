@@ -3,11 +3,13 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,6 +18,9 @@ import java.util.function.BiConsumer;
 /** The binary forms of a fleet's parts and of its changes, on disk and on the wire. */
 final class Forms {
   private static final int BY_CALLER = 32;
+  private static final int HAS_JOINED = 1;
+  private static final int HAS_TAGGED_FIELDS = 2;
+  private static final int LACKS_TAG = 1;
 
   private Forms() {}
 
@@ -29,18 +34,26 @@ final class Forms {
     out.text(site.depot()).natural(site.epoch()).text(site.owner()).text(site.replica());
     writeNames(site.spares(), out);
     writeOptional(site.log(), out);
-    writeOptional(site.joinedAt(), out);
+    // Stores from before the tagged fields have 0 or 1 here.
+    out.octet(HAS_TAGGED_FIELDS | (site.joinedAt().isPresent() ? HAS_JOINED : 0));
+    site.joinedAt().ifPresent(out::signed);
+    new TaggedFields().putIfPresent(LACKS_TAG, site.lacks(), LogPoint::write).write(out);
   }
 
   static Site readSite(In in) {
+    String depot = in.text();
+    long epoch = in.natural();
+    String owner = in.text();
+    String replica = in.text();
+    List<String> spares = readNames(in);
+    OptionalLong log = readOptional(in);
+    int flags = in.octet();
+    OptionalLong joinedAt =
+        (flags & HAS_JOINED) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed());
+    TaggedFields fields =
+        (flags & HAS_TAGGED_FIELDS) == 0 ? new TaggedFields() : TaggedFields.read(in);
     return new Site(
-        in.text(),
-        in.natural(),
-        in.text(),
-        in.text(),
-        readNames(in),
-        readOptional(in),
-        readOptional(in));
+        depot, epoch, owner, replica, spares, log, joinedAt, fields.get(LACKS_TAG, LogPoint::read));
   }
 
   static void writeShards(List<List<String>> shards, Out out) {
@@ -85,6 +98,8 @@ final class Forms {
         writeChange(asked, out.text(caller.tokenHash().orElse("")));
       }
       case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
+      case Change.ReportOldCopy c -> c.lacks().write(out.octet(70).text(c.depot()));
+      case Change.ClearOldCopy c -> c.found().write(out.octet(71).text(c.depot()));
       case Change.ReplaceTwin c ->
           out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
     }
@@ -113,6 +128,8 @@ final class Forms {
       case 5 -> new Change.Admit(in.text(), in.signed());
       case 6 -> new Change.ReplaceTwin((int) in.signed(), in.text(), in.text());
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
+      case 70 -> new Change.ReportOldCopy(in.text(), LogPoint.read(in));
+      case 71 -> new Change.ClearOldCopy(in.text(), LogPoint.read(in));
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

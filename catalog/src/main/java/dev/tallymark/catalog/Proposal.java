@@ -29,6 +29,8 @@ record Proposal(long id, long basis, Change change) {
           Change.CreateLog _,
           Change.ChangePair _,
           Change.AddSite _,
+          Change.ReportOldCopy _,
+          Change.ClearOldCopy _,
           Change.Admit _ ->
           Optional.empty();
     };

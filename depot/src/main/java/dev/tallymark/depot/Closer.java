@@ -50,6 +50,9 @@ final class Closer {
   private long stretchMillis;
   private long stalledMillis;
 
+  /** The site's time of day less the steady time, when it last looked. */
+  private long timeOffset;
+
   /** Facts up to this time are backlog: but for the grace they would be late. */
   private long backlogThrough = Time.NEVER;
 
@@ -63,6 +66,7 @@ final class Closer {
 
   /** {@code lastClose} tells how long the depot has been out. */
   void start(long lastClose) {
+    timeOffset = lead.now() - clock.steadyMillis();
     // A depot that has never closed has not been out, and one that closed before 1970 long has.
     long outage =
         lastClose == Time.NEVER ? 0 : lead.now() - allowance - SECOND - Math.max(lastClose, 0);
@@ -102,7 +106,11 @@ final class Closer {
       sleep(RECHECK_MILLIS);
       return;
     }
-    long outage = Math.max(stalledMillis, steady - due);
+    // A site that has just learned which of its clocks is right was out for longer than it thought.
+    long offset = lead.now() - steady;
+    long leap = offset - timeOffset >= SHORT_OUTAGE_MILLIS ? offset - timeOffset : 0;
+    timeOffset = offset;
+    long outage = Math.max(leap, Math.max(stalledMillis, steady - due));
     stalledMillis = 0;
     if (outage > PAUSE_MILLIS) {
       hold(graceAfter(outage));

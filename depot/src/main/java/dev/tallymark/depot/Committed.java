@@ -1,20 +1,24 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** The committed part of a log, as its readers see it. */
 final class Committed implements CommittedLog {
   private final Log log;
   private final BooleanSupplier leads;
+  private final Consumer<LogPoint> contradicted;
   private final List<Runnable> watchers = new ArrayList<>();
 
-  Committed(Log log, BooleanSupplier leads) {
+  Committed(Log log, BooleanSupplier leads, Consumer<LogPoint> contradicted) {
+    this.contradicted = contradicted;
     this.log = log;
     this.leads = leads;
   }
@@ -77,6 +81,11 @@ final class Committed implements CommittedLog {
     Invariant.check(position <= length(), "only committed entries are summed up");
     // A program that cannot run here is sealed where it began, even if that has expired.
     return position == 0 ? log.origin() : log.prefix(position);
+  }
+
+  @Override
+  public void contradictedBy(LogPoint point) {
+    contradicted.accept(point);
   }
 
   @Override

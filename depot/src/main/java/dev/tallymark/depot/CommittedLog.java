@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Mark;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +66,12 @@ public interface CommittedLog {
 
   /** Cheap for any position from the start to the length. */
   Prefix prefix(long position);
+
+  /**
+   * A reader has seen a point that this log lacks. Either another pair has taken over, or the
+   * site's disks are old copies.
+   */
+  default void contradictedBy(LogPoint point) {}
 
   /** Called when the log has grown, or {@link #leads} has changed. */
   void watch(Runnable watcher);

@@ -77,4 +77,9 @@ public interface Depot {
   void recount(int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done);
 
   Health health();
+
+  /** What is wrong at this node's site, though it serves. */
+  default Optional<String> warning() {
+    return Optional.empty();
+  }
 }

@@ -13,6 +13,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
@@ -44,9 +45,12 @@ public final class DepotNode implements Depot {
     this.catalog = catalog;
     streams = new Streams(genesis.schema());
     log = new Log(host.disk(), streams);
-    committed = new Committed(log, () -> owner != null);
+    committed =
+        new Committed(
+            log, () -> owner != null, point -> requireNonNull(site).member.contradictedBy(point));
     calls = new Calls(host, new Routing());
     host.network().listen(Topic.PAIR, this::receive);
+    host.network().listen(Topic.SITE, this::receiveTime);
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }
@@ -127,6 +131,11 @@ public final class DepotNode implements Depot {
     return trouble().<Health>map(Health.NotServing::new).orElseGet(Health.Serving::new);
   }
 
+  @Override
+  public Optional<String> warning() {
+    return site == null ? Optional.empty() : site.member.clockWarning();
+  }
+
   private Optional<String> trouble() {
     return site == null ? Optional.of(NOT_LISTED) : site.trouble();
   }
@@ -157,6 +166,13 @@ public final class DepotNode implements Depot {
   private void receive(String from, byte[] body) {
     if (site != null) {
       site.member.receive(from, body);
+    }
+  }
+
+  private void receiveTime(String from, byte[] body) {
+    List<String> tallies = catalog.current().tallies();
+    if (site != null && tallies.contains(from)) {
+      site.member.time().witnessed(from, SiteReport.decodeTime(body), tallies.size());
     }
   }
 

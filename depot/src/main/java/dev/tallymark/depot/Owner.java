@@ -32,6 +32,7 @@ final class Owner {
   private final Intake intake;
   private final Sponsor sponsor;
   private final Reaper reaper;
+  private final SiteReporter reporter;
 
   /** Only with a wall clock. */
   private @Nullable Closer closer;
@@ -44,6 +45,7 @@ final class Owner {
     this.lead = lead;
     streams = new Streams(genesis.schema());
     intake = new Intake(log, streams);
+    reporter = new SiteReporter(host, catalog, site.depot(), lead, () -> closer != null);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     reaper = new Reaper(host, catalog, log, streams, lead, readers);
   }
@@ -57,7 +59,7 @@ final class Owner {
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
     closeAll(joinedAt);
-    followClockSetting(log.prefix(log.length()).horizon());
+    followClockSetting(log.prefix(log.length()).horizon()); reporter.report();
     catalogChanged();
   }
 

@@ -3,7 +3,10 @@ package dev.tallymark.depot;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -51,6 +54,44 @@ class WallClockTest {
   }
 
   @Test
+  void aSiteThatRebootsWithOneClockWrongGoesByTheOther() {
+    startTallyClock();
+    for (var member : rig.site) {
+      for (long jump : List.of(-HOUR, HOUR)) {
+        reboot(member, jump);
+        assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough())
+            .isBetween(0L, 1010L);
+        assertThat(member.node().warning())
+            .get()
+            .asString()
+            .contains(jump < 0 ? "behind" : "ahead of");
+        member.setClockRight();
+      }
+    }
+  }
+
+  @Test
+  void aTallyNodeThatAgreesWithNeitherClockDecidesNothing() {
+    startTallyClock().jumpClock(HOUR / 2);
+    reboot(rig.b, HOUR);
+    assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough())
+        .isBetween(0L, 1010L);
+  }
+
+  @Test
+  void aSiteThatLearnsTheTimeStillWaitsForItsBacklog() {
+    startTallyClock();
+    rig.world.run(3000);
+    rig.site.forEach(Machine::crash);
+    rig.world.run(60_000);
+    long duringOutage = rig.world.wallMillis() - 30_000;
+    rig.b.jumpClock(-HOUR);
+    rig.site.forEach(Machine::start);
+    rig.world.run(5000);
+    assertThat(rig.append(rig.a, scan("P1", duringOutage))).isEqualTo(Rig.acked(1));
+  }
+
+  @Test
   void whenBothClocksGoBackClosesWaitAndLateFactsStayAboveThem() {
     rig.world.run(5000);
     long closed = rig.history.closedThrough();
@@ -79,5 +120,27 @@ class WallClockTest {
     rig.world.run(100_000);
     assertThat(topics).filteredOn(Topic.PAIR::equals).hasSize(200);
     assertThat(rig.a.disk().syncs() + rig.b.disk().syncs() - syncs).isEqualTo(200);
+  }
+
+  private void reboot(Machine<DepotNode> wrong, long jump) {
+    rig.site.forEach(Machine::crash);
+    wrong.jumpClock(jump);
+    rig.site.forEach(Machine::start);
+    rig.world.run(15_000);
+  }
+
+  private Machine<Host> startTallyClock() {
+    return rig.world.start(
+        "t0",
+        host -> {
+          host.network()
+              .listen(
+                  Topic.SITE,
+                  (from, _) ->
+                      host.network()
+                          .send(
+                              from, Topic.SITE, SiteReport.encodeTime(host.clock().wallMillis())));
+          return host;
+        });
   }
 }

@@ -27,7 +27,9 @@ public enum Space {
   ANSWERS,
   EVIDENCE,
   /** What a twin's checkpoint holds, and whether a copy of one is under way. */
-  COPY;
+  COPY,
+  /** The furthest point of each depot's log that a tally node has seen. */
+  FURTHEST;
 
   /** Starts a key in this space. */
   public Out key() {

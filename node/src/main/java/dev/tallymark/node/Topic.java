@@ -19,5 +19,7 @@ public enum Topic {
   /** From the receiver of an outbox: what it has on disk. */
   SAVED,
   /** Between tally nodes: how each is doing, when somebody looks. */
-  VIEW
+  VIEW,
+  /** Between a depot's owner and the tally nodes: how the site is doing, and the time of day. */
+  SITE
 }

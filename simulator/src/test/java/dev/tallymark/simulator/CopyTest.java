@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.link.LinkText;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.site;
@@ -53,17 +54,27 @@ class CopyTest {
   }
 
   @Test
-  void aCopyThatIsNewerThanItsNodesCatalogIsFedOnceThatHasCaughtUp() {
+  void aCopyThatIsNewerThanItsNodesCatalogIsFed() {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment missing = oneAnswerAndOnePending(fleet);
     fleet.catalog.setCutOff("t1", true);
     fleet.wipeAndStart("t1");
     fleet.settle();
-    fleet.catalog.setCutOff("t1", false);
-    fleet.settle();
 
-    fleet.tally("t0").crash();
-    fleet.close(50 * HOUR, "d000", "d001");
+    // A depot that doubted the twin's programs would log an error, and send it nothing.
+    var seals = new ArrayList<Envelope>();
+    fleet.world.network().tap(message -> {
+      if (message.from().startsWith("d") && message.to().equals("t1") && LinkText.isSeal(message.topic(), message.body())) {
+        seals.add(message);
+      }
+    });
+    fleet.close(26 * HOUR, "d000");
+    fleet.settle();
+    assertThat(seals).isNotEmpty();
+
+    fleet.catalog.setCutOff("t1", false); fleet.settle();
+
+    fleet.tally("t0").crash(); fleet.close(50 * HOUR, "d000", "d001");
 
     assertThat(fleet.answers("t1", missing)).containsExactly(EARLY, PENDING);
   }

@@ -5,6 +5,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
+import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,11 @@ public interface Tally {
 
   /** Calls back once, with what could be learned in a second or two. */
   void look(Consumer<View> done);
+
+  /** The sites that need an operator, as far as this node knows without asking. */
+  default List<SiteTrouble> troubles() {
+    return List.of();
+  }
 
   /**
    * Whether this node counts as a copy: of the answers, and of each shard that it runs. It may

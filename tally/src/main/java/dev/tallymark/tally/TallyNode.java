@@ -19,6 +19,8 @@ import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.view.Lookout;
+import dev.tallymark.tally.view.SiteReports;
+import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class TallyNode implements Tally {
   private final Answers answers;
   private final Inquiries inquiries;
   private final AnswerMender mender;
+  private final SiteReports sites;
   private final Lookout lookout;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
@@ -70,7 +73,8 @@ public final class TallyNode implements Tally {
             .toList();
     inquiries = new Inquiries(host, catalog, this::askTwin);
     mender = new AnswerMender(host, catalog, answers);
-    lookout = new Lookout(host, catalog, new Here());
+    sites = new SiteReports(host, catalog);
+    lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
     shards.forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
@@ -115,6 +119,11 @@ public final class TallyNode implements Tally {
   @Override
   public void look(Consumer<View> done) {
     lookout.look(done);
+  }
+
+  @Override
+  public List<SiteTrouble> troubles() {
+    return sites.troubles();
   }
 
   @Override

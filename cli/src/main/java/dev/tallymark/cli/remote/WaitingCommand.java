@@ -34,7 +34,10 @@ public final class WaitingCommand extends RemoteCommand {
     if (!state.equals("running")) {
       note(name + " is " + state + ".");
     }
-    return show(reply, () -> print(reply));
+    return show(reply, () -> {
+      print(reply);
+      reply.path("troubles").forEach(trouble -> say("\n" + describe(trouble)));
+    });
   }
 
   private void print(JsonNode reply) {
@@ -63,6 +66,10 @@ public final class WaitingCommand extends RemoteCommand {
     if (!all && rows.size() > ROWS) {
       say("and " + (rows.size() - ROWS) + " more, which --all lists.");
     }
+  }
+
+  static String describe(JsonNode trouble) {
+    return trouble.path("depot").asString() + ": " + trouble.path("detail").asString();
   }
 
   static List<String> depots(JsonNode reply) {

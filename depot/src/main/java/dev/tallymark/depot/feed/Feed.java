@@ -9,12 +9,12 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.ProgramSet;
-import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
@@ -277,11 +277,9 @@ public final class Feed {
     public Optional<Outlink.Cursor> open(byte[] have) {
       Order order = Order.decode(have, lastOrdered);
       lastOrdered = ProgramSet.of(order.programs());
-      if (!order.reaches().allMatch(this::isOfThisLog)) {
-        LOG.warn(
-            "{} has more of {}'s log than this member, or another log: not serving it",
-            twin.node(),
-            depot);
+      Optional<LogPoint> lacking = order.points().filter(point -> !isOfThisLog(point)).findFirst();
+      if (lacking.isPresent()) {
+        log.contradictedBy(lacking.get());
         return Optional.empty();
       }
       if (clashes(twin, order)) {
@@ -312,11 +310,11 @@ public final class Feed {
       return catalog.current().sites().get(depot) instanceof Site site ? site.epoch() : 0;
     }
 
-    private boolean isOfThisLog(Reach reach) {
-      return reach.position() == 0
-          || reach.position() < log.start()
-          || (reach.position() <= log.length()
-              && log.prefix(reach.position()).digest() == reach.digest());
+    private boolean isOfThisLog(LogPoint point) {
+      return point.position() == 0
+          || point.position() < log.start()
+          || (point.position() <= log.length()
+              && log.prefix(point.position()).digest() == point.digest());
     }
   }
 }

@@ -124,7 +124,7 @@ final class Failover {
       return Optional.empty();
     }
     // Its partner's copy is not given up for one that may yet turn out to be damaged.
-    if (!self.host.disk().isChecked()) {
+    if (!self.host.disk().isChecked() || self.oldCopies.lacking().isPresent()) {
       return Optional.empty();
     }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);

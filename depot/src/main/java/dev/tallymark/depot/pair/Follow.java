@@ -29,7 +29,9 @@ final class Follow extends Session {
     super(self, peer, Self.freshName(self.host));
     this.invitation = invitation;
     this.onAdopted = onAdopted;
-    state = new Message.State(invitation, name, self.standing().term(), self.claim());
+    state =
+        new Message.State(
+            invitation, name, self.standing().term(), self.claim(), self.oldCopies.lacking());
   }
 
   Message.Invitation invitation() {

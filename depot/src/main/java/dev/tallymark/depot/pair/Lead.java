@@ -87,6 +87,14 @@ public final class Lead extends Session {
     return self.time.now();
   }
 
+  public SiteClock time() {
+    return self.time;
+  }
+
+  public String replica() {
+    return peer;
+  }
+
   public long weightInFlight() {
     return weightInFlight;
   }

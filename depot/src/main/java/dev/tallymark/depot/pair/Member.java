@@ -5,6 +5,7 @@ import dev.tallymark.depot.log.Point;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,29 @@ public final class Member {
 
   public void catalogChanged() {
     learn(Pair.of(self.site()));
+    stopIfOldCopy();
     open();
+  }
+
+  /** A tally node has seen a committed point that this owner's log lacks. */
+  public void contradictedBy(LogPoint point) {
+    // An owner that has been replaced lacks such points too, but its replica would not confirm it.
+    lead()
+        .ifPresent(
+            lead ->
+                lead.whenConfirmed(
+                    () -> {
+                      self.oldCopies.learn(point);
+                      stopIfOldCopy();
+                    }));
+  }
+
+  public SiteClock time() {
+    return self.time;
+  }
+
+  public Optional<String> clockWarning() {
+    return inStep() ? self.time.warning(self.partner()) : Optional.empty();
   }
 
   public String owner() {
@@ -96,6 +119,9 @@ public final class Member {
       return spareTrouble();
     } else if (inStep()) {
       return Optional.empty();
+    } else if (self.oldCopies.lacking().isPresent()) {
+      return Optional.of(
+          OldCopyGuard.REASON + "; bring back a newer disk, or write " + self.depot + " off");
     } else if (lost != null || neitherHasTheLog()) {
       String reason = lost == null ? Reconcile.NO_LOG : lost;
       return Optional.of(reason + "; every copy is lost unless a disk is brought back");
@@ -179,6 +205,7 @@ public final class Member {
 
   private void onHello(String from, Message.Hello hello) {
     learn(hello.pair());
+    hello.required().ifPresent(self.oldCopies::learn);
     boolean mayInvite = self.isMember() ? from.equals(owner()) : self.pair().has(from);
     boolean free = orientation.done() && !self.fencedOff() && steps.recruiting() == null;
     if (!hello.pair().equals(self.pair()) || !mayInvite || !free) {
@@ -227,6 +254,12 @@ public final class Member {
     }
   }
 
+  private void stopIfOldCopy() {
+    if (session instanceof Lead && self.oldCopies.lacking().isPresent()) {
+      steps.reset();
+    }
+  }
+
   /** An owner with no session opens one. */
   private void open() {
     boolean may = orientation.done() && !self.fencedOff() && !foreign();
@@ -266,6 +299,7 @@ public final class Member {
     }
     if (session instanceof Lead lead) {
       lead.heartbeat();
+      self.oldCopies.clear();
     }
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
       enter(null);
@@ -353,6 +387,10 @@ public final class Member {
         failover.recruited(opening);
         return;
       }
+      if (self.oldCopies.lacking().isPresent()) {
+        reset(); // the news came while the two logs were made equal
+        return;
+      }
       adopted();
       self.note("leads, with " + opening.peer);
       outOfStep.broken();
@@ -370,7 +408,7 @@ public final class Member {
     @Override
     public void lost(String reason) {
       if (!reason.equals(lost)) {
-        self.note("will not serve: " + reason);
+        self.warn("will not serve: " + reason);
       }
       lost = reason;
       enter(null); // the next tick looks again, since a disk may be brought back

@@ -3,7 +3,9 @@ package dev.tallymark.depot.pair;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.fleet.LogPoint;
 import java.util.List;
+import java.util.Optional;
 
 /** What the nodes of a site say to each other. Any of it may be lost, repeated or very old. */
 sealed interface Message {
@@ -28,13 +30,19 @@ sealed interface Message {
       implements Message {}
 
   /** Opens a session: from an owner to its replica, or from a survivor to a spare. */
-  record Hello(Invitation invitation, Pair pair) implements Message {}
+  record Hello(Invitation invitation, Pair pair, Optional<LogPoint> required) implements Message {}
 
   /** Attempts are numbered, so that a slow one cannot break up the session of a later one. */
   record Invitation(long incarnation, long attempt) {}
 
-  /** Answers a hello and names the session. The sender's log stands still until an adopt. */
-  record State(Invitation invitation, long session, long term, Claim claim) implements Message {}
+  /**
+   * Answers a hello and names the session. The sender's log stands still until an adopt.
+   *
+   * @param lacking a committed point that the sender's log does not pass through
+   */
+  record State(
+      Invitation invitation, long session, long term, Claim claim, Optional<LogPoint> lacking)
+      implements Message {}
 
   /** The receiver of a message is not in its session, or no longer. */
   record Gone(long session) implements Message {}

@@ -55,7 +55,7 @@ final class Reconcile extends Session {
   }
 
   void start() {
-    repeat(Phase.GREETING, new Message.Hello(invitation, self.pair()));
+    repeat(Phase.GREETING, new Message.Hello(invitation, self.pair(), self.oldCopies.required()));
   }
 
   void receive(Message.State state) {
@@ -87,9 +87,16 @@ final class Reconcile extends Session {
     OptionalLong registered = self.site().log();
     Claim mine = self.claim().given(registered);
     Claim theirs = state.claim().given(registered);
-    Claim best = Claim.STRENGTH.compare(theirs, mine) > 0 ? theirs : mine;
+    boolean theirsIsBest = Claim.STRENGTH.compare(theirs, mine) > 0;
+    Claim best = theirsIsBest ? theirs : mine;
     if (registered.isPresent() && best.log() != registered.getAsLong()) {
       listener.lost(NO_LOG);
+      return;
+    }
+    state.lacking().ifPresent(self.oldCopies::learn);
+    if ((theirsIsBest ? state.lacking() : self.oldCopies.lacking()).isPresent()) {
+      self.oldCopies.report();
+      listener.lost(OldCopyGuard.REASON);
       return;
     }
     if ((best.registered() && best.synced() == 0)

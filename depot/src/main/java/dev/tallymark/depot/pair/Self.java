@@ -19,6 +19,7 @@ final class Self {
   final String depot;
   final Log log;
   final SiteClock time;
+  final OldCopyGuard oldCopies = new OldCopyGuard(this);
   final long incarnation;
 
   private Standing standing;
@@ -95,6 +96,10 @@ final class Self {
 
   void send(String to, Message message) {
     host.network().send(to, Topic.PAIR, Wire.encode(message));
+  }
+
+  void warn(String event) {
+    LOGGER.warn("{} {}", name(), event);
   }
 
   void note(String event) {

@@ -1,23 +1,34 @@
 package dev.tallymark.depot.pair;
 
 import dev.tallymark.node.Clock;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * The time of day, such that one member's clock cannot lead the depot astray.
  *
- * <p>There are three witnesses: this member's clock, its partner's, and the steady time since the
- * two last agreed. The middle one is believed. If they have never agreed, the earlier one is: a
- * late close costs time, but an early one refuses facts for good.
+ * <p>There are three witnesses: this member's clock, its partner's, and the steady time since one
+ * of them was last confirmed. The middle one is believed. A clock is confirmed when the other
+ * member's agrees with it, or else when those of half the tally nodes do. Until then the earlier
+ * one is believed: a late close costs time, but an early one refuses facts for good.
  */
-final class SiteClock {
+public final class SiteClock {
   private static final long AGREEMENT_MILLIS = 1000;
+
+  /** A tally node's reading has come further, and may have been longer on its way. */
+  private static final long WITNESS_MILLIS = 5000;
+
+  /** A smaller gap may be a reading that was slow to arrive. */
+  private static final long WARNING_MILLIS = 5000;
 
   private final Clock clock;
 
-  // Both are wall time less steady time.
+  // All these are wall time less steady time.
   private long partner;
   private OptionalLong agreed = OptionalLong.empty();
+  private final Map<String, Long> witnesses = new TreeMap<>();
 
   SiteClock(Clock clock) {
     this.clock = clock;
@@ -25,19 +36,63 @@ final class SiteClock {
 
   /** A reading that was slow to arrive makes the partner seem behind, which is the safe side. */
   void heard(long partnerWallMillis) {
-    long steady = clock.steadyMillis();
-    long own = clock.wallMillis() - steady;
-    partner = partnerWallMillis - steady;
-    if (Math.abs(own - partner) <= AGREEMENT_MILLIS) {
-      agreed = OptionalLong.of(own);
+    partner = partnerWallMillis - clock.steadyMillis();
+    if (!isDisputed()) {
+      agreed = OptionalLong.of(own());
+      witnesses.clear();
+    }
+  }
+
+  /** One of so many tally nodes has read its clock. It can only side with a member's. */
+  public void witnessed(String tally, long wallMillis, int tallies) {
+    if (!isDisputed()) {
+      return;
+    }
+    witnesses.put(tally, wallMillis - clock.steadyMillis());
+    long later = Math.max(own(), partner);
+    long earlier = Math.min(own(), partner);
+    if (2 * backers(earlier, later) >= tallies) {
+      agreed = OptionalLong.of(earlier);
+    } else if (2 * backers(later, earlier) >= tallies) {
+      agreed = OptionalLong.of(later);
     }
   }
 
   /** Only once the partner has been heard. */
   long now() {
-    long steady = clock.steadyMillis();
-    long own = clock.wallMillis() - steady;
+    long own = own();
     long earlier = Math.min(own, partner);
-    return steady + Math.clamp(agreed.orElse(earlier), earlier, Math.max(own, partner));
+    return clock.steadyMillis()
+        + Math.clamp(agreed.orElse(earlier), earlier, Math.max(own, partner));
+  }
+
+  /** How far this member's clock is ahead of its partner's. */
+  public long gapMillis() {
+    return own() - partner;
+  }
+
+  public boolean isDisputed() {
+    return Math.abs(gapMillis()) > AGREEMENT_MILLIS;
+  }
+
+  /** Says, for an operator, that the two clocks are far apart. */
+  public Optional<String> warning(String partnerName) {
+    long gap = gapMillis();
+    return Math.abs(gap) < WARNING_MILLIS
+        ? Optional.empty()
+        : Optional.of(
+            "its clock is %d s %s that of %s"
+                .formatted(Math.abs(gap) / 1000, gap > 0 ? "ahead of" : "behind", partnerName));
+  }
+
+  private long backers(long reading, long rival) {
+    return witnesses.values().stream()
+        .filter(witness -> Math.abs(witness - reading) <= WITNESS_MILLIS)
+        .filter(witness -> Math.abs(witness - reading) < Math.abs(witness - rival))
+        .count();
+  }
+
+  private long own() {
+    return clock.wallMillis() - clock.steadyMillis();
   }
 }

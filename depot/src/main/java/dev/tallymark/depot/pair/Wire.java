@@ -3,6 +3,7 @@ package dev.tallymark.depot.pair;
 import dev.tallymark.depot.log.Base;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Point;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Optional;
@@ -19,10 +20,14 @@ final class Wire {
         out.flag(m.fenced()).flag(m.serving());
         m.committed().write(out.fixed(m.log()).natural(m.length()));
       }
-      case Message.Hello m -> m.pair().write(invitation(m.invitation(), out.octet(1)));
+      case Message.Hello m -> {
+        m.pair().write(invitation(m.invitation(), out.octet(1)));
+        point(m.required(), out);
+      }
       case Message.State m -> {
         invitation(m.invitation(), out.octet(2)).fixed(m.session()).natural(m.term());
         m.claim().write(out);
+        point(m.lacking(), out);
       }
       case Message.Heavy m -> out.octet(11).natural(m.weight());
       case Message.Rebase m -> m.base().write(out.octet(12).fixed(m.session()));
@@ -69,8 +74,9 @@ final class Wire {
               in.fixed(),
               in.natural(),
               Point.read(in));
-      case 1 -> new Message.Hello(invitation(in), Pair.read(in));
-      case 2 -> new Message.State(invitation(in), in.fixed(), in.natural(), Claim.read(in));
+      case 1 -> new Message.Hello(invitation(in), Pair.read(in), point(in));
+      case 2 ->
+          new Message.State(invitation(in), in.fixed(), in.natural(), Claim.read(in), point(in));
       case 3 -> new Message.Gone(in.fixed());
       case 4 -> new Message.Call(in.fixed(), in.rest());
       case 5 -> new Message.Answer(in.fixed(), in.rest());
@@ -98,5 +104,14 @@ final class Wire {
 
   private static Message.Invitation invitation(In in) {
     return new Message.Invitation(in.fixed(), in.natural());
+  }
+
+  private static void point(Optional<LogPoint> point, Out out) {
+    out.flag(point.isPresent());
+    point.ifPresent(present -> present.write(out));
+  }
+
+  private static Optional<LogPoint> point(In in) {
+    return in.flag() ? Optional.of(LogPoint.read(in)) : Optional.empty();
   }
 }

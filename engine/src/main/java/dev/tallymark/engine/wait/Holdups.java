@@ -3,6 +3,7 @@ package dev.tallymark.engine.wait;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +36,14 @@ public final class Holdups {
           .computeIfAbsent(cut.through(gate.stream, depot), earliestAfter::apply)
           .ifPresent(time -> needed.merge(new Closer(depot, gate.stream), time, Math::min));
     }
+  }
+
+  void addAll(Gate gate, LongArrayList times) {
+    add(gate, closed -> times.longStream().filter(time -> time > closed).min());
+  }
+
+  boolean isOfOneDepot() {
+    return cut.roster().size() == 1;
   }
 
   /** Furthest behind first. */

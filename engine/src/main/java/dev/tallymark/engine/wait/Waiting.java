@@ -8,6 +8,7 @@ import dev.tallymark.engine.query.Scope;
 import dev.tallymark.engine.store.Bits;
 import dev.tallymark.engine.store.Cellar;
 import dev.tallymark.engine.store.RowHeap;
+import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
@@ -18,9 +19,11 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ public final class Waiting {
   public static final int MET = Integer.MAX_VALUE;
 
   private static final int SWEEP_AT = 8;
+
+  /** Some milliseconds of work. */
+  private static final int MOST_ROWS_LOOKED_AT = 100_000;
 
   private final Machine machine;
   private final Store store;
@@ -228,21 +234,44 @@ public final class Waiting {
         row, stamp, needed.size() == 1 ? new Need(List.copyOf(needed)) : Need.of(needed));
   }
 
-  /** Reports what the rows watch, and all the other waits of the first row at each gate. */
+  /** Reports every wait of every row that the cut does not meet. */
   public void holdups(Holdups holdups) {
     for (Gate gate : gates.busy()) {
       if (!hasFirst(gate.heap)) {
         continue;
       }
       holdups.add(gate, closed -> gate.heap.earliestAfter(closed, row -> !cancelled.has(row)));
-      store.read(gate.heap.first(), scope.registers());
-      for (Part part : parts) {
-        long time = part.time();
-        Gate other = time == Time.NEVER ? null : part.gate();
-        if (other != null && other != gate) {
-          holdups.add(
-              other, closed -> closed < time ? OptionalLong.of(time) : OptionalLong.empty());
-        }
+    }
+    if (parts.length > 1) {
+      // A depot asks after every close, and the first rows are enough to name that depot.
+      timesByGate(holdups.isOfOneDepot() ? 0 : MOST_ROWS_LOOKED_AT).forEach(holdups::addAll);
+    }
+  }
+
+  /** A row is in the heap of only one of its waits, so the others take a look at the rows. */
+  private Map<Gate, LongArrayList> timesByGate(int mostRows) {
+    var times = new LinkedHashMap<Gate, LongArrayList>();
+    int left = mostRows;
+    for (int row = store.rows().after(Rows.NONE);
+        row != Rows.NONE && left-- > 0;
+        row = store.rows().after(row)) {
+      if (!store.isGone(row) && !cancelled.has(row)) {
+        noteWaits(row, times);
+      }
+    }
+    gates.busy().stream()
+        .filter(gate -> hasFirst(gate.heap))
+        .toList()
+        .forEach(gate -> noteWaits(gate.heap.first(), times));
+    return times;
+  }
+
+  private void noteWaits(int row, Map<Gate, LongArrayList> times) {
+    store.read(row, scope.registers());
+    for (Part part : parts) {
+      long time = part.time();
+      if (time != Time.NEVER && part.gate() instanceof Gate gate) {
+        times.computeIfAbsent(gate, _ -> new LongArrayList()).add(time);
       }
     }
   }

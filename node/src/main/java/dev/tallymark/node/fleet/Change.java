@@ -78,6 +78,12 @@ public sealed interface Change {
   /** The news of the depot is committed in another's log. Refused if it was admitted before. */
   record Admit(String depot, long joinedAt) implements Change {}
 
+  /** The site's log lacks a point that a tally node has seen. An earlier report stands. */
+  record ReportOldCopy(String depot, LogPoint lacks) implements Change {}
+
+  /** The site has its whole log again. Refused unless this is the point that it lacked. */
+  record ClearOldCopy(String depot, LogPoint found) implements Change {}
+
   /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
   record ReplaceTwin(int shard, String lost, String replacement) implements Change {}
 

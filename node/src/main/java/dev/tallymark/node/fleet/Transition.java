@@ -46,6 +46,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
       case Change.RevokeToken(String hash) -> withTokens(fleet, TokenChanges.revoke(fleet, hash));
       case Change.Admit admit -> admit(fleet, admit);
+      case Change.ReportOldCopy report -> LostSites.reportOldCopy(fleet, report);
+      case Change.ClearOldCopy clear -> LostSites.clearOldCopy(fleet, clear);
       case Change.ReplaceTwin replace -> Placements.replace(fleet, replace);
       case Change.AddTally(String node) -> Placements.add(fleet, node);
       case Change.PlaceShard place -> Placements.place(fleet, place);
@@ -147,16 +149,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
             .filter(node -> !pair.contains(node))
             .toList();
     return withSite(
-        fleet,
-        new Site(
-            site.depot(),
-            site.epoch() + 1,
-            change.owner(),
-            change.replica(),
-            spares,
-            site.log(),
-            site.joinedAt()),
-        fleet.tokens());
+        fleet, site.withNextPair(change.owner(), change.replica(), spares), fleet.tokens());
   }
 
   private static Transition addSite(Fleet fleet, Change.AddSite add) {
@@ -236,7 +229,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.retention()));
   }
 
-  private static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
+  static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
     return changed(
         new Fleet(
             fleet.version() + 1,

@@ -42,6 +42,7 @@ public final class Inlink implements Link {
   private long rank;
   private long retryMillis = FIRST_RETRY_MILLIS;
   private long heardAt;
+  private long openedAt;
 
   /** Says nothing until the current task has ended. */
   public Inlink(Host host, Route route, Receiver receiver) {
@@ -50,12 +51,14 @@ public final class Inlink implements Link {
     this.receiver = receiver;
     opening = new Reply.Open(host.random().nextLong(), receiver.have());
     heardAt = host.clock().steadyMillis();
+    openedAt = heardAt;
     alarm = new Alarm(host.clock(), this::ask);
     alarm.within(0);
   }
 
   /** Ends the flow and opens another. Nothing more of the old one is heard. */
   public void reopen() {
+    openedAt = flow == null ? openedAt : host.clock().steadyMillis();
     flow = null;
     opening = new Reply.Open(host.random().nextLong(), receiver.have());
     retryMillis = FIRST_RETRY_MILLIS;
@@ -87,6 +90,11 @@ public final class Inlink implements Link {
   /** For health and for replacing twins only: no timeout ever stands in for a close (I2). */
   public long silentMillis() {
     return host.clock().steadyMillis() - heardAt;
+  }
+
+  /** How long it has asked for a flow without getting one. For health only. */
+  public long unservedMillis() {
+    return flow == null ? host.clock().steadyMillis() - openedAt : 0;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -12,8 +13,20 @@ import java.util.stream.Stream;
 /**
  * How a twin opens a flow from a depot: the programs that it runs, and what it has of each. The
  * flow's seals speak of these programs and no others, so none can be sealed empty unheard of (I3).
+ *
+ * @param furthest the most of the log that the twin's node has seen, which after a restart may be
+ *     more than the twin has
  */
-public record Order(List<Long> programs, Reigns reigns, Coverage have) {
+public record Order(List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest) {
+  public Order(List<Long> programs, Reigns reigns, Coverage have) {
+    this(programs, reigns, have, LogPoint.START);
+  }
+
+  /** Every point of the depot's log that the twin knows to be committed. */
+  public Stream<LogPoint> points() {
+    return Stream.concat(Stream.of(furthest), reaches().map(Reach::point));
+  }
+
   /** A program of the depot's by whose id the twin means another. */
   public Optional<Deployment> clashWith(Fleet own) {
     return own.programs().values().stream()
@@ -22,7 +35,7 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
   }
 
   public Order having(Coverage other) {
-    return new Order(programs, reigns, other);
+    return new Order(programs, reigns, other, furthest);
   }
 
   /** A quick test, which spares nearly every {@link #clashWith}. */
@@ -48,6 +61,7 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
     var out = ProgramSet.of(programs).write(new Out());
     reigns.write(out);
     have.write(out);
+    furthest.write(out);
     return out.toBytes();
   }
 
@@ -58,6 +72,7 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have) {
   /** Quicker if its programs are the likely ones. */
   public static Order decode(byte[] bytes, ProgramSet likely) {
     var in = new In(bytes);
-    return new Order(ProgramSet.read(in, likely), Reigns.read(in), Coverage.read(in));
+    return new Order(
+        ProgramSet.read(in, likely), Reigns.read(in), Coverage.read(in), LogPoint.read(in));
   }
 }

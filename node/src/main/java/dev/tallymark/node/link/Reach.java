@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -20,6 +21,10 @@ public record Reach(
 
   public Mark mark(int stream) {
     return marks.isEmpty() ? Mark.NONE : marks.get(stream);
+  }
+
+  public LogPoint point() {
+    return new LogPoint(position, digest);
   }
 
   boolean fits(int streams) {

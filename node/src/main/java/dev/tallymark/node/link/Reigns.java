@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,9 +46,9 @@ public record Reigns(NavigableMap<Long, Long> byFirstId) {
             && run.getKey() <= Math.max(span.first, least));
   }
 
-  public static Reigns of(Fleet fleet) {
+  public static Reigns of(Collection<Deployment> programs) {
     var byId = new TreeMap<Long, Long>();
-    fleet.programs().values().forEach(program -> byId.put(program.id(), program.reign()));
+    programs.forEach(program -> byId.put(program.id(), program.reign()));
     var runs = new TreeMap<Long, Long>();
     byId.forEach(
         (id, reign) -> {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -40,10 +41,10 @@ final class AnswerCalls {
         program ->
             session.<Optional<List<Tally.Waiting>>>await(
                 (machines, done) -> machines.role().waiting(program, done),
-                waiting -> exchange.reply(200, json(waiting))));
+                waiting -> exchange.reply(200, json(waiting, session.ask(it -> it.role().troubles())))));
   }
 
-  private static JsonNode json(Optional<List<Tally.Waiting>> waiting) {
+  private static JsonNode json(Optional<List<Tally.Waiting>> waiting, List<SiteTrouble> troubles) {
     ObjectNode body = Json.object();
     ArrayNode depots = body.putArray("depots");
     for (Tally.Waiting one :
@@ -53,9 +54,7 @@ final class AnswerCalls {
           .put("depot", one.depot())
           .put("stream", one.stream())
           .put("through", one.through() == Time.NEVER ? NEVER_CLOSED : one.through())
-          .put("needed", one.needed());
-    }
-    return body;
+          .put("needed", one.needed()); } return body.set("troubles", FleetJson.troubles(troubles));
   }
 
   void seal(Exchange exchange) {

@@ -1,5 +1,8 @@
 package dev.tallymark.server.http;
 
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Genesis;
@@ -44,7 +47,7 @@ public final class Api {
       Access access) {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, access);
-    routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, _ -> true));
+    routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, Api::depotHealth));
     Bodies bodies = bodies();
     var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
@@ -81,7 +84,7 @@ public final class Api {
     var programs = new ProgramCalls(wallClock, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis.schema(), supervisor);
-    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Tally::isWhole));
+    routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
     routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
     routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
     routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
@@ -173,22 +176,34 @@ public final class Api {
   }
 
   private static <R> Consumer<Exchange> health(
-      String name, Supervisor<R> supervisor, Function<R, Health> health, Predicate<R> isWhole) {
+      String name, Supervisor<R> supervisor, Function<R, Health> health, Function<R, ObjectNode> details) {
     return exchange -> {
       var session = new Session<>(exchange, supervisor);
       session.requireServing(health);
       if (supervisor.catalog().fleet().isEmpty()) {
         throw Problem.unavailable("it has not heard from the catalog which tokens are valid");
       }
-      boolean whole = session.ask(it -> isWhole.test(it.role()));
+      ObjectNode more = session.ask(it -> details.apply(it.role()));
       exchange.reply(
           200,
           Json.object()
               .put("status", "serving")
               .put("name", name)
               .put("checked", supervisor.isChecked())
-              .put("whole", whole));
+              .setAll(more));
     };
+  }
+
+  private static ObjectNode depotHealth(Depot depot) {
+    ObjectNode json = Json.object().put("whole", true);
+    depot.warning().ifPresent(warning -> json.put("warning", warning));
+    return json;
+  }
+
+  private static ObjectNode tallyHealth(Tally tally) {
+    ObjectNode json = Json.object().put("whole", tally.isWhole());
+    List<SiteTrouble> troubles = tally.troubles();
+    return troubles.isEmpty() ? json : json.set("troubles", FleetJson.troubles(troubles));
   }
 
   private static Consumer<Exchange> misdirected(String here, String there) {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.tally.view.SiteTrouble;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -60,13 +61,22 @@ final class FleetJson {
     }
     ArrayNode depots = json.putArray("depots");
     view.fleet().sites().values().forEach(site -> depots.add(depot(site)));
-    ArrayNode tallies = json.putArray("tallies");
+    json.set("troubles", troubles(view.troubles()));
+ArrayNode tallies = json.putArray("tallies");
     view.fleet().tallies().forEach(node -> tally(tallies.addObject(), node));
     ArrayNode twins = json.putArray("twins");
     for (int shard = 0; shard < view.shards().size(); shard++) {
       for (String node : view.fleet().shards().get(shard)) {
         twin(twins.addObject(), shard, node);
       }
+    }
+    return json;
+  }
+
+  static ArrayNode troubles(List<SiteTrouble> troubles) {
+    ArrayNode json = Json.MAPPER.createArrayNode();
+    for (SiteTrouble trouble : troubles) {
+      json.addObject().put("depot", trouble.depot()).put("cause", trouble.cause().label()).put("detail", trouble.detail());
     }
     return json;
   }

@@ -57,6 +57,11 @@ final class Frontier {
   /** A depot that has been silent this long does not keep a node from serving what it has. */
   private static final long PATIENCE_MILLIS = 3_000;
 
+  /**
+   * The same for a depot that is heard, but opens no flow. It may still be starting its programs.
+   */
+  private static final long UNSERVED_PATIENCE_MILLIS = 15_000;
+
   private final Host host;
   private final int shard;
   private final int streams;
@@ -66,6 +71,7 @@ final class Frontier {
   private final Backfills backfills = new Backfills();
   private final Remarks remarks = new Remarks();
   private final Terms terms = new Terms();
+  private final FurthestPoints furthest;
 
   private ProgramSet programs = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
@@ -83,17 +89,19 @@ final class Frontier {
     this.host = host;
     this.shard = shard;
     this.receiver = receiver;
+    furthest = new FurthestPoints(host);
     streams = genesis.schema().streams().size();
     fleet = genesis.fleet();
   }
 
-  /** New programs start at the start of every log. */
-  void follow(Fleet newer, ProgramSet running) {
+  /**
+   * New programs start at the start of every log. {@code meant} are the reigns of those that run,
+   * which this node's catalog may not have heard of if the twin is a copy.
+   */
+  void follow(Fleet newer, ProgramSet running, Reigns meant) {
     fleet = newer;
-    Reigns before = reigns;
-    reigns = Reigns.of(fleet);
-    // A checkpoint that was copied may have programs of which the catalog here knew nothing yet.
-    if (!running.equals(programs) || !reigns.equals(before)) {
+    reigns = meant;
+    if (!running.equals(programs)) {
       List<Long> added = running.without(programs);
       programs = running;
       remarks.retain(running::contains);
@@ -183,6 +191,7 @@ final class Frontier {
             source ->
                 source.current
                     || source.link().silentMillis() > PATIENCE_MILLIS
+                    || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
                     || (!backfills.at(source.depot).isEmpty()
                         && backfills.at(source.depot).stream().allMatch(excused::test)));
   }
@@ -330,7 +339,7 @@ final class Frontier {
 
     @Override
     public byte[] have() {
-      return new Order(programs, reigns, coverage).encode();
+      return new Order(programs, reigns, coverage, furthest.of(depot)).encode();
     }
 
     @Override
@@ -363,6 +372,7 @@ final class Frontier {
           claim.coverage().follows(coverage, programs.size()), "a depot's seals never go back");
       coverage = claim.coverage();
       heard = true;
+      furthest.heard(depot, coverage.usual().point());
       refusals.remove(depot);
       current |= claim.current();
       backfills.claimed(depot, claim, host.clock().steadyMillis());
@@ -373,7 +383,7 @@ final class Frontier {
       coverage.usual().joined().forEach(Frontier.this::enrol);
       coverage.exceptions().values().forEach(reach -> reach.joined().forEach(Frontier.this::enrol));
       if (sources.size() > known) {
-        follow(fleet, programs);
+        follow(fleet, programs, reigns);
       }
       cutsAreOld = true;
       receiver.moved();

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
@@ -308,7 +309,8 @@ public final class Twin {
     statements.follow(evaluations.all());
     neighbours.follow(statements.staged(), statements.deepest());
     programs = running;
-    frontier.follow(fleet, programs);
+    frontier.follow(
+        fleet, programs, Reigns.of(evaluations.all().stream().map(Evaluation::program).toList()));
   }
 
   private void beat() {

@@ -46,10 +46,12 @@ public final class Lookout {
 
   private final Host host;
   private final Catalog catalog;
+  private final SiteReports sites;
   private final Here here;
   private @Nullable Round open;
 
-  public Lookout(Host host, Catalog catalog, Here here) {
+  public Lookout(Host host, Catalog catalog, SiteReports sites, Here here) {
+    this.sites = sites;
     this.host = host;
     this.catalog = catalog;
     this.here = here;
@@ -65,7 +67,7 @@ public final class Lookout {
     Fleet fleet = catalog.current();
     var shards = new ArrayList<SortedMap<String, TwinView>>();
     fleet.shards().forEach(_ -> shards.add(new TreeMap<>()));
-    var view = new View(fleet, new TreeMap<>(), shards, new HashMap<>());
+    var view = new View(fleet, new TreeMap<>(), shards, new HashMap<>(), sites.troubles());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
   }

@@ -17,7 +17,8 @@ public record View(
     Fleet fleet,
     SortedMap<String, Health> nodes,
     List<SortedMap<String, TwinView>> shards,
-    Map<Long, Output> outputs) {
+    Map<Long, Output> outputs,
+    List<SiteTrouble> troubles) {
 
   public record Output(long answers, long progress, Optional<String> suspended) {}
 }

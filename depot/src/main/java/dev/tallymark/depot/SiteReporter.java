@@ -1,0 +1,55 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.depot.pair.SiteClock;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.link.SiteReport;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the tally nodes how the site is doing, and asks them the time if its own clocks disagree.
+ */
+final class SiteReporter {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteReporter.class);
+  private static final long REPORT_MILLIS = 5_000;
+  private static final long DISPUTED_REPORT_MILLIS = 1_000;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final String depot;
+  private final Lead lead;
+  private final BooleanSupplier closesByClock;
+  private boolean warned;
+
+  SiteReporter(Host host, Catalog catalog, String depot, Lead lead, BooleanSupplier closesByClock) {
+    this.host = host;
+    this.catalog = catalog;
+    this.depot = depot;
+    this.lead = lead;
+    this.closesByClock = closesByClock;
+  }
+
+  /** Reports now, and again for as long as the session leads. */
+  void report() {
+    SiteClock time = lead.time();
+    OptionalLong now =
+        closesByClock.getAsBoolean() ? OptionalLong.of(lead.now()) : OptionalLong.empty();
+    byte[] report = new SiteReport(depot, now, time.gapMillis(), time.isDisputed()).encode();
+    catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, report));
+
+    Optional<String> warning = time.warning(lead.replica());
+    if (warning.isPresent() && !warned) {
+      LOG.warn("{} has a wrong clock at its site: {}", host.name(), warning.get());
+    }
+    warned = warning.isPresent();
+    // Half-way between two closes, which come on the second.
+    long period = time.isDisputed() ? DISPUTED_REPORT_MILLIS : REPORT_MILLIS;
+    lead.later(period + 500 - Math.floorMod(lead.now(), 1000), this::report);
+  }
+}

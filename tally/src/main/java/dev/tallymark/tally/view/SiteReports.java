@@ -1,0 +1,87 @@
+package dev.tallymark.tally.view;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.SiteReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Keeps each depot's last report, and works out which sites are in trouble. */
+public final class SiteReports {
+  private static final long FRESH_MILLIS = 20_000;
+  private static final long CLOCK_GAP_MILLIS = 5_000;
+
+  /** A report may have been this long on its way, so a smaller difference shows nothing. */
+  private static final long CLOCK_ERROR_MILLIS = 30_000;
+
+  private record Heard(SiteReport report, long steadyMillis, long wallMillis) {}
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Map<String, Heard> heard = new HashMap<>();
+
+  public SiteReports(Host host, Catalog catalog) {
+    this.host = host;
+    this.catalog = catalog;
+    host.network().listen(Topic.SITE, this::receive);
+  }
+
+  /** By depot, and at most one for each. */
+  public List<SiteTrouble> troubles() {
+    return catalog.current().sites().values().stream()
+        .flatMap(site -> troubleAt(site).stream())
+        .toList();
+  }
+
+  private void receive(String from, byte[] body) {
+    SiteReport report = SiteReport.decode(body);
+    if (catalog.current().sites().get(report.depot()) instanceof Site site
+        && site.nodes().contains(from)) {
+      long now = host.clock().wallMillis();
+      heard.put(site.depot(), new Heard(report, host.clock().steadyMillis(), now));
+      if (report.wantsTime()) {
+        host.network().send(from, Topic.SITE, SiteReport.encodeTime(now));
+      }
+    }
+  }
+
+  private Optional<SiteTrouble> troubleAt(Site site) {
+    if (site.lacks().isPresent()) {
+      return Optional.of(
+          new SiteTrouble(
+              site.depot(),
+              SiteTrouble.Cause.OLD_COPY,
+              "Its disks are an old copy, which lacks entries that the tally nodes have seen, so it has stopped. Bring back a newer disk, or write it off."));
+    }
+    return Optional.ofNullable(heard.get(site.depot()))
+        .filter(last -> host.clock().steadyMillis() - last.steadyMillis < FRESH_MILLIS)
+        .flatMap(last -> clockTrouble(site, last))
+        .map(detail -> new SiteTrouble(site.depot(), SiteTrouble.Cause.WRONG_CLOCK, detail));
+  }
+
+  private Optional<String> clockTrouble(Site site, Heard last) {
+    if (last.report.wallMillis().isEmpty()) {
+      return Optional.empty();
+    }
+    long error = last.report.wallMillis().getAsLong() - last.wallMillis;
+    long gap = last.report.clockGapMillis();
+    if (Math.abs(error) >= CLOCK_ERROR_MILLIS) {
+      return Optional.of(
+          "It closes by a clock that is %s that of %s. Set the wrong one."
+              .formatted(apart(error), host.name()));
+    }
+    return Math.abs(gap) < CLOCK_GAP_MILLIS
+        ? Optional.empty()
+        : Optional.of(
+            "The clock of %s is %s that of %s. It still closes on time. Set the wrong one."
+                .formatted(site.owner(), apart(gap), site.replica()));
+  }
+
+  private static String apart(long millis) {
+    return Math.abs(millis) / 1000 + (millis > 0 ? " s ahead of" : " s behind");
+  }
+}

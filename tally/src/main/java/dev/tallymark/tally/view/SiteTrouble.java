@@ -1,0 +1,18 @@
+package dev.tallymark.tally.view;
+
+import java.util.Locale;
+
+/** Something that is wrong at a site, and that an operator has to mend. */
+public record SiteTrouble(String depot, Cause cause, String detail) {
+  public enum Cause {
+    /** Its disks have gone back in time. It takes no facts and makes no closes. */
+    OLD_COPY,
+    /** Its two clocks disagree, or both disagree with the tally node's. */
+    WRONG_CLOCK;
+
+    /** The name that the HTTP interface and the metrics use. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}
