@@ -71,7 +71,7 @@ const fleet: Fleet = {
       : { node: "t3", state: "catching up", reason: "catching up with shard 1" },
   ),
   twins,
- troubles: [],
+  troubles: [],
 };
 
 const programs = many(3000, (i): Program => ({

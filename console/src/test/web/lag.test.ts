@@ -9,6 +9,7 @@ const fleet: Fleet = {
   now: 30 * HOUR,
   leading: { scan: 25 * HOUR },
   depots: [],
+  troubles: [],
   tallies: [],
   twins: [],
 };

@@ -59,7 +59,8 @@ final class Owner {
   /** A depot that joined starts closed through that time, before any fact or news of its own. */
   void start(long joinedAt) {
     closeAll(joinedAt);
-    followClockSetting(log.prefix(log.length()).horizon()); reporter.report();
+    followClockSetting(log.prefix(log.length()).horizon());
+    reporter.report();
     catalogChanged();
   }
 

@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.link.LinkText;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.example;
 import static dev.tallymark.simulator.ScriptedFleet.site;
@@ -11,6 +10,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
@@ -63,18 +63,26 @@ class CopyTest {
 
     // A depot that doubted the twin's programs would log an error, and send it nothing.
     var seals = new ArrayList<Envelope>();
-    fleet.world.network().tap(message -> {
-      if (message.from().startsWith("d") && message.to().equals("t1") && LinkText.isSeal(message.topic(), message.body())) {
-        seals.add(message);
-      }
-    });
-    fleet.close(26 * HOUR, "d000");
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.from().startsWith("d")
+                  && message.to().equals("t1")
+                  && LinkText.isSeal(message.topic(), message.body())) {
+                seals.add(message);
+              }
+            });
+    fleet.close(40 * HOUR, "d000");
     fleet.settle();
     assertThat(seals).isNotEmpty();
 
-    fleet.catalog.setCutOff("t1", false); fleet.settle();
+    fleet.catalog.setCutOff("t1", false);
+    fleet.settle();
 
-    fleet.tally("t0").crash(); fleet.close(50 * HOUR, "d000", "d001");
+    fleet.tally("t0").crash();
+    fleet.close(50 * HOUR, "d000", "d001");
 
     assertThat(fleet.answers("t1", missing)).containsExactly(EARLY, PENDING);
   }

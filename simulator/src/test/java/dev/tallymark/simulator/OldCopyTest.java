@@ -1,17 +1,20 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.Health;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.fakes.FakeDisk;
-import java.util.List;
-import dev.tallymark.tally.view.SiteTrouble;
-import dev.tallymark.node.fleet.Deployment;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-/** Both disks of a site are put back to a moment before a scan and a close that others have seen. */
+import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Health;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.view.SiteTrouble;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Both disks of a site are put back to a moment before a scan and a close that others have seen.
+ */
 class OldCopyTest {
   private static final List<Object> LOST = List.of("lost", "d000", HOUR);
 
@@ -71,7 +74,8 @@ class OldCopyTest {
     site("d001").forEach(node -> fleet.member(node).start());
     fleet.close(50 * HOUR, "d000", "d001");
 
-    assertThat(fleet.answers("t0", missing)).containsExactly(LOST, List.of("found", "d001", 2 * HOUR));
+    assertThat(fleet.answers("t0", missing))
+        .containsExactly(LOST, List.of("found", "d001", 2 * HOUR));
     assertThat(fleet.tally("t0").node().troubles()).isEmpty();
   }
 
@@ -80,7 +84,8 @@ class OldCopyTest {
     fleet.scans(List.of("lost", "found"), "d000", HOUR, "arrive");
     fleet.close(HOUR, "d000", "d001");
     fleet.world.run(20_000);
-    List<FakeDisk.Copy> backup = site("d001").stream().map(node -> fleet.member(node).disk().copy()).toList();
+    List<FakeDisk.Copy> backup =
+        site("d001").stream().map(node -> fleet.member(node).disk().copy()).toList();
     // Just after both twins' turns to save.
     fleet.world.run(10_000 - fleet.world.wallMillis() % 10_000 + 1_000);
     fleet.scan("found", "d001", 2 * HOUR, "arrive");

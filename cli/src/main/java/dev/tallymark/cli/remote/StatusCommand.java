@@ -47,12 +47,12 @@ public final class StatusCommand extends RemoteCommand {
     }
     report.putArray("nodes").addAll(nodes);
     ArrayNode suspended = report.putArray("suspended");
-ArrayNode troubles = report.putArray("troubles");
+    ArrayNode troubles = report.putArray("troubles");
     if (!tallies.isEmpty()) {
       Calls tally = fleet.at(tallies).asAnalyst();
       JsonNode view = tally.get("/v1/fleet");
       JsonNode roster = view.path("depots");
-view.path("troubles").forEach(troubles::add);
+      view.path("troubles").forEach(troubles::add);
       JsonNode programs = tally.get("/v1/programs").path("programs");
       programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
       report.put("depots", roster.size()).put("programs", programs.size());
@@ -73,14 +73,15 @@ view.path("troubles").forEach(troubles::add);
               + suspended.size()
               + " suspended");
     }
-    boolean well = suspended.isEmpty() && troubles.isEmpty() && nodes.stream().allMatch(StatusCommand::serves);
+    boolean well =
+        suspended.isEmpty() && troubles.isEmpty() && nodes.stream().allMatch(StatusCommand::serves);
     show(
         report.put("healthy", well),
         () -> {
           summary.print(out());
           printNodes(nodes.stream().filter(node -> all || !serves(node)).toList());
           troubles.forEach(trouble -> say("\n" + WaitingCommand.describe(trouble)));
-suspended.forEach(
+          suspended.forEach(
               program ->
                   say(
                       "\n"

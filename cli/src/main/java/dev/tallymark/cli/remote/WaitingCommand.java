@@ -34,10 +34,12 @@ public final class WaitingCommand extends RemoteCommand {
     if (!state.equals("running")) {
       note(name + " is " + state + ".");
     }
-    return show(reply, () -> {
-      print(reply);
-      reply.path("troubles").forEach(trouble -> say("\n" + describe(trouble)));
-    });
+    return show(
+        reply,
+        () -> {
+          print(reply);
+          reply.path("troubles").forEach(trouble -> say("\n" + describe(trouble)));
+        });
   }
 
   private void print(JsonNode reply) {

@@ -1,11 +1,11 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.view.SiteTrouble;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -41,7 +41,8 @@ final class AnswerCalls {
         program ->
             session.<Optional<List<Tally.Waiting>>>await(
                 (machines, done) -> machines.role().waiting(program, done),
-                waiting -> exchange.reply(200, json(waiting, session.ask(it -> it.role().troubles())))));
+                waiting ->
+                    exchange.reply(200, json(waiting, session.ask(it -> it.role().troubles())))));
   }
 
   private static JsonNode json(Optional<List<Tally.Waiting>> waiting, List<SiteTrouble> troubles) {
@@ -54,7 +55,9 @@ final class AnswerCalls {
           .put("depot", one.depot())
           .put("stream", one.stream())
           .put("through", one.through() == Time.NEVER ? NEVER_CLOSED : one.through())
-          .put("needed", one.needed()); } return body.set("troubles", FleetJson.troubles(troubles));
+          .put("needed", one.needed());
+    }
+    return body.set("troubles", FleetJson.troubles(troubles));
   }
 
   void seal(Exchange exchange) {

@@ -1,8 +1,5 @@
 package dev.tallymark.server.http;
 
-import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
-import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Genesis;
@@ -12,13 +9,15 @@ import dev.tallymark.server.access.Access;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.wire.Loop;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.view.SiteTrouble;
 import io.vertx.core.Future;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The calls of each role, and who may make them. docs/api.md describes them. */
 public final class Api {
@@ -176,7 +175,10 @@ public final class Api {
   }
 
   private static <R> Consumer<Exchange> health(
-      String name, Supervisor<R> supervisor, Function<R, Health> health, Function<R, ObjectNode> details) {
+      String name,
+      Supervisor<R> supervisor,
+      Function<R, Health> health,
+      Function<R, ObjectNode> details) {
     return exchange -> {
       var session = new Session<>(exchange, supervisor);
       session.requireServing(health);

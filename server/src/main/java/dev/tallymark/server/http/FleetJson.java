@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.tally.view.SiteTrouble;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -9,6 +8,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
+import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class FleetJson {
     ArrayNode depots = json.putArray("depots");
     view.fleet().sites().values().forEach(site -> depots.add(depot(site)));
     json.set("troubles", troubles(view.troubles()));
-ArrayNode tallies = json.putArray("tallies");
+    ArrayNode tallies = json.putArray("tallies");
     view.fleet().tallies().forEach(node -> tally(tallies.addObject(), node));
     ArrayNode twins = json.putArray("twins");
     for (int shard = 0; shard < view.shards().size(); shard++) {
@@ -76,7 +76,10 @@ ArrayNode tallies = json.putArray("tallies");
   static ArrayNode troubles(List<SiteTrouble> troubles) {
     ArrayNode json = Json.MAPPER.createArrayNode();
     for (SiteTrouble trouble : troubles) {
-      json.addObject().put("depot", trouble.depot()).put("cause", trouble.cause().label()).put("detail", trouble.detail());
+      json.addObject()
+          .put("depot", trouble.depot())
+          .put("cause", trouble.cause().label())
+          .put("detail", trouble.detail());
     }
     return json;
   }

@@ -31,7 +31,8 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
     JsonNode fleet = new FleetJson(view, genesis.schema(), now).json();
     depots(fleet.get("depots"), now, out);
     out.gauge("tallymark_depot_trouble", "1 for each site that needs an operator, with the cause.");
-    view.troubles().forEach(one -> out.flag(true, "depot", one.depot(), "cause", one.cause().label()));
+    view.troubles()
+        .forEach(one -> out.flag(true, "depot", one.depot(), "cause", one.cause().label()));
     twins(fleet.get("twins"), out);
     programs(CostsJson.of(view, genesis.quotas(), now).get("programs"), out);
   }
