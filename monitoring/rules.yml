@@ -10,12 +10,12 @@ groups:
           summary: "{{ $labels.depot }} is {{ $value | humanizeDuration }} behind, and holds back every fleet-wide answer."
           runbook: docs/runbook.md#a-silent-depot
       - alert: TallymarkSiteInTrouble
-        expr: max by (depot, cause) (tallymark_depot_trouble) == 1
+        expr: max by (depot) (tallymark_depot_trouble) == 1
         for: 1m
         labels:
           severity: page
         annotations:
-          summary: "{{ $labels.depot }} needs an operator: {{ $labels.cause }}."
+          summary: "{{ $labels.depot }} needs an operator. `tallymark status` says why."
           runbook: docs/runbook.md#a-site-in-trouble
       - alert: TallymarkDepotUnserved
         expr: max by (depot) (tallymark_owner) == 0 or max by (depot) (up{job="tallymark", role="depot"}) == 0
