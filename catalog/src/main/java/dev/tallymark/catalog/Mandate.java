@@ -14,7 +14,7 @@ public final class Mandate {
     return fleet.tallies().contains(message.from())
         || switch (message.topic()) {
           // Their receivers look the sender up in the roster.
-          case PAIR, FLOW -> true;
+          case PAIR, FLOW, SITE -> true;
           case CATALOG -> coversInCatalog(fleet, message.from(), message.body());
           default -> false;
         };
@@ -34,6 +34,8 @@ public final class Mandate {
     return switch (change) {
       case Change.CreateLog create -> isAt(fleet, node, create.depot());
       case Change.ChangePair pair -> isAt(fleet, node, pair.depot());
+      case Change.ReportOldCopy report -> isAt(fleet, node, report.depot());
+      case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
       // Any depot may be the one whose log carries a newcomer's news, or whose closes are furthest.
       case Change.Admit _, Change.Expire _ -> true;
       default -> false;

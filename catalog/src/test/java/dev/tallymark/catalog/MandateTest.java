@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
+import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Transition;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,7 @@ class MandateTest {
         List.of(
             new Change.ChangePair("d001", 0, "d001-a", "d001-c"),
             new Change.CreateLog("d001", 1),
+            new Change.ReportOldCopy("d001", new LogPoint(1, 1)),
             new Change.IssueToken("hash", Bearer.forEver("thief", new Grant.Admin()), 0),
             new Change.RemoveProgram(1),
             Cluster.add("p"))) {

@@ -25,7 +25,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -39,7 +41,8 @@ final class Launcher {
   private static final int SHOWN = 10;
   private static final int LOG_LINES = 12;
 
-  private record Probe(boolean listens, boolean serves, String detail) {}
+  /** {@code stopped}: its site will not serve again without an operator. */
+  private record Probe(boolean listens, boolean serves, boolean stopped, String detail) {}
 
   private final FleetDir dir;
   private final Keys keys;
@@ -67,17 +70,27 @@ final class Launcher {
     for (Endpoint process :
         processes.stream().sorted(Comparator.comparing(p -> p.depot().isPresent())).toList()) {
       if (!new Presence(dir, process.name()).isRunning()) {
-        await(starting, Probe::listens, atOnce - 1);
+        await(starting, (_, probe) -> probe.listens, atOnce - 1);
         started.put(process, spawn(process));
         starting.add(process);
       }
     }
-    await(starting, Probe::listens, 0);
+    await(starting, (_, probe) -> probe.listens, 0);
     return started.size();
   }
 
   void awaitServing(List<Endpoint> processes) throws IOException, InterruptedException {
-    await(new ArrayList<>(processes), Probe::serves, 0);
+    Set<String> stopped = new TreeSet<>();
+    await(
+        new ArrayList<>(processes),
+        (process, probe) -> {
+          if (probe.stopped) {
+            stopped.add("Not waiting for " + process.name() + ". " + probe.detail);
+          }
+          return probe.serves || probe.stopped;
+        },
+        0);
+    stopped.forEach(System.err::println);
   }
 
   private Process spawn(Endpoint process) throws IOException {
@@ -98,11 +111,11 @@ final class Launcher {
   }
 
   /** Removes those that pass from {@code pending}, until at most {@code left} remain. */
-  private void await(List<Endpoint> pending, Predicate<Probe> passes, int left)
+  private void await(List<Endpoint> pending, BiPredicate<Endpoint, Probe> passes, int left)
       throws IOException, InterruptedException {
     while (pending.size() > left) {
       long roundStart = System.nanoTime();
-      if (pending.removeIf(process -> passes.test(probe(process)))) {
+      if (pending.removeIf(process -> passes.test(process, probe(process)))) {
         lastProgressNanos = System.nanoTime();
         continue;
       }
@@ -168,10 +181,11 @@ final class Launcher {
         return new Probe(
             !serves || itself,
             serves && itself,
+            json.has("cause"),
             json.path("detail").asString("something else has its port"));
       }
     } catch (IOException | JacksonException e) {
-      return new Probe(false, false, "it does not answer (" + e.getMessage() + ")");
+      return new Probe(false, false, false, "it does not answer (" + e.getMessage() + ")");
     }
   }
 }

@@ -46,7 +46,11 @@ public final class Api {
       Access access) {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, access);
-    routes.add("GET", "/v1/health", health(name, supervisor, Depot::health, Api::depotHealth));
+    var site = new SiteGuard(depot, supervisor);
+    routes.add(
+        "GET",
+        "/v1/health",
+        site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
     var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
