@@ -546,6 +546,7 @@ components:
         stream: {type: string}
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
         expired_through: {$ref: '#/components/schemas/Time'}
+        cause: {type: string, description: 'Why a site will not serve without an operator.'}
         diagnostics: {type: array, items: {$ref: '#/components/schemas/Diagnostic'}}
     Output:
       type: object
