@@ -63,7 +63,7 @@ class OldCopyIT {
           .isEqualTo("d001");
       assertThat(tally.as(cluster.adminToken()).get("/metrics").text())
           .contains("tallymark_depot_trouble{depot=\"d001\",cause=\"old_copy\"} 1");
-      Shell.Outcome status = tallymark("status", "--dir", cluster.dir());
+      Shell.Outcome status = tallymark("status", "-c", cluster.dir().resolve("cluster.json"));
       assertThat(status.status()).isEqualTo(1);
       assertThat(status.output()).contains("d001: Its disks are an old copy");
       try (Subscriber missing = tally.subscribe("missing")) {
