@@ -57,7 +57,7 @@ public final class CompileBudget {
   /** What the passes make of the source, or a refusal if they use up what is left. */
   public <T> Result<T> limit(Source source, Supplier<Result<T>> passes) {
     try {
-      return ScopedValue.where(CURRENT, this).call(passes::get);
+      return run(passes);
     } catch (Exhausted _) {
       var start = new Span(source, 0, 0);
       return Result.refused(
@@ -66,6 +66,15 @@ public final class CompileBudget {
                   .help(
                       "split its longest rules, move aggregates and negations into relations of"
                           + " their own, or make several programs of it")));
+    }
+  }
+
+  private <T> T run(Supplier<T> passes) {
+    try {
+      return ScopedValue.where(CURRENT, this).call(passes::get);
+    } catch (MatchException e) {
+      // A record pattern wraps whatever an accessor throws.
+      throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
     }
   }
 
