@@ -52,7 +52,8 @@ final class Scoping {
   private Scope scope(List<Item> written, List<Expr> results, Map<String, String> outer) {
     Set<String> given = outer.keySet();
     var body =
-        new ArrayList<>(new Witnesses(variables, binding, names).bind(written, results, given));
+        new ArrayList<>(
+            new Witnesses(variables, binding, names, findings).bind(written, results, given));
     var taken = new HashMap<Expr.Variable, Set<String>>();
     folds(body).forEach(fold -> taken.put(fold.result(), taken(fold, given, body)));
     Set<String> bound =

@@ -1,7 +1,9 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.syntax.Expr;
+import dev.tallymark.language.text.Findings;
 import dev.tallymark.language.text.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +19,7 @@ import java.util.function.Predicate;
  * it. {@code n = max h : { s(x, h) }} with the witness {@code x} becomes {@code n = max h1 : {
  * s(x1, h1) }, s(x, h2), h2 = n}.
  */
-record Witnesses(Variables variables, Binding binding, Names names) {
+record Witnesses(Variables variables, Binding binding, Names names, Findings findings) {
 
   /** The body with its witnesses bound. {@code results} are the head's terms, or the target. */
   List<Item> bind(List<Item> body, List<Expr> results, Set<String> given) {
@@ -28,6 +30,7 @@ record Witnesses(Variables variables, Binding binding, Names names) {
       Set<String> bound = binding.closure(given, body);
       var loose = new LinkedHashSet<>(variables.surface(body, results).keySet());
       loose.removeAll(bound);
+      refuseAmbiguous(body, given, loose);
       var next = new ArrayList<Item>();
       for (Item item : body) {
         if (item instanceof Item.Fold fold && fold.hasWitnesses()) {
@@ -50,6 +53,58 @@ record Witnesses(Variables variables, Binding binding, Names names) {
       body = next;
     }
     return body;
+  }
+
+  /**
+   * Refuses a variable that one aggregate binds as a witness, and another only through a nested
+   * {@code min} or {@code max} that cannot stand alone. There it could as well be meant as outer,
+   * and the two readings give different answers. Soufflé refuses it too.
+   */
+  private void refuseAmbiguous(List<Item> body, Set<String> given, Set<String> loose) {
+    List<Item.Fold> folds =
+        body.stream().filter(Item.Fold.class::isInstance).map(Item.Fold.class::cast).toList();
+    for (Item.Fold fold : folds) {
+      if (loose.isEmpty() || !fold.hasWitnesses()) {
+        continue;
+      }
+      Set<String> taken = binding.taken(fold, given, body);
+      Set<String> nested = witnesses(fold, taken, loose);
+      nested.removeAll(binding.closure(taken, fold.body()));
+      if (!nested.isEmpty()) {
+        nested.removeAll(hoistedWitnesses(fold, taken, loose));
+      }
+      for (Item.Fold other : folds) {
+        if (!nested.isEmpty() && !other.result().equals(fold.result())) {
+          Set<String> passed = binding.taken(other, given, body);
+          Set<String> bound = hoistedWitnesses(other, passed, loose);
+          if (other.hasWitnesses()) {
+            bound.addAll(witnesses(other, passed, loose));
+          }
+          nested.stream()
+              .filter(bound::contains)
+              .findFirst()
+              .ifPresent(name -> findings.add(ambiguous(name, fold, other)));
+        }
+      }
+    }
+  }
+
+  private Set<String> hoistedWitnesses(Item.Fold fold, Set<String> taken, Set<String> loose) {
+    List<Item> copies = hoisted(fold, taken, Set.of(), loose);
+    var bound = new LinkedHashSet<>(variables.surface(copies, List.of()).keySet());
+    bound.retainAll(loose);
+    return bound;
+  }
+
+  private static Diagnostic ambiguous(String variable, Item.Fold nesting, Item.Fold other) {
+    String name = "`" + Names.written(variable) + "`";
+    return Diagnostic.error(
+            "ambiguous-witness",
+            name + " could be a witness of this aggregate, or be given to it",
+            nesting.span(),
+            "a nested `min` or `max` in here uses " + name + " and the local variables around it")
+        .label(other.span(), name + " is a witness of this aggregate")
+        .help("bind " + name + " in a rule of its own, and read that relation here");
   }
 
   /** A state that is read at the aggregate's result cannot bind a variable for the aggregate. */
