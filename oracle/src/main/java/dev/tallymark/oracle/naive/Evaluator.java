@@ -37,7 +37,7 @@ public final class Evaluator {
     for (Tree tree : List.of(schema, program)) {
       tree.all(Statement.Declaration.class).forEach(d -> declarations.put(d.name().text(), d));
     }
-    var flattener = new Flattener(this::columns);
+    var flattener = new Flattener(this::columns, this::isTime);
     program.all(Statement.Clause.class).forEach(c -> clauses.addAll(flattener.clauses(c)));
     components = components();
   }
@@ -119,6 +119,16 @@ public final class Evaluator {
     }
     List<String> original = columns(relation.substring(0, relation.lastIndexOf('_')));
     return Stream.concat(original.stream(), Stream.of("recorded")).toList();
+  }
+
+  private boolean isTime(String relation, String column) {
+    Statement.Declaration declaration = declarations.get(relation);
+    if (declaration == null) {
+      return column.equals("recorded")
+          || isTime(relation.substring(0, relation.lastIndexOf('_')), column);
+    }
+    return declaration.columns().stream()
+        .anyMatch(c -> c.name().text().equals(column) && c.type().text().equals("time"));
   }
 
   // Relations of one component reach the same set, and what a component reads reaches less.

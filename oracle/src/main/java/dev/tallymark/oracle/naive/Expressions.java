@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values of expressions, comparisons and folds. */
@@ -38,22 +39,31 @@ final class Expressions {
 
   /** Null where there is none, as in division by zero. */
   static @Nullable Object value(Expr expr, Map<String, Object> bindings) {
+    return value(expr, bindings, false);
+  }
+
+  private static @Nullable Object value(
+      Expr expr, Map<String, Object> bindings, boolean withinTimes) {
     return switch (expr) {
+      case Expr.Cast time -> value(time.value(), bindings, withinTimes);
       case Expr.Variable variable -> requireNonNull(bindings.get(variable.name()));
       case Expr.Text text -> timeOrSymbol(text.value());
       case Expr.Whole whole -> whole.value().longValueExact();
       case Expr.Decimal decimal -> decimal.value();
       case Expr.Duration duration -> duration.millis();
       case Expr.Call call -> {
+        boolean exact = sumsTimes(call) || (withinTimes && !variables(call).isEmpty());
         var arguments = new ArrayList<Object>();
         for (Expr argument : call.arguments()) {
-          Object value = value(argument, bindings);
+          Object value = value(argument, bindings, exact);
           if (value == null) {
             yield null;
           }
           arguments.add(value);
         }
-        yield apply(call.functor(), arguments);
+        yield exact && overflows(call.functor(), arguments)
+            ? null
+            : apply(call.functor(), arguments);
       }
       default -> throw new UnsupportedOperationException("the oracle lacks " + expr.span().text());
     };
@@ -66,7 +76,54 @@ final class Expressions {
         : text;
   }
 
-  static boolean holds(Literal.Operator operator, Object left, Object right) {
+  private static boolean sumsTimes(Expr expr) {
+    return isTime(expr)
+        || (expr instanceof Expr.Call(var functor, var arguments, _)
+            && List.of(Functor.ADD, Functor.SUBTRACT, Functor.NEGATE).contains(functor)
+            && arguments.stream().anyMatch(Expressions::sumsTimes));
+  }
+
+  private static boolean isTime(Expr expr) {
+    if (!(expr instanceof Expr.Call(var functor, var arguments, _))) {
+      return expr instanceof Expr.Cast;
+    }
+    return switch (functor) {
+      case ADD, MIN, MAX -> arguments.stream().anyMatch(Expressions::isTime);
+      case SUBTRACT -> isTime(arguments.getFirst()) && !isTime(arguments.getLast());
+      case BUCKET -> isTime(arguments.getFirst());
+      default -> false;
+    };
+  }
+
+  private static boolean overflows(Functor functor, List<Object> arguments) {
+    if (!(arguments.getFirst() instanceof Long first && arguments.getLast() instanceof Long last)) {
+      return false;
+    }
+    BigInteger a = BigInteger.valueOf(first);
+    BigInteger b = BigInteger.valueOf(last);
+    BigInteger exact =
+        switch (functor) {
+          case NEGATE -> a.negate();
+          case ADD -> a.add(b);
+          case SUBTRACT -> a.subtract(b);
+          case MULTIPLY -> a.multiply(b);
+          case BUCKET -> last > 0 ? a.subtract(a.mod(b)) : a;
+          default -> a;
+        };
+    return exact.bitLength() >= Long.SIZE;
+  }
+
+  /** NaN equals itself and is in no order, so it fails an order and that order's negation alike. */
+  static boolean holds(Literal.Operator operator, Object left, Object right, boolean expected) {
+    boolean equality = operator == Literal.Operator.EQUAL || operator == Literal.Operator.NOT_EQUAL;
+    return (equality || !(isNaN(left) || isNaN(right))) && holds(operator, left, right) == expected;
+  }
+
+  private static boolean isNaN(Object value) {
+    return value instanceof Double real && real.isNaN();
+  }
+
+  private static boolean holds(Literal.Operator operator, Object left, Object right) {
     return switch (operator) {
       case EQUAL -> compare(left, right) == 0;
       case NOT_EQUAL -> compare(left, right) != 0;
@@ -83,18 +140,36 @@ final class Expressions {
   static @Nullable Object fold(Literal.Fold fold, List<Object> values) {
     return switch (fold) {
       case COUNT, SUM -> sum(values);
-      case MIN -> values.stream().min(Expressions::compare).orElse(null);
-      case MAX -> values.stream().max(Expressions::compare).orElse(null);
-      case MEAN -> values.isEmpty() ? null : (Object) (real(sum(values)) / values.size());
+      case MIN -> ordered(values).min(Expressions::compare).orElse(null);
+      case MAX -> ordered(values).max(Expressions::compare).orElse(null);
+      case MEAN -> values.isEmpty() ? null : (Object) real(realSum(values) / values.size());
     };
+  }
+
+  /** NaN is the extreme only if there is nothing else. */
+  private static Stream<Object> ordered(List<Object> values) {
+    boolean onlyNaN = values.stream().allMatch(Expressions::isNaN);
+    return values.stream().filter(value -> onlyNaN || !isNaN(value));
   }
 
   private static Object sum(List<Object> values) {
     if (values.stream().allMatch(Long.class::isInstance)) {
       return values.stream().mapToLong(Long.class::cast).sum();
     }
-    var exact = values.stream().map(value -> new BigDecimal(real(value)));
-    return exact.reduce(BigDecimal.ZERO, BigDecimal::add).doubleValue();
+    return realSum(values);
+  }
+
+  private static double realSum(List<Object> values) {
+    List<Double> reals = values.stream().map(Expressions::real).toList();
+    return reals.stream()
+        .filter(real -> !Double.isFinite(real))
+        .reduce(Double::sum)
+        .orElseGet(
+            () ->
+                reals.stream()
+                    .map(BigDecimal::new)
+                    .reduce(BigDecimal.ZERO, BigDecimal::add)
+                    .doubleValue());
   }
 
   private static int compare(Object left, Object right) {
@@ -109,8 +184,10 @@ final class Expressions {
   private static @Nullable Object apply(Functor functor, List<Object> arguments) {
     Object first = arguments.getFirst();
     return switch (functor) {
-      case MIN -> fold(Literal.Fold.MIN, arguments);
-      case MAX -> fold(Literal.Fold.MAX, arguments);
+      case MIN, MAX ->
+          arguments.stream().anyMatch(Expressions::isNaN)
+              ? (Object) Double.NaN
+              : fold(functor == Functor.MIN ? Literal.Fold.MIN : Literal.Fold.MAX, arguments);
       case CAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
       case STRLEN -> (long) ((String) first).getBytes(UTF_8).length;
       case SUBSTR -> substr((String) first, (Long) arguments.get(1), (Long) arguments.get(2));

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -21,11 +23,14 @@ final class Flattener {
   static final String WILDCARD = "?";
 
   private final Function<String, List<String>> columns;
+  private final BiPredicate<String, String> isTime;
+  private Set<String> times = Set.of();
   private Map<String, String> shadowed = new HashMap<>();
   private int names;
 
-  Flattener(Function<String, List<String>> columns) {
+  Flattener(Function<String, List<String>> columns, BiPredicate<String, String> isTime) {
     this.columns = columns;
+    this.isTime = isTime;
   }
 
   List<Clause> clauses(Statement.Clause clause) {
@@ -38,6 +43,7 @@ final class Flattener {
             case INSERT -> Clause.inserts(name);
             case DELETE -> Clause.deletes(name);
           };
+      times = TimeVariables.of(head.atom(), clause.body(), columns, isTime);
       for (List<Subgoal> branch : branches(clause.body(), true)) {
         var body = new ArrayList<>(branch);
         List<String> arguments = arguments(head.atom(), body);
@@ -134,7 +140,7 @@ final class Flattener {
       case Expr.Wildcard _ -> variable(WILDCARD + names++);
       case Expr.Cast cast -> plain(cast.value(), body);
       case Expr.Call(var functor, var arguments, var span) ->
-          new Expr.Call(functor, arguments.stream().map(a -> plain(a, body)).toList(), span);
+          new Expr.Call(functor, arguments.stream().map(a -> operand(a, body)).toList(), span);
       case Expr.Range(var from, var to, var step, _) -> {
         String value = fresh();
         var limits = Stream.concat(Stream.of(from, to), step.stream());
@@ -144,6 +150,14 @@ final class Flattener {
       case Expr.Aggregate aggregate -> variable(fold(aggregate, body));
       default -> expr;
     };
+  }
+
+  /** A variable that is a time is marked by a cast, since arithmetic on times does not wrap. */
+  private Expr operand(Expr expr, List<Subgoal> body) {
+    Expr plain = plain(expr, body);
+    return expr instanceof Expr.Variable(String name, var span) && times.contains(name)
+        ? new Expr.Cast(plain, new Name("time", span), span)
+        : plain;
   }
 
   private String fold(Expr.Aggregate aggregate, List<Subgoal> body) {

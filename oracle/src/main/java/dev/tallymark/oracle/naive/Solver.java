@@ -159,8 +159,7 @@ final class Solver {
       return;
     }
     Object other = Expressions.value(left, bindings);
-    if (other != null
-        && Expressions.holds(compare.operator(), other, value) == compare.expected()) {
+    if (other != null && Expressions.holds(compare.operator(), other, value, compare.expected())) {
       out.add(bindings);
     }
   }

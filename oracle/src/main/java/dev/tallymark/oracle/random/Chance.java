@@ -10,8 +10,20 @@ import java.util.random.RandomGenerator;
 final class Chance {
   private final RandomGenerator random;
 
+  private final boolean extreme;
+
   Chance(long seed) {
+    this(seed, false);
+  }
+
+  Chance(long seed, boolean extreme) {
     random = new SplittableRandom(seed);
+    this.extreme = extreme;
+  }
+
+  /** As {@link #percent} in an extreme case. In any other it is false, and draws nothing. */
+  boolean extreme(int percent) {
+    return extreme && percent(percent);
   }
 
   boolean percent(int percent) {

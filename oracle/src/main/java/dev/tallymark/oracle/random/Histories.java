@@ -69,6 +69,10 @@ final class Histories {
         timeline.add(new Timed(timed.moment() + chance.between(1, 2 * AGES), fact));
       }
     }
+    if (chance.extreme(8)) {
+      // Only a close for ever reaches this fact, so it comes first.
+      timeline.add(new Timed(-AGES, World.fact(chance, stream, depot, Extremes.clock(chance))));
+    }
     long closed = Event.NEVER;
     for (int moment = lag; moment <= end + lag + disorder; moment++) {
       long through = Math.min(moment - lag - 1, end);

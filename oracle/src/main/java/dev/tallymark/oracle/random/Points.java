@@ -4,6 +4,7 @@ import dev.tallymark.oracle.random.Shape.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the negations, aggregates and state reads of one rule. */
 final class Points {
@@ -12,11 +13,13 @@ final class Points {
   private final Chance chance;
   private final Subgoals subgoals;
   private final List<Shape> known;
+  private int expressions;
 
   Points(Chance chance, Subgoals subgoals, List<Shape> known) {
     this.chance = chance;
     this.subgoals = subgoals;
     this.known = known;
+    subgoals.aggregates = this::expression;
   }
 
   List<Shape> statics() {
@@ -95,6 +98,22 @@ final class Points {
     close(literals, inner, scope, body);
   }
 
+  /** An aggregate to stand as an argument. A rule has at most three, within each other or not. */
+  private @Nullable String expression(Sort sort, Scope scope) {
+    if (sort.type.equals("symbol") || scope.anchored.isEmpty() || expressions++ >= 3) {
+      return null;
+    }
+    Scope inner = scope.inner();
+    var literals = new ArrayList<String>();
+    if (chance.percent(30)) {
+      subgoals.atom(World.LIMITS, null, inner, literals);
+    } else {
+      subgoals.bounded(source(), scope.anchored.getFirst(), chance.between(-2, 3), inner, literals);
+    }
+    return subgoals.extremes.aggregate(
+        sort, "{ " + String.join(", ", literals) + " }", inner, scope);
+  }
+
   // With no bound on time, only a threshold can ever be final.
   private void unbounded(Scope scope, List<String> body) {
     Scope inner = scope.inner();
@@ -106,7 +125,9 @@ final class Points {
   private void close(List<String> literals, Scope inner, Scope scope, List<String> body) {
     String braces = "{ " + String.join(", ", literals) + " }";
     int form = chance.between(0, 99);
-    if (form < 45) {
+    if (chance.extreme(30)) {
+      body.add(subgoals.extremes.threshold(braces, inner, scope));
+    } else if (form < 45) {
       body.add("!" + braces);
     } else if (form < 57) {
       body.add(threshold(braces, inner, scope));

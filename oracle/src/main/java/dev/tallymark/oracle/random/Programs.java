@@ -84,6 +84,9 @@ final class Programs {
     for (int i = chance.percent(5) ? 0 : chance.between(1, secret ? 1 : 3); i > 0; i--) {
       sorts.add(chance.among(choices));
     }
+    if (chance.extreme(20)) {
+      sorts.add(Sort.FLOAT);
+    }
     if (chance.percent(8)) {
       sorts.add(chance.percent(50) ? Sort.REGION : Sort.FLOAT);
     }

@@ -24,6 +24,20 @@ public final class RandomCases {
     return generate(seed, World.ALL_STREAMS);
   }
 
+  /**
+   * As {@link #of}, with numbers near the ends of 64 bits, infinities and NaN, text that is not
+   * ASCII, arithmetic in bounds and thresholds, and aggregates wherever an expression may stand.
+   */
+  public static Case extreme(long seed) {
+    var chance = new Chance(seed, true);
+    return around(new Programs(chance, World.ALL_STREAMS).text(), chance, World.LAST);
+  }
+
+  /** As {@link #around}, with the data of {@link #extreme}. */
+  public static Case extremeAround(String program, long seed) {
+    return around(program, new Chance(seed, true), World.LAST);
+  }
+
   /** For a real depot, which stamps the facts of a late stream itself. */
   public static Case withoutLateStreams(long seed) {
     return generate(seed, World.STREAMS);
@@ -52,7 +66,7 @@ public final class RandomCases {
    */
   public static List<Fact> continuation(
       Case subject, long seed, ToLongBiFunction<String, String> closed) {
-    var chance = new Chance(seed);
+    var chance = new Chance(seed, subject.facts().stream().anyMatch(Extremes::isExtreme));
     var facts = new ArrayList<Fact>();
     int most = chance.among(List.of(1, 2, 4));
     for (Shape stream : read(subject.program())) {

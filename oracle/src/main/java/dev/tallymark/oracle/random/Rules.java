@@ -115,7 +115,14 @@ final class Rules {
     }
     if (chance.percent(3)) {
       String number = subgoals.fresh(Sort.NUMBER);
-      body.add("%s = range(0, %d)".formatted(number, chance.between(1, 3)));
+      String end = String.valueOf(chance.between(1, 3));
+      body.add(
+          "%s = range(0, %s)"
+              .formatted(
+                  number,
+                  chance.extreme(70)
+                      ? "(" + subgoals.varied(end, Sort.NUMBER, scope) + ") % 4"
+                      : end));
       scope.of(Sort.NUMBER).add(number);
     }
     if (chance.percent(8)) {
@@ -184,6 +191,7 @@ final class Rules {
         String value = subgoals.value(sort, scope);
         value = arguments.contains(value) ? subgoals.value(sort, scope) : value;
         boolean computed = sort == Sort.NUMBER && group.isEmpty() && chance.percent(15);
+        value = group.isEmpty() ? subgoals.varied(value, sort, scope) : value;
         arguments.add(computed ? subgoals.arithmetic(value, scope) : value);
       }
     }

@@ -26,8 +26,15 @@ enum Sort {
     this.values = values;
   }
 
+  Object value(Chance chance) {
+    return chance.among(chance.extreme(25) ? Extremes.values(this) : values);
+  }
+
   String constant(Chance chance) {
-    Object value = chance.among(values);
+    if (this == FLOAT && chance.extreme(40)) {
+      return Extremes.floatConstant(chance);
+    }
+    Object value = chance.among(chance.extreme(10) ? Extremes.values(this) : values);
     return value instanceof String ? "\"" + value + "\"" : value.toString();
   }
 }

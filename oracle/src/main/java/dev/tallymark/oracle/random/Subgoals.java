@@ -3,6 +3,7 @@ package dev.tallymark.oracle.random;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the atoms, time bounds and comparisons of one rule, and names its variables. */
@@ -10,8 +11,26 @@ final class Subgoals {
   private final Chance chance;
   private int variables;
 
+  /** Writes an aggregate of that sort, or null if it cannot. Only extreme cases ask for one. */
+  BiFunction<Sort, Scope, @Nullable String> aggregates = (_, _) -> null;
+
+  final Extremes extremes;
+
   Subgoals(Chance chance) {
     this.chance = chance;
+    extremes = new Extremes(chance, this);
+  }
+
+  /** In an extreme case, now and then an aggregate or a computation in place of a plain value. */
+  String varied(String value, Sort sort, Scope scope) {
+    String aggregate = chance.extreme(10) ? aggregates.apply(sort, scope) : null;
+    if (aggregate != null) {
+      return chance.percent(30) ? extremes.computed(aggregate, sort, scope) : aggregate;
+    }
+    if (sort == Sort.FLOAT && chance.extreme(60)) {
+      return extremes.real(value(Sort.NUMBER, scope));
+    }
+    return chance.extreme(15) ? extremes.computed(value, sort, scope) : value;
   }
 
   String fresh(Sort sort) {
@@ -47,7 +66,9 @@ final class Subgoals {
       } else if (sort == Sort.SIGNER) {
         arguments.add("_");
       } else if (!needed && !before.of(sort).isEmpty() && chance.percent(sharing(sort))) {
-        arguments.add(chance.among(before.of(sort)));
+        arguments.add(varied(chance.among(before.of(sort)), sort, before));
+      } else if (!first && sort == Sort.NUMBER && chance.extreme(10)) {
+        arguments.add(varied("1", sort, before));
       } else if (!needed
           && sort != Sort.TIME
           && sort != Sort.FLOAT
@@ -73,7 +94,13 @@ final class Subgoals {
       return time;
     }
     String own = fresh(Sort.TIME);
+    Scope beforeAtom = scope.inner();
     atom(shape, own, scope, body);
+    if (ahead > 0 && chance.extreme(25)) {
+      body.add(extremes.upperBound(own, time, beforeAtom));
+      scope.of(Sort.TIME).add(own);
+      return own;
+    }
     body.add(upperBound(own, time, ahead));
     if (chance.percent(80) && !body.getLast().contains(" = ")) {
       body.add(plus(time, ahead - chance.between(1, 6)) + chance.of(" < ", " <= ") + own);
@@ -99,6 +126,7 @@ final class Subgoals {
     String left = chance.among(scope.of(sort));
     String right = chance.among(scope.of(sort));
     right = right.equals(left) || chance.percent(25) ? sort.constant(chance) : right;
+    right = varied(right, sort, scope);
     if (sort.type.equals("symbol")) {
       return left + chance.of(" != ", " != ", " != ", " = ", " <= ") + right;
     }

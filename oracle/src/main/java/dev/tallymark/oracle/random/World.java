@@ -79,7 +79,7 @@ final class World {
   static Fact fact(Chance chance, Shape stream, String depot, long clock) {
     List<Object> row = row(chance, stream);
     int due = stream.columns().indexOf("due");
-    if (due >= 0) {
+    if (due >= 0 && !chance.extreme(30)) {
       row.set(due, clock + chance.between(-3, 4));
     }
     for (int i = 0; clock > 2 * LAST && i < row.size(); i++) {
@@ -97,7 +97,7 @@ final class World {
 
   private static List<Object> row(Chance chance, Shape shape) {
     var row = new ArrayList<Object>();
-    shape.sorts().forEach(sort -> row.add(chance.among(sort.values)));
+    shape.sorts().forEach(sort -> row.add(sort.value(chance)));
     return row;
   }
 }
