@@ -8,6 +8,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Needs are symbolic upper bounds, not a matrix of differences](needs-are-symbolic-bounds.md): how a need comes out exact to the millisecond, through buckets and recursion.
 - [A point enters the rules above it with the need that it has on its own](a-point-lends-its-own-need.md): why an upper negation may not wait for less than the one beneath it.
 - [One number orders a temporal cycle](levels-order-a-temporal-cycle.md): which recursion through negation is accepted, and in what order it is decided.
+- [Arithmetic is taken for monotone only where intervals prove it](arithmetic-is-monotone-only-where-proved.md): thresholds and needs near overflow, and NaN.
 
 ## Planning
 - [Rewrites never change a need, and forgetting follows the need that is there](rewrites-never-change-a-need.md): an answer's label does not depend on the layout.

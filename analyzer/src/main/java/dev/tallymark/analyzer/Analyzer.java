@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Rule;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ public final class Analyzer {
   private final Program program;
   private final Needs needs;
   private final List<Literal.Point> points;
+  private final Set<String> feedingOutputs;
   private final Set<String> beneathPoints;
   private final List<Analysis.Verdict> verdicts = new ArrayList<>();
 
@@ -29,6 +31,7 @@ public final class Analyzer {
     points =
         program.rules().stream().flatMap(rule -> Literals.points(rule.body()).stream()).toList();
     beneathPoints = beneath(points);
+    feedingOutputs = feedingOutputs();
   }
 
   public static Result<Analysis> analyze(Program program) {
@@ -62,11 +65,12 @@ public final class Analyzer {
       }
       Optional<Threshold> threshold =
           outermost && point instanceof Literal.Aggregate aggregate
-              ? Threshold.of(aggregate, rule)
+              ? Threshold.of(aggregate, rule, needs.ranges())
               : Optional.empty();
       if (needs.timeless(point)) {
         verdicts.add(new Analysis.Timeless(rule, point));
-      } else if (threshold.isPresent() && !beneathAnother(rule, point)) {
+      } else if (threshold.isPresent()
+          && (feedingOutputs.contains(rule.head().relation()) || !beneathAnother(rule, point))) {
         verdicts.add(new Analysis.Streams(rule, threshold.get()));
         judge(rule, point.body(), false);
       } else {
@@ -75,6 +79,30 @@ public final class Analyzer {
     }
   }
 
+  /** The relations from which a tuple can reach a subscriber without passing a point that waits. */
+  private Set<String> feedingOutputs() {
+    var found = new HashSet<>(program.outputs());
+    var queue = new ArrayDeque<>(program.outputs());
+    while (!queue.isEmpty()) {
+      for (Rule rule : needs.dependencies().rules(queue.remove())) {
+        var read = new ArrayList<>(rule.body());
+        for (Literal literal : rule.body()) {
+          if (literal instanceof Literal.Aggregate aggregate
+              && Threshold.of(aggregate, rule, needs.ranges()).isPresent()) {
+            read.addAll(aggregate.body());
+          }
+        }
+        for (Literal literal : read) {
+          if (literal instanceof Literal.Atom atom && found.add(atom.relation())) {
+            queue.add(atom.relation());
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  /** A threshold that only another point reads may as well wait with it, which costs less. */
   private boolean beneathAnother(Rule rule, Literal.Point point) {
     String head = rule.head().relation();
     if (!beneathPoints.contains(head)) {

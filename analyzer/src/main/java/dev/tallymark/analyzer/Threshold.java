@@ -1,17 +1,18 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.bound.ColumnRanges;
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.ValueRanges;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -31,66 +32,71 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
   public record Test(Literal.Comparison written, Operator operator, Term limit) {}
 
   /** The threshold that an aggregate of this rule's own body is, going by the rule alone. */
-  public static Optional<Threshold> of(Literal.Aggregate aggregate, Rule rule) {
+  public static Optional<Threshold> of(
+      Literal.Aggregate aggregate, Rule rule, ColumnRanges columns) {
+    return of(aggregate, rule, Optional.of(columns.within(rule.body())));
+  }
+
+  /** Whether the aggregate would be a threshold if no arithmetic could overflow. */
+  static boolean ifNothingOverflows(Literal.Aggregate aggregate, Rule rule) {
+    return of(aggregate, rule, Optional.empty()).isPresent();
+  }
+
+  private static Optional<Threshold> of(
+      Literal.Aggregate aggregate, Rule rule, Optional<ValueRanges> ranges) {
     if (aggregate.fold() == Literal.Fold.SUM || aggregate.fold() == Literal.Fold.MEAN) {
       return Optional.empty();
     }
-    Term.Variable result = aggregate.result();
-    var moving = new HashMap<Term.Variable, Trend>();
-    moving.put(result, aggregate.fold() == Literal.Fold.MIN ? Trend.FALLS : Trend.RISES);
+    var trends = new Trends(aggregate, ranges);
     var uses = new ArrayList<>(rule.body());
     uses.remove(aggregate);
-    while (uses.removeIf(literal -> defines(literal, moving))) {
+    while (uses.removeIf(trends::define)) {
       // A name for `result - 1` moves with the result, and may be compared in its place.
     }
-    uses.removeIf(literal -> Collections.disjoint(Variables.of(literal), moving.keySet()));
+    uses.removeIf(literal -> Collections.disjoint(Variables.of(literal), trends.moving()));
     // A count that nothing reads, as in one branch of a `;`, is there from the start.
-    if (!Collections.disjoint(Variables.of(rule.head()), moving.keySet())
+    if (!Collections.disjoint(Variables.of(rule.head()), trends.moving())
         || (uses.isEmpty() && aggregate.fold() != Literal.Fold.COUNT)) {
       return Optional.empty();
     }
     var tests = new ArrayList<Test>();
     for (Literal use : uses) {
-      Optional<Test> test =
-          test(use, result)
-              .filter(t -> Collections.disjoint(Variables.of(t.limit()), moving.keySet()))
-              .map(t -> nonZero(aggregate, t))
-              .filter(t -> lasts(aggregate.fold(), t));
-      test.ifPresent(tests::add);
-      if (test.isEmpty() && !(use instanceof Literal.Comparison c && Trend.lasts(c, moving))) {
+      if (!(use instanceof Literal.Comparison written)
+          || !trends.lasts(ordering(aggregate, written))) {
         return Optional.empty();
       }
+      test(written, aggregate.result())
+          .map(
+              test ->
+                  test.operator() == Operator.NOT_EQUAL
+                      ? new Test(written, Operator.GREATER, test.limit())
+                      : test)
+          .ifPresent(tests::add);
     }
-    boolean plain = moving.size() == 1 && tests.size() == uses.size();
+    boolean plain = trends.moving().size() == 1 && tests.size() == uses.size();
     return Optional.of(new Threshold(aggregate, plain ? List.copyOf(tests) : List.of()));
   }
 
-  /** Whether the literal names a value that moves one way, which is then noted. */
-  private static boolean defines(Literal literal, Map<Term.Variable, Trend> moving) {
-    return literal instanceof Literal.Comparison(var operator, var left, var right, _)
-        && operator == Operator.EQUAL
-        && (defines(left, right, moving) || defines(right, left, moving));
+  /** A count is never negative, so {@code count != 0} is {@code count > 0}. */
+  private static Literal.Comparison ordering(Literal.Aggregate aggregate, Literal.Comparison test) {
+    Term zero = new Term.Numeric(0, Type.NUMBER);
+    boolean nonZero =
+        aggregate.fold() == Literal.Fold.COUNT
+            && test.operator() == Operator.NOT_EQUAL
+            && List.of(test.left(), test.right()).containsAll(List.of(aggregate.result(), zero));
+    return nonZero
+        ? new Literal.Comparison(Operator.GREATER, aggregate.result(), zero, test.span())
+        : test;
   }
 
-  private static boolean defines(Term name, Term value, Map<Term.Variable, Trend> moving) {
-    Trend trend = Trend.of(value, moving);
-    return name instanceof Term.Variable variable
-        && !Variables.of(value).contains(variable)
-        && (trend == Trend.RISES || trend == Trend.FALLS)
-        && moving.putIfAbsent(variable, trend) == null;
-  }
-
-  private static Optional<Test> test(Literal literal, Term.Variable result) {
-    if (literal instanceof Literal.Comparison written) {
-      if (written.left().equals(result) && !Variables.of(written.right()).contains(result)) {
-        return Optional.of(new Test(written, written.operator(), written.right()));
-      }
-      if (written.right().equals(result) && !Variables.of(written.left()).contains(result)) {
-        return Optional.of(new Test(written, written.operator().turned(), written.left()));
-      }
-      return solved(written, result);
+  private static Optional<Test> test(Literal.Comparison written, Term.Variable result) {
+    if (written.left().equals(result) && !Variables.of(written.right()).contains(result)) {
+      return Optional.of(new Test(written, written.operator(), written.right()));
     }
-    return Optional.empty();
+    if (written.right().equals(result) && !Variables.of(written.left()).contains(result)) {
+      return Optional.of(new Test(written, written.operator().turned(), written.left()));
+    }
+    return solved(written, result);
   }
 
   /** Turns {@code result - t > 1h} into {@code result > t + 1h}. */
@@ -108,24 +114,5 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
     Operator operator = factor > 0 ? written.operator() : written.operator().turned();
     return Optional.of(new Test(written, operator, limit))
         .filter(_ -> !Variables.of(limit).contains(result));
-  }
-
-  /** A count is never negative, so {@code count != 0} is {@code count > 0}. */
-  private static Test nonZero(Literal.Aggregate aggregate, Test test) {
-    boolean nonZero =
-        aggregate.fold() == Literal.Fold.COUNT
-            && test.operator() == Operator.NOT_EQUAL
-            && test.limit() instanceof Term.Numeric limit
-            && limit.bits() == 0;
-    return nonZero ? new Test(test.written(), Operator.GREATER, test.limit()) : test;
-  }
-
-  private static boolean lasts(Literal.Fold fold, Test test) {
-    Operator operator = test.operator();
-    return switch (fold) {
-      case COUNT, MAX -> operator == Operator.GREATER || operator == Operator.GREATER_OR_EQUAL;
-      case MIN -> operator == Operator.LESS || operator == Operator.LESS_OR_EQUAL;
-      case SUM, MEAN -> false;
-    };
   }
 }

@@ -116,7 +116,10 @@ final class TickRule {
           diagnostic.label(waiting.point().span(), "this may be settled before `" + time + "`");
     }
     if (rule.body().stream()
-        .anyMatch(l -> l instanceof Literal.Aggregate a && Threshold.of(a, rule).isPresent())) {
+        .anyMatch(
+            l ->
+                l instanceof Literal.Aggregate a
+                    && Threshold.of(a, rule, needs.ranges()).isPresent())) {
       diagnostic = diagnostic.note("a threshold such as `count >= k` streams, so it is no need");
     }
     return diagnostic.help(

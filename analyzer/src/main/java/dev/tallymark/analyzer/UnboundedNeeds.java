@@ -56,7 +56,7 @@ final class UnboundedNeeds {
 
   private Diagnostic describe(Rule rule, Literal.Point point) {
     Literal.Atom source =
-        needs.reasons(point.body(), new LinkedHashSet<>(point.outer())).stream()
+        needs.reasons(point).stream()
             .filter(reason -> reason.waitFor().through().isEmpty())
             .findFirst()
             .orElseThrow()
@@ -75,10 +75,16 @@ final class UnboundedNeeds {
     if (!source.span().equals(Span.NOWHERE)) {
       diagnostic = diagnostic.label(source.span(), "nothing bounds this clock from above");
     }
-    if (point instanceof Literal.Aggregate aggregate && Threshold.of(aggregate, rule).isPresent()) {
-      diagnostic =
-          diagnostic.note(
-              "a threshold streams only if it is beneath no other negation or aggregate");
+    if (point instanceof Literal.Aggregate aggregate) {
+      if (Threshold.of(aggregate, rule, needs.ranges()).isPresent()) {
+        diagnostic =
+            diagnostic.note(
+                "a threshold has to wait if it is read only from within another negation or aggregate");
+      } else if (Threshold.ifNothingOverflows(aggregate, rule)) {
+        diagnostic =
+            diagnostic.note(
+                "a later value could make the arithmetic on its result overflow, and undo the comparison. It streams if the result stands alone, as in `m > t + 1h`, or if its values are limited inside the braces, as in `0 <= x, x < 1000000`");
+      }
     }
     return diagnostic.help(lookUpOutside(point).orElseGet(() -> help(rule, point, source)));
   }

@@ -29,8 +29,10 @@ class AnalyzerTest {
           o(t) :- s(t, _), 3 < count : { s(_, _) }.                             | Streams
           o(t) :- s(t, _), n = count : { s(_, _) }, n != 0.                     | Streams
           o(t) :- s(t, _), max x : { s(_, x) } > t.                             | Streams
-          o(t) :- s(t, _), m = max x : { s(_, x) }, m - t > 1h.                 | Streams
-          o(t) :- s(t, _), m = min x : { s(_, x) }, t - m > 1h.                 | Streams
+          o(t) :- s(t, _), m = max u : { s(u, _) }, m - t > 1h.                 | Streams
+          o(t) :- s(t, _), m = max x : { s(t, x) }, m - t > 1h.                 | Waits
+          o(t) :- s(t, _), m = max x : { s(_, x) }, m > t + 1h.                 | Streams
+          o(t) :- s(t, _), m = min u : { s(u, _) }, t - m > 1h.                 | Streams
           o(t) :- s(t, _), min x : { s(_, x) } <= t.                            | Streams
           o(t) :- s(t, _), count : { s(t, _) } = 3.                             | Waits
           o(t) :- s(t, _), count : { s(t, _) } <= 3.                            | Waits

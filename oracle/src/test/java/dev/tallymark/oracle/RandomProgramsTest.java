@@ -40,4 +40,12 @@ class RandomProgramsTest {
   void onAFleetOfOneToThreeShards() {
     Campaign.run(600, RandomCases::of, seed -> new Layout.Fleet(1 + Math.floorMod(seed, 3)));
   }
+
+  @Test
+  void withExtremeValuesAndAggregatesInAnyArgument() {
+    Campaign.run(
+        800,
+        RandomCases::extreme,
+        seed -> seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(Math.floorMod(seed, 4)));
+  }
 }

@@ -15,7 +15,6 @@ import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /** Describes what each point waits for, and why. */
@@ -45,8 +44,7 @@ final class PointReports {
     var distinct = new LinkedHashMap<List<String>, Need>();
     for (Analysis.Verdict verdict : verdicts) {
       if (verdict instanceof Analysis.Waits(var rule, var point, _)) {
-        for (Needs.Reason reason :
-            needs.reasons(point.body(), new LinkedHashSet<>(point.outer()))) {
+        for (Needs.Reason reason : needs.reasons(point)) {
           Need need = need(rule, reason);
           distinct.putIfAbsent(List.of(need.stream(), need.depots(), need.through()), need);
         }

@@ -106,6 +106,8 @@ public final class Printer {
             case UNSIGNED -> Long.toUnsignedString(bits) + "u";
             case NUMBER, TIME, SYMBOL -> Long.toString(bits);
           };
+      case Term.Call call when call.functor() == Functor.WRAPPING ->
+          print(call.arguments().getFirst(), context);
       case Term.Call call -> operation(call, context);
     };
   }
@@ -166,7 +168,17 @@ public final class Printer {
       case BIT_NOT -> new Infix("bnot ", UNARY);
       case LOGICAL_NOT -> new Infix("lnot ", UNARY);
       case POWER -> new Infix("^", 11);
-      case MIN, MAX, CAT, STRLEN, SUBSTR, TO_NUMBER, TO_UNSIGNED, TO_FLOAT, TO_STRING, BUCKET ->
+      case MIN,
+          MAX,
+          CAT,
+          STRLEN,
+          SUBSTR,
+          TO_NUMBER,
+          TO_UNSIGNED,
+          TO_FLOAT,
+          TO_STRING,
+          BUCKET,
+          WRAPPING ->
           new Infix(functor.name().toLowerCase(Locale.ROOT), ATOMIC);
     };
   }

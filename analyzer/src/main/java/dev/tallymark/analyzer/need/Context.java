@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.need;
 import dev.tallymark.analyzer.bound.Bounds;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.bound.ValueRanges;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.language.core.Functor;
@@ -24,6 +25,7 @@ final class Context {
 
   private final InvariantTable table;
   private final Set<Variable> known;
+  private final ValueRanges ranges;
   private final Names names = new Names("§v");
   private final List<Literal> conditions = new ArrayList<>();
   private final List<Inequality> inequalities = new ArrayList<>();
@@ -31,9 +33,10 @@ final class Context {
   private final Bounds bounds;
   private boolean possible = true;
 
-  Context(InvariantTable table, List<Literal> body, Set<Variable> known) {
+  Context(InvariantTable table, List<Literal> body, Set<Variable> known, ValueRanges ranges) {
     this.table = table;
     this.known = known;
+    this.ranges = ranges;
     body.forEach(this::assume);
     definitions = new Definitions(conditions, known);
     bounds = new Bounds(definitions::known);
@@ -102,13 +105,15 @@ final class Context {
   }
 
   private void assumeComparison(Literal.Comparison comparison) {
-    conditions.add(comparison);
-    if (!Linear.isInteger(comparison.left().type())
-        || !Linear.isInteger(comparison.right().type())) {
+    Term left = comparison.left();
+    Term right = comparison.right();
+    conditions.add(
+        new Literal.Comparison(
+            comparison.operator(), ranges.exact(left), ranges.exact(right), comparison.span()));
+    if (!Linear.isInteger(left.type()) || !Linear.isInteger(right.type())) {
       return;
     }
-    Linear left = Linear.of(comparison.left());
-    Linear right = Linear.of(comparison.right());
+
     switch (comparison.operator()) {
       case EQUAL -> {
         atMost(left, 0, right);
@@ -127,18 +132,20 @@ final class Context {
       return;
     }
     Linear value = Linear.of(range.value());
-    Linear from = Linear.of(range.from());
-    Linear to = Linear.of(range.to());
+    List<Term> ends = List.of(ranges.exact(range.from()), ranges.exact(range.to()));
+    Linear from = Linear.of(ends.getFirst());
+    Linear to = Linear.of(ends.getLast());
     long direction =
         range
             .step()
-            .map(step -> Linear.of(step).isConstant() ? Linear.of(step).constant() : 0)
+            .map(step -> Linear.of(ranges.exact(step)))
+            .map(step -> step.isConstant() ? step.constant() : 0)
             .orElseGet(() -> -Order.excess(from, to));
     if (direction > 0) {
       atMost(from, 0, value);
       atMost(value, 1, to);
     } else {
-      List<Term> ends = List.of(range.from(), range.to());
+
       atMost(Linear.of(new Term.Call(Functor.MIN, ends, range.value().type())), 0, value);
       atMost(value, 0, Linear.of(new Term.Call(Functor.MAX, ends, range.value().type())));
     }
@@ -158,6 +165,10 @@ final class Context {
       }
       case SUM, MEAN -> {}
     }
+  }
+
+  private void atMost(Term left, long gap, Term right) {
+    atMost(Linear.of(ranges.atMost(left)), gap, Linear.of(ranges.atLeast(right)));
   }
 
   private void atMost(Linear left, long gap, Linear right) {

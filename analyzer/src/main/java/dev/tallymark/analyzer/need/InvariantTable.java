@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.need;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.bound.ColumnRanges;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.language.core.Literal;
@@ -23,6 +24,7 @@ final class InvariantTable {
 
   private final Program program;
   private final Dependencies dependencies;
+  private final ColumnRanges ranges;
 
   /** Empty stands for "no tuple found yet", and only while the relation's component is solved. */
   private final Map<String, Optional<Invariants>> found = new HashMap<>();
@@ -30,6 +32,7 @@ final class InvariantTable {
   InvariantTable(Program program) {
     this.program = program;
     this.dependencies = Dependencies.of(program);
+    this.ranges = new ColumnRanges(program, dependencies);
   }
 
   Program program() {
@@ -40,8 +43,12 @@ final class InvariantTable {
     return dependencies;
   }
 
+  ColumnRanges ranges() {
+    return ranges;
+  }
+
   Context context(List<Literal> body, Set<Variable> known) {
-    return new Context(this, body, known);
+    return new Context(this, body, known, ranges.within(body));
   }
 
   Optional<Invariants> of(String relation) {

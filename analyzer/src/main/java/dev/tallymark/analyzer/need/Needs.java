@@ -2,8 +2,10 @@ package dev.tallymark.analyzer.need;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.bound.ColumnRanges;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.bound.ValueRanges;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
@@ -65,6 +67,10 @@ public final class Needs {
     return dependencies;
   }
 
+  public ColumnRanges ranges() {
+    return invariants.ranges();
+  }
+
   /** Whether no stream and no tick is beneath the relation. */
   public boolean timeless(String relation) {
     return dependencies.timeless(relation);
@@ -82,13 +88,21 @@ public final class Needs {
 
   /** What a point waits for, over its outer variables. */
   public List<Wait> need(Literal.Point point) {
-    return settle(point.body(), new LinkedHashSet<>(point.outer()));
+    return reasons(point).stream().map(Reason::waitFor).toList();
+  }
+
+  /** As {@link #need}, with the atom behind each wait. */
+  public List<Reason> reasons(Literal.Point point) {
+    return reasons(point.body(), ordered(point.outer()), ranges().within(point));
   }
 
   /** As {@link #settle}, with the atom behind each wait. */
   public List<Reason> reasons(List<Literal> body, Set<Variable> known) {
-    Set<Variable> ordered = ordered(known);
-    return trimmed(body, ordered).stream()
+    return reasons(body, ordered(known), ranges().within(body));
+  }
+
+  private List<Reason> reasons(List<Literal> body, Set<Variable> ordered, ValueRanges ranges) {
+    return trimmed(body, ordered, ranges).stream()
         .map(demand -> new Reason(demand.toWait(ordered), demand.source()))
         .toList();
   }
@@ -109,20 +123,20 @@ public final class Needs {
     return invariants;
   }
 
-  private List<Demand> trimmed(List<Literal> body, Set<Variable> known) {
+  private List<Demand> trimmed(List<Literal> body, Set<Variable> known, ValueRanges ranges) {
     var trimmed = new Demands(known);
-    for (Demand demand : demands(body, known)) {
+    for (Demand demand : demands(body, known, ranges)) {
       trimmed.add(demand.with(demand.owner().trimmed(known), demand.through()));
     }
     return trimmed.list();
   }
 
-  private List<Demand> demands(List<Literal> body, Set<Variable> known) {
+  private List<Demand> demands(List<Literal> body, Set<Variable> known, ValueRanges ranges) {
     List<Literal> changing = body.stream().filter(literal -> !timeless(literal)).toList();
     if (changing.isEmpty()) {
       return List.of();
     }
-    Context context = invariants.context(body, known);
+    Context context = new Context(invariants, body, known, ranges);
     var demands = new Demands(known);
     for (Literal literal : changing) {
       beneath(literal, context.names()).forEach(demand -> demands.add(demand.within(context)));
@@ -134,7 +148,7 @@ public final class Needs {
   private List<Demand> beneath(Literal literal, Names names) {
     if (literal instanceof Literal.Point point) {
       Substitution apart = names.keeping(point.outer());
-      return trimmed(point.body(), ordered(point.outer())).stream()
+      return trimmed(point.body(), ordered(point.outer()), ranges().within(point)).stream()
           .map(demand -> demand.substitute(apart))
           .toList();
     }
@@ -176,7 +190,8 @@ public final class Needs {
     Demands summary = summary(relation);
     List<Demand> uncovered =
         dependencies.rules(relation).stream()
-            .flatMap(rule -> demands(Columns.bind(columns, rule), ordered(columns)).stream())
+            .map(rule -> Columns.bind(columns, rule))
+            .flatMap(body -> demands(body, ordered(columns), ranges().within(body)).stream())
             .filter(demand -> !summary.covers(demand))
             .map(demand -> changes == 0 ? demand : demand.relaxedTo(BUCKETS_ON_A_CYCLE))
             .toList();

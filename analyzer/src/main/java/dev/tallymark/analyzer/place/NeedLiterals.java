@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Relation;
@@ -79,7 +80,8 @@ final class NeedLiterals {
     }
     for (Term through : wait.through()) {
       body.add(
-          new Literal.Comparison(Literal.Operator.LESS_OR_EQUAL, clock, through, Span.NOWHERE));
+          new Literal.Comparison(
+              Literal.Operator.LESS_OR_EQUAL, clock, asTime(through), Span.NOWHERE));
     }
     List<Variable> outer = Variables.of(body).stream().filter(given::contains).toList();
     return new Literal.Negation(outer, body, Span.NOWHERE);
@@ -116,5 +118,14 @@ final class NeedLiterals {
                     })
             .toList();
     return new Atom(stream, arguments, Span.NOWHERE);
+  }
+
+  /**
+   * A wait is computed over the integers, so its arithmetic must not be taken for one that wraps.
+   */
+  private static Term asTime(Term through) {
+    return through.sumsTimes()
+        ? through
+        : new Term.Call(Functor.ADD, List.of(through, new Term.Numeric(0, Type.TIME)), Type.TIME);
   }
 }

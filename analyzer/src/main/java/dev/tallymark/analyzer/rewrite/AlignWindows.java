@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Turns {@code w <= t, t < w + 1h} into {@code w = bucket(t, 1h)} where {@code w} is known to be a
@@ -84,14 +85,18 @@ public final class AlignWindows {
           Optional<Literal> until = stating(slack(time, end, true), body);
           if (from.isPresent() && until.isPresent()) {
             Term bucket = new Term.Call(Functor.BUCKET, List.of(time, length), time.type());
-            body.remove(until.get());
-            body.set(
-                body.indexOf(from.get()),
-                new Comparison(Literal.Operator.EQUAL, start, bucket, from.get().span()));
+            var aligned = new Comparison(Literal.Operator.EQUAL, start, bucket, from.get().span());
+            body.add(body.indexOf(from.get()), aligned);
+            // A comparison with arithmetic in it fails at the ends of time, so it has to stay.
+            Stream.of(from.get(), until.get()).filter(AlignWindows::isPlain).forEach(body::remove);
           }
         }
       }
     }
+  }
+
+  private static boolean isPlain(Literal literal) {
+    return literal instanceof Comparison(_, Variable _, Variable _, _);
   }
 
   /** The comparison that says no more and no less than that this is not negative. */
@@ -101,7 +106,9 @@ public final class AlignWindows {
 
   private static Optional<Linear> slack(Literal literal) {
     if (!(literal instanceof Comparison(var operator, var left, var right, _))
-        || !Linear.isInteger(left.type())) {
+        || !Linear.isInteger(left.type())
+        || Stream.of(left, right)
+            .anyMatch(side -> side instanceof Term.Call && !side.sumsTimes())) {
       return Optional.empty();
     }
     return switch (operator) {

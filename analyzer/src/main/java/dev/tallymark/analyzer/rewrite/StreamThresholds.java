@@ -73,11 +73,11 @@ public final class StreamThresholds {
       replace(clause, List.of(aggregate), binding);
       return;
     }
-    Optional<Threshold> threshold = Threshold.of(aggregate, clause.rule());
+    Optional<Threshold> threshold =
+        Threshold.of(aggregate, clause.rule(), analysis.needs().ranges());
     OptionalLong least = threshold.map(StreamThresholds::leastCount).orElse(OptionalLong.empty());
     if (least.isEmpty()) {
-      replace(clause, List.of(aggregate), List.of(Literals.equal(aggregate.result(), number(0))));
-      replace(clause, List.of(aggregate), List.of(rank(clause, aggregate)));
+      fromZero(clause, aggregate);
       return;
     }
     var written = new ArrayList<Literal>(List.of(aggregate));
@@ -90,6 +90,32 @@ public final class StreamThresholds {
     var arguments = new ArrayList<>(rank.arguments());
     arguments.set(arguments.size() - 1, number(least.getAsLong()));
     replace(clause, written, List.of(new Atom(rank.relation(), arguments, rank.span())));
+  }
+
+  /**
+   * Lets the result take each value from 0 up. A rank starts at 1, so 0 needs a rule of its own.
+   * Only a rule's last threshold doubles the rule itself: thirty would make a billion of it.
+   */
+  private void fromZero(Clause clause, Aggregate count) {
+    Literal zero = Literals.equal(count.result(), number(0));
+    Atom rank = rank(clause, count);
+    if (clause.rule().body().stream()
+        .noneMatch(
+            l ->
+                l instanceof Aggregate other
+                    && !other.equals(count)
+                    && other.fold() == Literal.Fold.COUNT
+                    && streams(other, clause, analysis))) {
+      replace(clause, List.of(count), List.of(zero));
+      replace(clause, List.of(count), List.of(rank));
+      return;
+    }
+    Atom counted = define(clause, "counted", Variables.of(rank), List.of(rank));
+    open.add(
+        clause.part(
+            counted,
+            count.outer().isEmpty() ? List.of(zero) : List.of(context(clause, count), zero)));
+    replace(clause, List.of(count), List.of(counted));
   }
 
   /** The least count that passes, if every limit is a constant. */

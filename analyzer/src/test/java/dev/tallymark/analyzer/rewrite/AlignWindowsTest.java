@@ -16,7 +16,7 @@ class AlignWindowsTest {
   void aWindowOfOnePeriodBecomesABucketAndKeepsItsNeed() {
     for (String window : List.of("w <= t, t < w + 1h", "w + 1h - 1 >= t, t > w - 1")) {
       assertThat(steps(window))
-          .anyMatch(step -> step.endsWith("w = bucket(t, 1h)."))
+          .anyMatch(step -> step.contains("w = bucket(t, 1h)"))
           .anyMatch(step -> step.endsWith("after [customs at all through w + 1h - 1ms]"));
     }
   }

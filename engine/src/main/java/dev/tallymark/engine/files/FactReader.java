@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 public final class FactReader implements Closeable {
   private static final int SAFE_DIGITS = 18;
   private static final int LONGEST_QUOTE = 40;
+  private static final long CLOCK_LIMIT = 1L << 53;
 
   private final Relation relation;
   private final Type[] types;
@@ -68,7 +69,13 @@ public final class FactReader implements Closeable {
         Values.writeSymbol(out, lines.buffer(), from, to - from);
       } else {
         long number = number(column, from, to);
-        clock = column == clockColumn ? number : clock;
+        if (column == clockColumn) {
+          // Depots refuse such a fact too, and the analyzer relies on there being none.
+          if (number < -CLOCK_LIMIT || number > CLOCK_LIMIT) {
+            throw lines.problem(from, describe(column) + " is a clock more than 2^53 ms from 1970");
+          }
+          clock = number;
+        }
         Values.writeNumber(out, number);
       }
       from = to + delimiter.length;

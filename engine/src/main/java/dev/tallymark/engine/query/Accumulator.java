@@ -45,8 +45,10 @@ final class Accumulator {
       } else {
         infiniteSum += real;
       }
-    } else {
-      value = count == 0 ? term : combine.applyAsLong(value, term);
+    } else if (count == 0 || isNaN(value)) {
+      value = term;
+    } else if (!isNaN(term)) {
+      value = combine.applyAsLong(value, term);
     }
     count++;
   }
@@ -65,5 +67,12 @@ final class Accumulator {
 
   private double sum() {
     return infiniteSum == 0 ? finiteSum.doubleValue() : infiniteSum;
+  }
+
+  /**
+   * A minimum or maximum passes over NaN, as Soufflé's do. If NaN won, it could undo a threshold.
+   */
+  private boolean isNaN(long word) {
+    return type == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(word));
   }
 }

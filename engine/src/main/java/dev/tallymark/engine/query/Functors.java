@@ -4,7 +4,6 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.NumberText;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Time;
 import java.util.OptionalLong;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -59,6 +58,7 @@ final class Functors {
               (x, y) ->
                   Numbers.fromDouble(
                       StrictMath.pow(Numbers.toDouble(x, type), Numbers.toDouble(y, type)), type));
+      case WRAPPING -> unary(x -> x);
       case BIT_NOT -> unary(x -> ~x);
       case BIT_AND -> binary((x, y) -> x & y);
       case BIT_OR -> binary((x, y) -> x | y);
@@ -114,27 +114,6 @@ final class Functors {
 
   private boolean unlessWrapped(long[] registers, long wrapped, long saturated) {
     return wrapped == saturated ? put(registers, wrapped) : machine.noValue();
-  }
-
-  /** A time that has reached for ever stays there, so that a wait is never too short. */
-  Check saturating() {
-    if (type != Type.NUMBER && type != Type.TIME) {
-      return wrapping();
-    }
-    long ever = Time.FOR_EVER;
-    return switch (call.functor()) {
-      case NEGATE -> unary(x -> Saturating.subtract(0, x));
-      case ADD -> r -> put(r, r[a] == ever || r[b] == ever ? ever : Saturating.add(r[a], r[b]));
-      case SUBTRACT -> r -> put(r, r[a] == ever ? ever : Saturating.subtract(r[a], r[b]));
-      case MULTIPLY -> binary(Saturating::multiply);
-      case BUCKET ->
-          r ->
-              r[b] > 0
-                  && put(
-                      r,
-                      r[a] == ever ? ever : Saturating.subtract(r[a], Math.floorMod(r[a], r[b])));
-      default -> wrapping();
-    };
   }
 
   private Check convert(Type to) {

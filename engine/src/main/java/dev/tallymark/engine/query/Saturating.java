@@ -14,11 +14,6 @@ final class Saturating {
     return ((a ^ b) & (a ^ difference)) < 0 ? end(a >= 0) : difference;
   }
 
-  static long multiply(long a, long b) {
-    long product = a * b;
-    return Math.multiplyHigh(a, b) != product >> 63 ? end((a ^ b) >= 0) : product;
-  }
-
   private static long end(boolean upper) {
     return upper ? Long.MAX_VALUE : Long.MIN_VALUE;
   }

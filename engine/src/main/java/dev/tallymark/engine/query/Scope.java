@@ -21,11 +21,11 @@ public final class Scope {
     private int used;
   }
 
-  /** What becomes of signed arithmetic that leaves 64 bits: of a number, a time, and a wait. */
+  /** What becomes of signed arithmetic that leaves 64 bits. */
   private enum Overflow {
-    WRAPS,
+    WRAPS_EXCEPT_IN_TIMES,
     HAS_NO_VALUE,
-    SATURATES
+    WRAPS
   }
 
   private final Machine machine;
@@ -87,12 +87,18 @@ public final class Scope {
 
   /** The register that holds the term's value once the checks that this appends have held. */
   public int compile(Term term, List<Check> checks) {
-    return compile(term, checks, Overflow.WRAPS);
+    return compile(term, checks, Overflow.WRAPS_EXCEPT_IN_TIMES);
   }
 
-  /** The same for the time of a wait, whose arithmetic stops at the ends of time. */
+  /** The same for the time of a wait, which is computed over the integers. */
   public int compileTime(Term term, List<Check> checks) {
-    return compile(term, checks, Overflow.SATURATES);
+    if (!WaitTime.isArithmetic(term)) {
+      return compile(term, checks, Overflow.WRAPS);
+    }
+    var time = new WaitTime(term, leaf -> compile(leaf, checks, Overflow.WRAPS));
+    int result = fresh();
+    checks.add(registers -> time.compute(registers, result));
+    return result;
   }
 
   private int compile(Term term, List<Check> checks, Overflow around) {
@@ -102,29 +108,24 @@ public final class Scope {
       case Term.Numeric(long bits, Type type) ->
           constant(type == Type.FLOAT ? Values.bits(Double.longBitsToDouble(bits)) : bits);
       case Term.Call call -> {
-        Overflow overflow =
-            around == Overflow.WRAPS && sumsTimes(call) ? Overflow.HAS_NO_VALUE : around;
+        Overflow overflow = overflowOf(call, around);
         int[] arguments =
             call.arguments().stream().mapToInt(a -> compile(a, checks, overflow)).toArray();
         int result = fresh();
         var functors = new Functors(machine, call, arguments, result);
-        checks.add(
-            switch (overflow) {
-              case WRAPS -> functors.wrapping();
-              case HAS_NO_VALUE -> functors.exact();
-              case SATURATES -> functors.saturating();
-            });
+        checks.add(overflow == Overflow.HAS_NO_VALUE ? functors.exact() : functors.wrapping());
         yield result;
       }
     };
   }
 
-  /** A product of a time is left to wrap, as a hash of it must. */
-  private static boolean sumsTimes(Term term) {
-    return term.type() == Type.TIME
-        || (term instanceof Term.Call(var functor, var arguments, _)
-            && (functor == Functor.ADD || functor == Functor.SUBTRACT || functor == Functor.NEGATE)
-            && arguments.stream().anyMatch(Scope::sumsTimes));
+  private static Overflow overflowOf(Term.Call call, Overflow around) {
+    if (call.functor() == Functor.WRAPPING) {
+      return Overflow.WRAPS;
+    }
+    return around == Overflow.WRAPS_EXCEPT_IN_TIMES && call.sumsTimes()
+        ? Overflow.HAS_NO_VALUE
+        : around;
   }
 
   private int constant(long value) {

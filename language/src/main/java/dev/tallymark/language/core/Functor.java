@@ -33,5 +33,10 @@ public enum Functor {
   TO_FLOAT,
   TO_STRING,
   /** Rounds down to a multiple of the second argument; has no value unless that is positive. */
-  BUCKET
+  BUCKET,
+  /**
+   * The value of its argument, in which all arithmetic wraps around. No program can spell it. It
+   * marks the parts of a need that are not to be computed over the integers, as the rest is.
+   */
+  WRAPPING
 }

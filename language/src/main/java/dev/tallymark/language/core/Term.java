@@ -7,6 +7,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Term {
   Type type();
 
+  /**
+   * Whether this is a time, or a sum or difference with a time in it. Signed arithmetic anywhere
+   * within such a term has no value if it leaves 64 bits. All other arithmetic wraps around, and so
+   * does a product of a time, as a hash of it must.
+   */
+  default boolean sumsTimes() {
+    return type() == Type.TIME
+        || (this instanceof Call(var functor, var arguments, _)
+            && (functor == Functor.ADD || functor == Functor.SUBTRACT || functor == Functor.NEGATE)
+            && arguments.stream().anyMatch(Term::sumsTimes));
+  }
+
   /** A name means one variable throughout its rule, inside points too, and has one type. */
   record Variable(String name, Type type) implements Term {
 
