@@ -57,6 +57,7 @@ final class Crowds implements Callable<Integer> {
         List.of(
             home.resolve("bin/tallymark").toString(),
             "bench",
+            "--speed=3600",
             "--replace=0",
             "--shapes=" + String.join(",", Questions.SHAPES)));
     sides.put("Flink, a job each", thrifty);

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  * One situation, the same for both sides, with the best settings that were found for Flink in it.
  */
 enum Scenario {
-  STEADY("--warmup=30 --seconds=20", "", "--buffer-ms=0 --parallelism=4 --eager-timers"),
-  PEAK("--warmup=30 --seconds=15", "--up=--busy-depots", "--buffer-ms=100 --checkpoint-seconds=30"),
+  STEADY("--speed=3600 --warmup=30 --seconds=20", "", "--buffer-ms=0 --parallelism=4 --eager-timers"),
+  PEAK("--speed=3600 --warmup=30 --seconds=15", "--up=--busy-depots", "--buffer-ms=100 --checkpoint-seconds=30"),
   // These measure seconds, not milliseconds, so event time runs faster and the warm-up is short.
   DEPOT_PAUSES("--speed=14400 --warmup=10 --seconds=15 --pauses=depots", "", "--buffer-ms=0"),
   PAUSE(
@@ -40,7 +40,7 @@ enum Scenario {
   List<String> command(Side side, Path home) {
     String own =
         switch (side) {
-          case TALLYMARK -> "bench --attach=2 " + ours;
+          case TALLYMARK -> "bench --analysts=0 --attach=2 " + ours;
           case FLINK -> "flink " + flink;
           case FLINK_SYNCING -> "flink --fsync " + flink;
           case FLINK_BY_HAND -> "flink --closes-as-data " + flink;

@@ -2,39 +2,62 @@ package dev.tallymark.bench.run;
 
 import dev.tallymark.bench.programs.Program;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
 
-/** One program of the crowd, and all that its subscriber has been told. */
+/** One program of a run, and what its subscriber has been told. It keeps the sampled answers. */
 final class Analyst implements Listener.Ear {
+  enum Role {
+    /** One of the programs that the run names, such as {@code missing}. */
+    NAMED,
+    CROWD,
+    INTRUDER
+  }
+
+  /** Is told of each event as it comes. */
+  interface Observer {
+    /** For the first copy of an answer. */
+    void answered(Analyst analyst, Heard answer);
+
+    void progressed(Analyst analyst, long from, long through);
+  }
+
   private final Program program;
-  private final long since;
+  private final Role role;
+  private final Timetable timetable;
+  private final Sample sample;
+  private final Observer observer;
   private final long added = Timetable.now();
-  private final LongUnaryOperator closedAt;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Heard> heard = new ArrayList<>();
+
+  /** With several subscriptions: how many copies have come of each row that some still owe. */
+  private final Map<String, Integer> copies = new HashMap<>();
+
+  private Optional<Deployer.Terms> terms = Optional.empty();
   private long progress = Long.MIN_VALUE;
   private OptionalLong live = OptionalLong.empty();
   private OptionalLong stopped = OptionalLong.empty();
   private Optional<String> suspension = Optional.empty();
   private boolean removed;
 
-  /** {@code closedAt} gives the time of the last close that was due at a moment. */
-  Analyst(Program program, long since, LongUnaryOperator closedAt) {
+  Analyst(Program program, Role role, Timetable timetable, Sample sample, Observer observer) {
     this.program = program;
-    this.since = since;
-    this.closedAt = closedAt;
+    this.role = role;
+    this.timetable = timetable;
+    this.sample = sample;
+    this.observer = observer;
   }
 
   Program program() {
     return program;
   }
 
-  long since() {
-    return since;
+  Role role() {
+    return role;
   }
 
   /** When its PUT was sent. */
@@ -42,9 +65,17 @@ final class Analyst implements Listener.Ear {
     return added;
   }
 
-  synchronized CompletableFuture<Void> listen(Http http, List<Cluster.Node> nodes) {
+  synchronized void accepted(Deployer.Terms given) {
+    terms = Optional.of(given);
+  }
+
+  /** Empty unless the fleet has accepted it. */
+  synchronized Optional<Deployer.Terms> terms() {
+    return terms;
+  }
+
+  synchronized void listen(Http http, List<Cluster.Node> nodes) {
     listeners.add(new Listener(http, nodes, program.name(), this));
-    return listeners.getLast().connected();
   }
 
   synchronized void stopListening() {
@@ -58,15 +89,23 @@ final class Analyst implements Listener.Ear {
 
   @Override
   public synchronized void answer(Heard answer) {
-    heard.add(answer);
+    if (decides(answer.row())) {
+      heard.add(answer);
+    }
+    if (listeners.size() < 2 || isFirstCopy(answer.row())) {
+      observer.answered(this, answer);
+    }
   }
 
   @Override
   public synchronized void progress(long through) {
-    progress = Math.max(progress, through);
+    if (through > progress) {
+      observer.progressed(this, progress, through);
+      progress = through;
+    }
     long now = Timetable.now();
-    if (live.isEmpty()
-        && through >= closedAt.applyAsLong(Math.max(added, now - Timetable.SECOND))) {
+    long current = timetable.closeDueBy(Math.max(added, now - Timetable.SECOND));
+    if (live.isEmpty() && through >= timetable.through(current)) {
       live = OptionalLong.of(now);
     }
   }
@@ -77,8 +116,18 @@ final class Analyst implements Listener.Ear {
     stopped = OptionalLong.of(Timetable.now());
   }
 
+  /** Whether the sample decides this answer. */
+  boolean decides(String row) {
+    return sample.decides(program, row);
+  }
+
   synchronized List<Heard> heard() {
     return List.copyOf(heard);
+  }
+
+  /** How far it has promised every answer. */
+  synchronized long promised() {
+    return progress;
   }
 
   /** When its progress first had every close that was due before its PUT, or a second ago. */
@@ -90,16 +139,22 @@ final class Analyst implements Listener.Ear {
     return stopped;
   }
 
+  /** Why it was suspended or refused. */
   synchronized Optional<String> suspension() {
     return suspension;
   }
 
-  /** If it was removed: how far it had promised every answer by then. */
-  synchronized OptionalLong removedAt() {
-    return removed ? OptionalLong.of(progress) : OptionalLong.empty();
+  synchronized boolean isRemoved() {
+    return removed;
   }
 
   synchronized boolean mayStillHear(long through) {
     return !removed && suspension.isEmpty() && progress < through;
+  }
+
+  private boolean isFirstCopy(String row) {
+    int count = copies.merge(row, 1, Integer::sum);
+    copies.remove(row, listeners.size());
+    return count == 1;
   }
 }

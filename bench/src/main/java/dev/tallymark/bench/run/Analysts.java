@@ -8,99 +8,140 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
-/** Acts the crowd: adds its programs, subscribes to each, and replaces some as the run goes on. */
+/** Adds a run's programs, subscribes to each, and replaces some as the run goes on. */
 final class Analysts {
+  static final String MAIN_JOB = "missing";
+
   private static final int PUTS_AT_ONCE = 16;
   private static final int LISTENING_THREADS = 3;
   private static final long MINUTE = 60 * Timetable.SECOND;
+  private static final Pattern CROWD_NAME = Pattern.compile("a\\d{4,}_\\w+");
 
   private record Change(long moment, Runnable action) {}
 
-  private final Crowd crowd;
   private final Settings settings;
+  private final Crowd crowd;
   private final Cluster cluster;
+  private final Timetable timetable;
+  private final Sample sample;
+  private final Analyst.Observer observer;
+  private final IntFunction<Http> threads;
   private final Programs programs;
   private final Http control;
+  private final Deployer deployer;
   private final List<Http> listening;
-  private final List<Analyst> everyone = new ArrayList<>();
+  private final List<Analyst> everyone = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<?>> calls = new ArrayList<>();
-  private Optional<Analyst> intruder = Optional.empty();
   private long deploying;
 
-  Analysts(Crowd crowd, Settings settings, Cluster cluster, IntFunction<Http> threads) {
-    this.crowd = crowd;
-    this.settings = settings;
-    this.cluster = cluster;
+  /** {@code threads} makes a thread that has so many connections to a node. */
+  Analysts(Run run, Sample sample, Analyst.Observer observer, IntFunction<Http> threads) {
+    this.sample = sample;
+    this.observer = observer;
+    this.threads = threads;
+    settings = run.settings();
+    crowd = settings.crowd().orElse(new Crowd(0, List.of(), 0, Optional.empty()));
+    cluster = run.cluster();
+    timetable = run.timetable();
     programs = new Programs(settings.profile(), crowd.shapes());
     control = threads.apply(PUTS_AT_ONCE);
+    deployer = new Deployer(control, run);
     listening =
-        IntStream.range(0, LISTENING_THREADS)
-            .mapToObj(_ -> threads.apply(2 * crowd.programs() + 100))
+        Stream.generate(() -> threads.apply(settings.attach() * crowd.programs() + 1_000))
+            .limit(LISTENING_THREADS)
             .toList();
   }
 
-  Crowd crowd() {
-    return crowd;
+  /** Removes the programs that an earlier run left on the fleet. */
+  static void clear(Http http, Cluster cluster, List<String> named) {
+    JsonNode listed =
+        http.insist(HttpMethod.GET, cluster.tallies(), "/v1/programs", "").join().json();
+    listed
+        .get("programs")
+        .valueStream()
+        .map(program -> program.get("name").asString())
+        .filter(
+            name ->
+                CROWD_NAME.matcher(name).matches()
+                    || named.contains(name)
+                    || Workload.NORTHGATE.contains(name)
+                    || Programs.intruder(name).isPresent())
+        .toList()
+        .parallelStream()
+        .forEach(
+            name ->
+                http.insist(HttpMethod.DELETE, cluster.tallies(), Deployer.path(name), "")
+                    .handle((_, _) -> true)
+                    .join());
   }
 
-  /** In the order of their coming, without the intruder. */
+  /** In the order of their coming. */
   List<Analyst> everyone() {
     return everyone;
   }
 
-  Optional<Analyst> intruder() {
-    return intruder;
+  List<Analyst> with(Analyst.Role role) {
+    return everyone.stream().filter(one -> one.role() == role).toList();
   }
 
-  /** How long {@link #deploy} took. */
+  /** How long {@link #deploy} took over the crowd. */
   long deploying() {
     return deploying;
   }
 
-  /** Returns when the first programs are all added, and have their subscribers. */
-  void deploy() {
-    List<Program> first = programs.take(crowd.programs());
-    long start = Timetable.now();
+  /** Adds the crowd's programs and then the named ones, with the main job last of all. */
+  void deploy(List<Program> named) {
+    long begun = Timetable.now();
+    OptionalLong beginning = OptionalLong.of(settings.history().from() - 1);
+    OptionalLong start = settings.history().millis() > 0 ? OptionalLong.empty() : beginning;
     var room = new Semaphore(PUTS_AT_ONCE);
-    for (Program program : first) {
+    for (Program program : programs.take(crowd.programs())) {
       room.acquireUninterruptibly();
-      everyone.add(new Analyst(program, 0, _ -> Long.MIN_VALUE));
-      calls.add(add(everyone.getLast()).whenComplete((_, _) -> room.release()));
+      calls.add(add(program, Analyst.Role.CROWD, start).whenComplete((_, _) -> room.release()));
     }
     calls.forEach(CompletableFuture::join);
-    deploying = Timetable.now() - start;
+    deploying = Timetable.now() - begun;
+    long backfill = settings.history().backfillMillis();
+    for (Program program :
+        named.stream().sorted(Comparator.comparing(one -> one.name().equals(MAIN_JOB))).toList()) {
+      add(
+              program,
+              Analyst.Role.NAMED,
+              backfill > 0
+                  ? OptionalLong.of(timetable.eventTime(Timetable.now()) - backfill)
+                  : start)
+          .join();
+    }
   }
 
-  /** Makes each change when it is due, whatever is still unanswered. */
-  Analysts comeAndGo(Timetable timetable) throws InterruptedException {
+  /** Makes each change when it is due, whatever is still unanswered. Call it at the warm-up. */
+  Analysts comeAndGo() throws InterruptedException {
     var random = new SplittableRandom(settings.seed());
-    var present = new ArrayList<>(everyone);
+    var present = new ArrayList<>(with(Analyst.Role.CROWD));
     var changes = new ArrayList<Change>();
     if (crowd.replacedAMinute() > 0 && !present.isEmpty()) {
       long gap = MINUTE / crowd.replacedAMinute();
-      for (long slot = timetable.second(1); slot + gap <= timetable.measuredUntil(); slot += gap) {
+      for (long slot = Timetable.now(); slot + gap <= timetable.measuredUntil(); slot += gap) {
         changes.add(
             new Change(
                 slot + random.nextLong(gap),
-                () -> replace(present, random.nextInt(present.size()), timetable)));
+                () -> replace(present, random.nextInt(present.size()))));
       }
     }
     crowd
         .intruder()
-        .ifPresent(
-            plan ->
-                changes.add(
-                    new Change(
-                        timetable.measuredFrom()
-                            + plan.second() * Timetable.SECOND
-                            + Timetable.SECOND / 2,
-                        () -> intrude(plan, timetable))));
+        .ifPresent(plan -> changes.add(new Change(plan.moment(timetable), () -> intrude(plan))));
     changes.sort(Comparator.comparingLong(Change::moment));
     for (Change change : changes) {
       Timetable.sleepUntil(change.moment);
@@ -110,65 +151,55 @@ final class Analysts {
     return this;
   }
 
-  /** Waits until each program has said that there is nothing more. */
-  void drain(long through) throws InterruptedException {
-    var awaited = new ArrayList<>(everyone);
-    if (crowd.intruder().filter(Crowd.Intruder::isBackfill).isPresent()) {
-      awaited.add(intruder.orElseThrow());
-    }
-    long deadline = Timetable.now() + Bench.DRAIN;
-    while (Timetable.now() < deadline
-        && awaited.stream().anyMatch(one -> one.mayStillHear(through))) {
-      Thread.sleep(50);
-    }
-    everyone.forEach(Analyst::stopListening);
-    intruder.ifPresent(Analyst::stopListening);
+  /** The programs that should still reach a close. A runaway never will. */
+  List<Analyst> behind(long through) {
+    boolean backfill = crowd.intruder().filter(Crowd.Intruder::isBackfill).isPresent();
+    return everyone.stream()
+        .filter(
+            one -> one.mayStillHear(through) && (backfill || one.role() != Analyst.Role.INTRUDER))
+        .toList();
   }
 
-  private void replace(List<Analyst> present, int index, Timetable timetable) {
+  private void replace(List<Analyst> present, int index) {
     Analyst leaving = present.get(index);
-    // One that is not live yet stays, so that a slow start is not hidden.
-    if (leaving.live().isEmpty()) {
+    // One that is not live, or is suspended, stays, so that the failure is not hidden.
+    if (leaving.live().isEmpty() || leaving.suspension().isPresent()) {
       return;
     }
     leaving.remove();
-    // A 404 is a removal whose first reply was lost.
-    calls.add(
-        control
-            .insist(HttpMethod.DELETE, nodes(calls.size()), path(leaving), "")
-            .exceptionally(_ -> null));
-    everyone.add(newcomer(programs.next(), timetable.eventTime(Timetable.now()), timetable));
+    calls.add(deployer.remove(nodes(calls.size()), Deployer.path(leaving.program().name())));
+    calls.add(add(programs.next(), Analyst.Role.CROWD, OptionalLong.empty()));
     present.set(index, everyone.getLast());
   }
 
-  private void intrude(Crowd.Intruder plan, Timetable timetable) {
-    long since = plan.isBackfill() ? 0 : timetable.eventTime(Timetable.now());
-    intruder =
-        Optional.of(newcomer(Programs.intruder(plan.kind()).orElseThrow(), since, timetable));
+  private void intrude(Crowd.Intruder plan) {
+    OptionalLong start =
+        plan.isBackfill() ? OptionalLong.of(settings.history().from() - 1) : OptionalLong.empty();
+    calls.add(add(Programs.intruder(plan.kind()).orElseThrow(), Analyst.Role.INTRUDER, start));
   }
 
-  private Analyst newcomer(Program program, long since, Timetable timetable) {
-    var analyst =
-        new Analyst(program, since, moment -> timetable.through(timetable.closeDueBy(moment)));
-    calls.add(add(analyst));
-    return analyst;
-  }
-
-  private CompletableFuture<?> add(Analyst analyst) {
+  private CompletableFuture<?> add(Program program, Analyst.Role role, OptionalLong start) {
     int turn = everyone.size();
-    Http thread = listening.get(turn % listening.size());
-    return control
-        .insist(
-            HttpMethod.PUT,
-            nodes(turn),
-            path(analyst) + "?since=" + analyst.since(),
-            analyst.program().source())
-        .thenCompose(
-            _ ->
-                CompletableFuture.anyOf(
-                    IntStream.range(0, Math.min(settings.attach(), cluster.tallies().size()))
-                        .mapToObj(copy -> analyst.listen(thread, nodes(turn + copy)))
-                        .toArray(CompletableFuture<?>[]::new)));
+    var analyst = new Analyst(program, role, timetable, sample, observer);
+    everyone.add(analyst);
+    // A thread for each named program, so that reading one's answers is not another's wait.
+    Http thread =
+        role == Analyst.Role.CROWD
+            ? listening.get(turn % listening.size())
+            : threads.apply(settings.attach());
+    return deployer
+        .add(nodes(turn), program, start, program.name().equals(MAIN_JOB))
+        .thenAccept(
+            terms -> {
+              analyst.accepted(terms);
+              IntStream.range(0, Math.min(settings.attach(), cluster.tallies().size()))
+                  .forEach(copy -> analyst.listen(thread, nodes(turn + copy)));
+            })
+        .exceptionally(
+            refusal -> {
+              analyst.suspended(String.valueOf(refusal.getMessage()));
+              return null;
+            });
   }
 
   /** The tally nodes, each first in its turn. */
@@ -176,9 +207,5 @@ final class Analysts {
     var nodes = new ArrayList<>(cluster.tallies());
     Collections.rotate(nodes, -turn);
     return nodes;
-  }
-
-  private static String path(Analyst analyst) {
-    return "/v1/programs/" + analyst.program().name();
   }
 }

@@ -13,8 +13,8 @@ final class Backlog implements Uplink {
 
   private final Gateway gateway;
   private final Totals totals;
-  private final long start;
-  private final long end;
+  private final Timetable timetable;
+  private final Outage outage;
   private final ArrayDeque<Runnable> held = new ArrayDeque<>();
   private long facts;
   private boolean over;
@@ -22,8 +22,8 @@ final class Backlog implements Uplink {
   Backlog(Gateway gateway, Outage outage, Run run) {
     this.gateway = gateway;
     totals = run.totals();
-    start = run.timetable().startOf(outage);
-    end = run.timetable().endOf(outage);
+    timetable = run.timetable();
+    this.outage = outage;
   }
 
   @Override
@@ -38,6 +38,7 @@ final class Backlog implements Uplink {
 
   /** Waits for the outage's end, empties the backlog, and says how many facts went through it. */
   long release() throws InterruptedException {
+    long end = timetable.endOf(outage);
     Timetable.sleepUntil(end);
     while (sendOne()) {
       while (gateway.unacked() >= BATCHES_UNDER_WAY && Timetable.now() < end + Bench.DRAIN) {
@@ -50,7 +51,7 @@ final class Backlog implements Uplink {
   }
 
   private synchronized void pass(Runnable call, int size) {
-    if (over || Timetable.now() < start) {
+    if (over || Timetable.now() < timetable.startOf(outage)) {
       call.run();
     } else {
       totals.open().increment();

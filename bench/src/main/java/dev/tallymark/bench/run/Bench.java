@@ -2,166 +2,289 @@ package dev.tallymark.bench.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.bench.programs.Program;
+import dev.tallymark.bench.traffic.Selection;
 import dev.tallymark.bench.traffic.Traffic;
-import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** One run, against a fleet that is up, has a manual clock, and has never been given a fact. */
+/**
+ * One run. It loads what the fleet lacks of the history, and plays the traffic on from there. While
+ * that goes on it deploys the programs, waits until they are live, warms up and measures.
+ */
 public final class Bench {
-
+  /** How long after the last close its answers are waited for. */
   static final long DRAIN = 120 * Timetable.SECOND;
+
+  private static final long POLL_MILLIS = 100;
+  private static final long BETWEEN_LINES = 15 * Timetable.SECOND;
+
+  /** By this second the depots close by their own clocks, if they are to. */
+  private static final long HANDED_OVER = 6;
 
   private final Settings settings;
   private final Cluster cluster;
-  private final Pauses pauses;
   private final Ledger ledger;
-  private final List<Workload> workloads = new ArrayList<>();
-  private final Map<String, String> coordination = new HashMap<>();
-  private final Totals totals = new Totals();
-  private final List<Http> threads = new ArrayList<>();
+  private final Sample sample;
+  private final List<Program> named = new ArrayList<>();
+  private final List<Http> threads = new CopyOnWriteArrayList<>();
+  private final ExecutorService beside =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+  private final Http control;
+  private final Loader.Loaded history;
+  private final Timetable timetable;
+  private final Run run;
+  private final WaitRecorder waits;
+  private final Analysts analysts;
+  private final Map<String, Gateway> gateways;
+  private final Optional<Backlog> backlog;
+  private final Scanners scanners;
+  private volatile boolean over;
+  private long nextLine = Timetable.now() + BETWEEN_LINES;
 
-  /** {@code records} is an empty directory, for what was sent and heard. */
+  /** Loads the history. {@code records} is an empty directory, for the facts that were sent. */
   public Bench(Settings settings, Cluster cluster, Path home, Path records) throws IOException {
     this.settings = settings;
     this.cluster = cluster;
-    pauses = new Pauses(settings.pauses(), settings.seed(), cluster);
     ledger = new Ledger(records);
+    sample = new Sample(settings);
     for (String name : settings.programs()) {
-      workloads.add(Workload.named(name, home));
+      named.add(Workload.program(name, home));
     }
+    control = thread(4);
+    Analysts.clear(control, cluster, settings.programs());
+    var offsets = new ClockOffsets();
+    if (settings.wallClock()) {
+      offsets.measure(control, cluster.sites());
+    }
+    try (var loader = new Loader(settings, cluster, Optional.empty())) {
+      history = loader.load();
+    }
+    timetable = new Timetable(settings, history.until() + 1, offsets);
+    var pauses = new Pauses(settings.pauses(), settings.seed(), cluster);
+    run = new Run(settings, cluster, timetable, pauses, ledger, new Totals(), sample::holds);
+    waits = new WaitRecorder(run);
+    gateways = Gateway.forEachDepot(run, this::thread);
+    var uplinks = new LinkedHashMap<String, Uplink>(gateways);
+    backlog =
+        settings
+            .outage()
+            .map(outage -> new Backlog(requireNonNull(gateways.get(outage.depot())), outage, run));
+    backlog.ifPresent(held -> uplinks.put(settings.outage().orElseThrow().depot(), held));
+    scanners = new Scanners(history.rest(), timetable, uplinks);
+    analysts = new Analysts(run, sample, waits, this::thread);
   }
 
   public Report run() throws IOException, InterruptedException, ExecutionException, SQLException {
-    var traffic = new Traffic(settings.profile());
-    Run run;
-    Future<Meter> first;
-    Future<Meter> last;
-    Optional<Recovery> recovery = Optional.empty();
-    Optional<Analysts> analysts =
-        settings.crowd().map(crowd -> new Analysts(crowd, settings, cluster, this::thread));
-    Future<List<Footprint>> growth;
-    try (ledger;
-        var beside = Executors.newCachedThreadPool()) {
-      Http control = thread(1);
-      workloads.forEach(workload -> deploy(control, workload));
-      Map<String, List<Listener>> listeners = listen();
-      analysts.ifPresent(Analysts::deploy);
-      traffic.peek();
-      var timetable = new Timetable(settings);
-      run = new Run(settings, cluster, timetable, pauses, ledger, totals);
-      // A reading costs each node more than a close does, so neither falls in the measured time.
-      first = beside.submit(() -> Meter.readAt(timetable.meteredFrom(), control, cluster));
-      last = beside.submit(() -> Meter.readAt(timetable.measuredUntil(), control, cluster));
-      growth = beside.submit(() -> Footprint.watch(control, run));
-      Optional<Future<?>> changing =
-          analysts.map(crowd -> beside.submit(() -> crowd.comeAndGo(timetable)));
-      Map<String, Gateway> gateways = Gateway.forEachDepot(run, this::thread);
-      var uplinks = new LinkedHashMap<String, Uplink>(gateways);
-      Optional<Future<Recovery>> recovering = Optional.empty();
-      if (settings.outage().isPresent()) {
-        Outage outage = settings.outage().get();
-        var backlog = new Backlog(requireNonNull(gateways.get(outage.depot())), outage, run);
-        uplinks.put(outage.depot(), backlog);
-        var watch = new OutageWatch(outage, run, control, () -> progress(listeners));
-        recovering =
-            Optional.of(beside.submit(() -> watch.follow(beside.submit(backlog::release))));
-      }
-      List<Future<Incident>> incidents = run.play(traffic, uplinks, beside);
-      drain(listeners, timetable.through(timetable.lastClose()));
-      if (analysts.isPresent()) {
-        changing.orElseThrow().get();
-        analysts.get().drain(timetable.through(timetable.lastClose()));
-      }
-      for (Future<Incident> incident : incidents) {
-        incident.get();
-      }
-      if (recovering.isPresent()) {
-        recovery = Optional.of(recovering.get().get());
-      }
-      // A large fleet takes longer to ask than to drain, and a closed client never replies.
-      last.get();
-      growth.get();
-      threads.forEach(Http::close);
+    // A depot that went on closing with no scanners would leave a hole in the history.
+    var onExit = new Thread(this::stopClocks);
+    Runtime.getRuntime().addShutdownHook(onExit);
+    Future<?> playing = start(() -> scanners.play(() -> settings.wallClock() && !over));
+    Future<List<Footprint>> growth = beside.submit(() -> Footprint.watch(control, run));
+    if (settings.wallClock()) {
+      var _ = start(() -> timetable.offsets().follow(control, cluster.sites(), () -> over));
+      Timetable.sleepUntil(timetable.second(HANDED_OVER));
     }
-    try (Judge judge = run.judge()) {
-      Optional<CrowdJudge> crowd = analysts.map(all -> new CrowdJudge(run, all));
-      Report report =
-          run.report(
-              judge,
-              workloads,
-              coordination,
-              last.get().since(first.get(), Cluster.Node::isAtDepot),
-              last.get().since(first.get(), Cluster.Node::isTally),
-              answer -> crowd.ifPresent(one -> one.ofMainJob(answer)));
-      return report.with(
-          recovery,
-          crowd.isPresent() ? Optional.of(crowd.get().check(judge)) : Optional.empty(),
-          growth.get());
+    analysts.deploy(named);
+    await(
+        "backfill",
+        Timetable.now() + settings.patienceSeconds() * Timetable.SECOND,
+        () ->
+            playing.isDone()
+                || analysts.everyone().stream()
+                    .allMatch(one -> one.live().isPresent() || one.stopped().isPresent()));
+    addPeak();
+    timetable.warmUp();
+    System.err.println("measuring from " + Instant.ofEpochMilli(timetable.measuredFrom() / 1000));
+
+    // A reading costs each node more than a close does, so neither falls in the measured time.
+    Future<Meter> first =
+        beside.submit(() -> Meter.readAt(timetable.meteredFrom(), control, cluster));
+    Future<Meter> last =
+        beside.submit(
+            () -> Meter.readAt(timetable.measuredUntil() + Timetable.SECOND / 4, control, cluster));
+    var pending = new ArrayList<Future<?>>(run.startFaults(beside));
+    pending.add(beside.submit(analysts::comeAndGo));
+    Optional<Future<Recovery>> recovering = backlog.map(this::watchOutage);
+    await("measuring", timetable.second(timetable.lastClose()), playing::isDone);
+    for (Future<?> task : pending) {
+      task.get();
     }
+    long through = timetable.through(timetable.lastClose());
+    await("draining", Timetable.now() + DRAIN, () -> analysts.behind(through).isEmpty());
+    List<String> behind = analysts.behind(through).stream().map(this::lagOf).toList();
+    analysts.everyone().forEach(Analyst::stopListening);
+    stopClocks();
+    Runtime.getRuntime().removeShutdownHook(onExit);
+    over = true;
+    playing.get();
+    long end = timetable.eventTime(Math.min(Timetable.now(), timetable.lastUpload()));
+    await("last acks", Timetable.now() + DRAIN, () -> run.totals().open().sum() == 0);
+    Census census = Census.take(control, cluster, through - settings.history().from());
+    Optional<Recovery> recovery =
+        recovering.isPresent() ? Optional.of(recovering.get().get()) : Optional.empty();
+    var measured = new Measured(first.get(), last.get(), growth.get(), census, recovery, behind);
+    beside.close();
+    threads.forEach(Http::close);
+    return judge(measured, end);
+  }
+
+  private record Measured(
+      Meter first,
+      Meter last,
+      List<Footprint> growth,
+      Census census,
+      Optional<Recovery> recovery,
+      List<String> behind) {
+    Report.Cost costOf(Predicate<Cluster.Node> nodes) {
+      return last.since(first, nodes);
+    }
+  }
+
+  private Report judge(Measured measured, long end)
+      throws IOException, InterruptedException, ExecutionException, SQLException {
+    System.err.println("the fleet is no longer needed; checking " + sample.text());
+    try (ledger) {
+      run.recordStatics(history.rest());
+      sample.writeHistory(ledger, history.until());
+    }
+    var judge = new CrowdJudge(run, analysts, waits);
+    judge.check(sample, end);
+    Optional<String> hub = Optional.of(cluster.depots().getFirst());
+    var fleet =
+        new FleetReport(
+            measured.census,
+            settings.wallClock() ? Optional.of(timetable.offsets().text()) : Optional.empty(),
+            judge.backfills(),
+            waits.progress(),
+            judge.stopped(),
+            measured.behind,
+            judge.crowd(settings.crowd().map(Crowd::programs).orElse(0)),
+            measured.costOf(node -> node.depot().equals(hub)),
+            Footprint.of(end - settings.history().from(), measured.last),
+            measured.growth,
+            measured.recovery,
+            sample.text());
+    return run.report(
+        judge.named(),
+        measured.costOf(Cluster.Node::isAtDepot),
+        measured.costOf(Cluster.Node::isTally),
+        Optional.of(fleet));
+  }
+
+  private void addPeak() {
+    for (int layer = 1; layer < settings.peak(); layer++) {
+      long from = timetable.eventTime(Timetable.now() + 3 * Timetable.SECOND);
+      var more = new Traffic(settings.profile(), Selection.after(from), layer);
+      more.peek();
+      scanners.addLayer(more);
+    }
+  }
+
+  private Future<Recovery> watchOutage(Backlog held) {
+    LongSupplier slowest =
+        () ->
+            analysts.with(Analyst.Role.NAMED).stream()
+                .mapToLong(Analyst::promised)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    var watch = new OutageWatch(settings.outage().orElseThrow(), run, control, slowest);
+    return beside.submit(() -> watch.follow(beside.submit(held::release)));
+  }
+
+  private void stopClocks() {
+    if (settings.wallClock()) {
+      CompletableFuture.allOf(
+              gateways.values().stream()
+                  .map(Gateway::stopClock)
+                  .toArray(CompletableFuture<?>[]::new))
+          .orTimeout(30, TimeUnit.SECONDS)
+          .handle((_, _) -> true)
+          .join();
+    }
+  }
+
+  /** Waits for a condition or a deadline, and says now and then how the programs are doing. */
+  private void await(String phase, long deadline, BooleanSupplier done)
+      throws InterruptedException {
+    while (Timetable.now() < deadline && !done.getAsBoolean()) {
+      boolean backfill =
+          settings.crowd().flatMap(Crowd::intruder).filter(Crowd.Intruder::isBackfill).isPresent();
+      for (Analyst intruder : analysts.with(Analyst.Role.INTRUDER)) {
+        (backfill && intruder.stopped().isEmpty() ? intruder.live() : intruder.stopped())
+            .ifPresent(waits::endIntrusion);
+      }
+      if (Timetable.now() >= nextLine) {
+        nextLine = Timetable.now() + BETWEEN_LINES;
+        tell(phase);
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private void tell(String phase) {
+    long now = Timetable.now();
+    List<Analyst> lagging = analysts.behind(timetable.through(timetable.closeDueBy(now) - 2));
+    System.err.printf(
+        Locale.ROOT,
+        "%d s, %s: %d programs, %d suspended or refused, %d behind; %d answers; %d retries; %s%n",
+        (now - timetable.second(0)) / Timetable.SECOND,
+        phase,
+        analysts.everyone().size(),
+        analysts.everyone().stream().filter(one -> one.stopped().isPresent()).count(),
+        lagging.size(),
+        waits.answersSoFar(),
+        run.totals().retries().sum(),
+        lagging.stream()
+            .filter(one -> one.role() == Analyst.Role.NAMED)
+            .map(this::lagOf)
+            .collect(Collectors.joining(", ")));
+  }
+
+  private String lagOf(Analyst analyst) {
+    long lag = timetable.through(timetable.closeDueBy(Timetable.now())) - analyst.promised();
+    return analyst.program().name()
+        + (analyst.promised() < settings.history().from()
+            ? " has no progress"
+            : lag < 3_600_000
+                ? " by " + lag / 1000 + " s"
+                : String.format(Locale.ROOT, " by %.1f h", lag / 3.6e6));
+  }
+
+  private interface Task {
+    void run() throws InterruptedException;
+  }
+
+  private Future<?> start(Task task) {
+    return beside.submit(
+        () -> {
+          task.run();
+          return true;
+        });
   }
 
   private Http thread(int connections) {
-    threads.add(new Http(cluster, connections));
-    return threads.getLast();
-  }
-
-  private void deploy(Http http, Workload workload) {
-    String url =
-        cluster.tallies().getFirst().url() + "/v1/programs/" + workload.name() + "?since=0";
-    Http.Reply reply = http.ask(HttpMethod.PUT, url, workload.source()).join();
-    if (reply.status() / 100 != 2) {
-      throw new IllegalStateException(
-          workload.name() + " could not be added: " + reply.status() + " " + reply.body());
-    }
-    coordination.put(
-        workload.name(), reply.json().findValue("outputs").findValue("coordination").asString());
-  }
-
-  private Map<String, List<Listener>> listen() {
-    var listeners = new HashMap<String, List<Listener>>();
-    for (Cluster.Node node : cluster.tallies().stream().limit(settings.attach()).toList()) {
-      for (Workload workload : workloads) {
-        // A thread each, so that reading one program's answers is not another's wait.
-        var listener =
-            new Listener(
-                thread(1),
-                List.of(node),
-                workload.name(),
-                answer -> ledger.add(Ledger.answersOf(workload.name()), answer.line()));
-        listeners.computeIfAbsent(workload.name(), _ -> new ArrayList<>()).add(listener);
-      }
-    }
-    return listeners;
-  }
-
-  /** How far every program has said that there is nothing more, at one node at least. */
-  private static long progress(Map<String, List<Listener>> listeners) {
-    return listeners.values().stream()
-        .mapToLong(
-            ofProgram -> ofProgram.stream().mapToLong(Listener::progress).max().orElseThrow())
-        .min()
-        .orElseThrow();
-  }
-
-  /** Waits until each program has said that there is nothing more, at one node at least. */
-  private void drain(Map<String, List<Listener>> listeners, long through)
-      throws InterruptedException {
-    long deadline = Timetable.now() + DRAIN;
-    while (Timetable.now() < deadline
-        && (totals.open().sum() > 0 || progress(listeners) < through)) {
-      Thread.sleep(50);
-    }
-    listeners.values().forEach(ofProgram -> ofProgram.forEach(Listener::stop));
+    var http = new Http(cluster, connections);
+    threads.add(http);
+    return http;
   }
 }

@@ -2,43 +2,62 @@ package dev.tallymark.bench.run;
 
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /**
- * Asks the depots how many facts they hold: the evidence for an answer that needs every stream
- * says.
+ * How many facts a fleet holds, by the depots' own counts at their last closes.
+ *
+ * @param hours of event time that they span
+ * @param inWindow how many lie in the last 24 hours. The traffic is even, so this is pro rata
+ * @param uncounted how many depots did not say
  */
-final class Census {
-  private static final String NAME = "census";
-  private static final String PROGRAM =
-      """
-      .decl counted(through: time)
-      .output counted
-      counted(%1$d) :- !{ scan{parcel: "", at: t}, t <= %1$d }, !{ dispatch{parcel: "", at: t}, t <= %1$d },
-                       !{ packed{item: "", at: t}, t <= %1$d }, !{ customs{parcel: "", at: t}, t <= %1$d }.
-      """;
+public record Census(long facts, long atHub, double hours, long inWindow, long uncounted) {
+  private static final double WINDOW_HOURS = 24;
+  private static final Pattern COUNT =
+      Pattern.compile("^tallymark_closed_facts\\S* (\\d+)$", Pattern.MULTILINE);
 
-  private Census() {}
+  /** {@code spanMillis} is the event time from the first fact to the last close. */
+  static Census take(Http http, Cluster cluster, long spanMillis) {
+    List<OptionalLong> counts =
+        cluster.depots().parallelStream().map(depot -> count(http, cluster.site(depot))).toList();
+    long facts = counts.stream().mapToLong(count -> count.orElse(0)).sum();
+    double hours = spanMillis / 3.6e6;
+    return new Census(
+        facts,
+        counts.getFirst().orElse(0),
+        hours,
+        Math.round(facts * Math.min(1, WINDOW_HOURS / hours)),
+        counts.stream().filter(OptionalLong::isEmpty).count());
+  }
 
-  /** {@code closed} is the fleet's last close. */
-  static long facts(Http http, List<Cluster.Node> tallies, long closed) {
-    String path = "/v1/programs/" + NAME + closed;
-    http.insist(HttpMethod.PUT, tallies, path + "?since=" + closed, PROGRAM.formatted(closed))
-        .join();
-    var seal = new CompletableFuture<String>();
-    var listener =
-        new Listener(http, tallies, NAME + closed, answer -> seal.complete(answer.seal()));
-    String id = seal.join();
-    listener.stop();
-    long facts =
-        http.insist(HttpMethod.GET, tallies, "/v1/seals/" + id, "")
-            .join()
-            .json()
-            .get("marks")
-            .valueStream()
-            .mapToLong(mark -> mark.get("count").asLong())
-            .sum();
-    http.insist(HttpMethod.DELETE, tallies, path, "").join();
-    return facts;
+  String text() {
+    return String.format(
+        Locale.ROOT,
+        "%,d facts stored over %.1f hours, %.1f%% of them at the hub; %,d in the window of 24 hours%s",
+        facts,
+        hours,
+        100.0 * atHub / facts,
+        inWindow,
+        uncounted == 0 ? "" : "; " + uncounted + " depots did not say");
+  }
+
+  /** Only the member that leads has the counts. */
+  private static OptionalLong count(Http http, List<Cluster.Node> site) {
+    for (Cluster.Node node : site) {
+      String metrics =
+          http.ask(HttpMethod.GET, node.url() + "/metrics", "").join().body().toString();
+      OptionalLong sum =
+          COUNT
+              .matcher(metrics)
+              .results()
+              .mapToLong(found -> Long.parseLong(found.group(1)))
+              .reduce(Long::sum);
+      if (sum.isPresent()) {
+        return sum;
+      }
+    }
+    return OptionalLong.empty();
   }
 }

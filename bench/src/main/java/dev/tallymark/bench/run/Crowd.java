@@ -31,6 +31,11 @@ public record Crowd(
       return new Intruder(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
+    /** When it is added. */
+    long moment(Timetable timetable) {
+      return timetable.measuredFrom() + second * Timetable.SECOND + Timetable.SECOND / 2;
+    }
+
     /** Otherwise it is a runaway, which can only be suspended. */
     boolean isBackfill() {
       return kind.equals("backfill");

@@ -1,176 +1,149 @@
 package dev.tallymark.bench.run;
 
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
-/** Has every analyst's answers checked, and makes the crowd's figures of them. */
+/** Has every program's answers checked, and makes the programs' figures of them. */
 final class CrowdJudge {
   private static final int MOST_THREADS = 8;
-
-  /** An intruder that is over sooner is still given this long to be felt. */
-  private static final long SHORTEST_INTRUSION = 5 * Timetable.SECOND;
-
-  private record Phases(Waits before, Waits during) {
-    void add(Judge.Expected answer) {
-      before.add(answer);
-      during.add(answer);
-    }
-  }
+  private static final Report.Verdict NOTHING = new Report.Verdict(0, 0, 0, 0, 0, 0);
 
   private final Run run;
   private final Timetable timetable;
   private final Analysts analysts;
-  private final Waits sealed;
-  private final Waits streamed;
-  private final long intruding;
-  private final long calm;
-  private final Phases ofMainJob;
-  private final Phases ofCrowd;
-  private final SortedMap<String, Report.Verdict> byShape = new TreeMap<>();
-  private final LongAdder withAnswers = new LongAdder();
+  private final WaitRecorder waits;
+  private final Map<Analyst, Report.Verdict> verdicts = new ConcurrentHashMap<>();
 
-  CrowdJudge(Run run, Analysts analysts) {
+  CrowdJudge(Run run, Analysts analysts, WaitRecorder waits) {
     this.run = run;
     this.analysts = analysts;
+    this.waits = waits;
     timetable = run.timetable();
-    sealed = waits(_ -> true);
-    streamed = waits(_ -> true);
-    intruding = analysts.intruder().map(Analyst::added).orElse(timetable.measuredUntil());
-    calm =
-        Math.min(
-            timetable.measuredUntil(),
-            Math.max(intruding + SHORTEST_INTRUSION, endOfIntrusion().orElse(Long.MAX_VALUE)));
-    ofMainJob = phases();
-    ofCrowd = phases();
   }
 
-  void ofMainJob(Judge.Expected answer) {
-    ofMainJob.add(answer);
-  }
-
-  CrowdReport check(Judge judge)
-      throws SQLException, IOException, InterruptedException, ExecutionException {
-    long start = Timetable.now();
-    Examiner.prepare(judge);
+  /** The ledger must be closed. The scanners stopped at the event time {@code end}. */
+  void check(Sample sample, long end)
+      throws SQLException, InterruptedException, ExecutionException {
+    analysts.everyone().forEach(waits::finish);
     var unchecked = new ConcurrentLinkedQueue<>(analysts.everyone());
-    analysts.intruder().ifPresent(unchecked::add);
-    Callable<Boolean> examining =
-        () -> {
-          try (var examiner = new Examiner(judge, timetable.through(timetable.lastClose()))) {
-            for (Analyst analyst = unchecked.poll(); analyst != null; analyst = unchecked.poll()) {
-              check(examiner, analyst);
-            }
-          }
-          return true;
-        };
+    unchecked.removeIf(one -> one.terms().isEmpty() || !sample.decidesSomeOf(one.program()));
+    long closed = run.settings().wallClock() ? end : timetable.through(timetable.lastClose());
     int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
-    try (var pool = Executors.newFixedThreadPool(threads)) {
+    try (Judge judge = run.judge();
+        var pool = Executors.newFixedThreadPool(threads)) {
+      Examiner.prepare(judge);
+      Callable<Boolean> examining =
+          () -> {
+            try (var examiner = new Examiner(judge, closed, end)) {
+              for (Analyst next = unchecked.poll(); next != null; next = unchecked.poll()) {
+                Analyst analyst = next;
+                verdicts.put(
+                    analyst, examiner.check(analyst, answer -> waits.checked(analyst, answer)));
+              }
+            }
+            return true;
+          };
       for (Future<Boolean> done : pool.invokeAll(Collections.nCopies(threads, examining))) {
         done.get();
       }
     }
-    return report(Timetable.now() - start);
   }
 
-  private void check(Examiner examiner, Analyst analyst) throws SQLException {
-    boolean ordinary = !analysts.intruder().equals(Optional.of(analyst));
-    Report.Verdict verdict =
-        examiner.check(
-            analyst,
-            answer -> {
-              if (ordinary) {
-                (answer.need().isPresent() ? sealed : streamed).add(answer);
-                ofCrowd.add(answer);
-              }
-            });
-    withAnswers.add(ordinary && verdict.expected() > 0 ? 1 : 0);
-    synchronized (byShape) {
-      byShape.merge(analyst.program().shape().name(), verdict, Report.Verdict::plus);
+  Map<String, Report.Outcome> named() {
+    var outcomes = new LinkedHashMap<String, Report.Outcome>();
+    for (Analyst analyst : analysts.with(Analyst.Role.NAMED)) {
+      outcomes.put(
+          analyst.program().name(),
+          new Report.Outcome(
+              analyst.terms().map(Deployer.Terms::coordination).orElse("refused"),
+              verdictOf(analyst).withEarly(waits.of(analyst).early()),
+              waits.of(analyst).summary()));
     }
+    return outcomes;
   }
 
-  private CrowdReport report(long checking) {
-    var waits = new LinkedHashMap<String, Report.Wait>();
-    waits.put("analysts: close to answer", sealed.summary());
-    waits.put("analysts: fact to answer", streamed.summary());
-    if (analysts.intruder().isPresent()) {
-      waits.put("main job, before the intruder", ofMainJob.before.summary());
-      waits.put("main job, during it", ofMainJob.during.summary());
-      waits.put("analysts, before the intruder", ofCrowd.before.summary());
-      waits.put("analysts, during it", ofCrowd.during.summary());
+  Map<String, Optional<Double>> backfills() {
+    var times = new LinkedHashMap<String, Optional<Double>>();
+    for (Analyst analyst : analysts.with(Analyst.Role.NAMED)) {
+      times.put(
+          analyst.program().name(),
+          analyst.live().stream().mapToObj(live -> seconds(live - analyst.added())).findFirst());
     }
-    var live = new Latency();
-    analysts.everyone().stream()
-        .filter(one -> timetable.measures(one.added()))
-        .forEach(one -> live.add(one.live().orElse(one.added() + Latency.FOR_EVER) - one.added()));
+    return times;
+  }
+
+  /** The named programs come first. */
+  List<String> stopped() {
+    return Stream.of(Analyst.Role.NAMED, Analyst.Role.CROWD)
+        .flatMap(role -> analysts.with(role).stream())
+        .flatMap(
+            one -> one.suspension().map(reason -> one.program().name() + ": " + reason).stream())
+        .toList();
+  }
+
+  /** {@code first} is how many programs the crowd began with. */
+  CrowdReport crowd(int first) {
+    List<Analyst> crowd = analysts.with(Analyst.Role.CROWD);
+    var byShape = new TreeMap<String, Report.Verdict>();
+    Stream.concat(crowd.stream(), analysts.with(Analyst.Role.INTRUDER).stream())
+        .forEach(
+            one ->
+                byShape.merge(one.program().shape().name(), verdictOf(one), Report.Verdict::plus));
+    Map<String, Long> answers = waits.answersByShape();
     return new CrowdReport(
-        analysts.everyone().size(),
-        withAnswers.sum(),
+        crowd.size(),
+        crowd.stream().filter(one -> one.program().shape().family().isBroad()).count(),
+        crowd.stream()
+            .filter(one -> verdictOf(one).expected() > 0 || !one.heard().isEmpty())
+            .count(),
         seconds(analysts.deploying()),
-        (sealed.summary().all().count() + streamed.summary().all().count())
-            / run.settings().seconds(),
-        live.spread(),
-        waits,
-        analysts.intruder().map(this::storyOf),
-        analysts.everyone().stream()
-            .flatMap(
-                one ->
-                    one.suspension().map(reason -> one.program().name() + ": " + reason).stream())
-            .toList(),
+        answers.values().stream().mapToLong(Long::longValue).sum() / run.settings().seconds(),
+        answers,
+        untilLive(crowd.stream().limit(first)),
+        untilLive(crowd.stream().skip(first).filter(one -> timetable.measures(one.added()))),
+        waits.byGroup(),
+        analysts.with(Analyst.Role.INTRUDER).stream().findFirst().map(CrowdJudge::storyOf),
         byShape,
         byShape.values().stream()
-            .reduce(new Report.Verdict(0, 0, 0, 0, 0, sealed.early()), Report.Verdict::plus),
-        seconds(checking));
+            .reduce(NOTHING.withEarly(waits.earlyInCrowd()), Report.Verdict::plus));
   }
 
-  private String storyOf(Analyst intruder) {
-    OptionalLong end = endOfIntrusion();
-    String fate =
-        end.isEmpty()
-            ? "was neither suspended nor done by the end"
-            : intruder
-                    .suspension()
-                    .map(reason -> "was suspended (" + reason + ")")
-                    .orElse("caught up")
-                + " after "
-                + seconds(end.getAsLong() - intruding)
-                + " s";
-    return "%s %s; \"during\" is %s s"
-        .formatted(intruder.program().name(), fate, seconds(calm - intruding));
+  private Report.Verdict verdictOf(Analyst analyst) {
+    return verdicts.getOrDefault(analyst, NOTHING);
   }
 
-  private OptionalLong endOfIntrusion() {
-    boolean backfill = analysts.crowd().intruder().filter(Crowd.Intruder::isBackfill).isPresent();
-    return analysts
-        .intruder()
-        .map(one -> backfill && one.stopped().isEmpty() ? one.live() : one.stopped())
-        .orElse(OptionalLong.empty());
+  private static Report.Spread untilLive(Stream<Analyst> some) {
+    var latency = new Latency();
+    some.forEach(
+        one -> latency.add(one.live().orElse(one.added() + Latency.FOR_EVER) - one.added()));
+    return latency.spread();
   }
 
-  private Phases phases() {
-    return new Phases(waits(due -> due < intruding), waits(due -> intruding <= due && due < calm));
-  }
-
-  private Waits waits(LongPredicate when) {
-    return new Waits(
-        timetable,
-        run.pauses(),
-        run.cluster(),
-        run.totals().timeline(),
-        when.and(timetable::measures));
+  private static String storyOf(Analyst intruder) {
+    String name = intruder.program().name();
+    if (intruder.stopped().isPresent()) {
+      return "%s was suspended after %s s (%s)"
+          .formatted(
+              name,
+              seconds(intruder.stopped().getAsLong() - intruder.added()),
+              intruder.suspension().orElseThrow());
+    }
+    return intruder.live().isPresent()
+        ? "%s was live after %s s"
+            .formatted(name, seconds(intruder.live().getAsLong() - intruder.added()))
+        : name + " was neither suspended nor live by the end";
   }
 
   private static double seconds(long micros) {

@@ -9,35 +9,35 @@ import java.util.Optional;
  * The analysts' figures.
  *
  * @param programs all that ran, the replaced ones too
- * @param live from sending a PUT in the measured seconds to the first progress that is current
- * @param suspended the programs, other than an intruder, that were suspended, with the reasons
+ * @param checked how many of them had an answer checked
+ * @param answersByShape in the measured seconds
+ * @param backfill from the PUT of each of the first programs until it was live
+ * @param live the same for the programs that were added in the measured seconds
  */
 public record CrowdReport(
     int programs,
-    long withAnswers,
+    long broad,
+    long checked,
     double deployedInSeconds,
     long answersPerSecond,
+    Map<String, Long> answersByShape,
+    Report.Spread backfill,
     Report.Spread live,
     Map<String, Report.Wait> waits,
     Optional<String> intruder,
-    List<String> suspended,
     Map<String, Report.Verdict> byShape,
-    Report.Verdict verdict,
-    double checkedInSeconds) {
-  private static final int SUSPENSIONS_SHOWN = 5;
+    Report.Verdict verdict) {
 
   List<String> lines() {
     var lines = new ArrayList<String>();
-    lines.add(
-        "analysts: %d programs ran, %d had answers, %d answers/s; deployed in %s s, checked in %s s"
-            .formatted(
-                programs, withAnswers, answersPerSecond, deployedInSeconds, checkedInSeconds));
-    lines.add("%-40s%s".formatted("from PUT to live", live.text()));
-    intruder.ifPresent(story -> lines.add("intruder: " + story));
-    if (!suspended.isEmpty()) {
-      lines.add("SUSPENDED: " + suspended.size() + " programs");
-      suspended.stream().limit(SUSPENSIONS_SHOWN).forEach(reason -> lines.add("  " + reason));
+    if (programs > 0) {
+      lines.add(
+          "analysts: %d programs ran, %d of them broad, with %d answers/s; deployed in %s s; %d had answers checked"
+              .formatted(programs, broad, answersPerSecond, deployedInSeconds, checked));
+      lines.add(Report.row("from PUT to live: the first programs", backfill));
+      lines.add(Report.row("from PUT to live: later ones", live));
     }
+    intruder.ifPresent(story -> lines.add("intruder: " + story));
     byShape.forEach(
         (shape, ofShape) -> {
           if (!ofShape.isRight()) {

@@ -1,5 +1,7 @@
 package dev.tallymark.bench.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -22,7 +24,8 @@ final class Examiner implements AutoCloseable {
 
   private final Connection connection;
   private final Statement sql;
-  private final long lastClose;
+  private final long closedAtMost;
+  private final long latestFact;
 
   /**
    * Once, before any is made. The scans are sorted, so that a query about one depot skips the
@@ -35,8 +38,10 @@ final class Examiner implements AutoCloseable {
     }
   }
 
-  Examiner(Judge judge, long lastClose) throws SQLException {
-    this.lastClose = lastClose;
+  /** No depot has closed beyond {@code closedAtMost}, and no fact is after {@code latestFact}. */
+  Examiner(Judge judge, long closedAtMost, long latestFact) throws SQLException {
+    this.closedAtMost = closedAtMost;
+    this.latestFact = latestFact;
     connection = judge.duplicate();
     sql = connection.createStatement();
     for (String stream : List.of("scan", "dispatch", "packed", "customs")) {
@@ -46,14 +51,24 @@ final class Examiner implements AutoCloseable {
     }
   }
 
-  /** {@code each} is given every answer that should have come. */
+  /**
+   * Checks the answers that the sample decides. Any that came must follow from all the facts. The
+   * program owes those that its last {@code progress} promised, but for those from before its
+   * start. {@code each} is given all that came, and those that should have come by the last close.
+   */
   Report.Verdict check(Analyst analyst, Consumer<Judge.Expected> each) throws SQLException {
-    Map<String, Basis> allowed = model(analyst, FOR_EVER, lastClose);
-    OptionalLong removed = analyst.removedAt();
+    Deployer.Terms terms = analyst.terms().orElseThrow();
+    long promised = Math.max(-1, analyst.promised());
+    Map<String, Basis> allowed = model(analyst, FOR_EVER, Math.max(promised, closedAtMost));
+    Set<String> earlier =
+        terms.start() < terms.since()
+            ? Set.of()
+            : model(analyst, terms.start(), terms.start()).keySet();
     Set<String> owed =
-        removed.isEmpty()
-            ? allowed.keySet()
-            : model(analyst, removed.getAsLong(), Math.max(-1, removed.getAsLong())).keySet();
+        promised >= latestFact
+            ? within(allowed, promised)
+            : model(analyst, promised, promised).keySet();
+    owed.removeAll(earlier);
     var first = new HashMap<String, Heard>();
     var seen = new HashSet<List<String>>();
     long repeated = 0;
@@ -71,7 +86,8 @@ final class Examiner implements AutoCloseable {
             each.accept(
                 new Judge.Expected(
                     basis.need, basis.sent, OptionalLong.of(answer.arrival()), answer.depots()));
-          } else if (owed.contains(row)) {
+          } else if (owed.contains(row)
+              || (!analyst.isRemoved() && basis.need.isPresent() && !earlier.contains(row))) {
             each.accept(new Judge.Expected(basis.need, basis.sent, OptionalLong.empty(), ""));
           }
         });
@@ -84,22 +100,33 @@ final class Examiner implements AutoCloseable {
         0);
   }
 
+  private static Set<String> within(Map<String, Basis> model, long through) {
+    var rows = new HashSet<>(model.keySet());
+    rows.removeIf(row -> requireNonNull(model.get(row)).need.orElse(through) > through);
+    return rows;
+  }
+
   /** The answers that follow from the facts up to one time, and need no close after another. */
   private Map<String, Basis> model(Analyst analyst, long until, long through) throws SQLException {
+    long since = analyst.terms().orElseThrow().since();
     sql.execute(
         "SET VARIABLE since = %d; SET VARIABLE until = %d; SET VARIABLE through = %d::BIGINT"
-            .formatted(analyst.since(), until, through));
+            .formatted(since, until, through));
     var model = new HashMap<String, Basis>();
     try (ResultSet rows = sql.executeQuery(analyst.program().query())) {
       int last = rows.getMetaData().getColumnCount();
       boolean monotone = rows.getMetaData().getColumnLabel(last).equals("sent");
       while (rows.next()) {
+        long value = rows.getLong(last);
+        // A tick from before the facts that it reads is true, but there are millions of them.
+        if (!monotone && (value > through || value < since - 1)) {
+          continue;
+        }
         var row = new ArrayList<String>();
         for (int column = 1; column < last; column++) {
           row.add(rows.getString(column));
         }
-        long value = rows.getLong(last);
-        if (monotone || value <= through) {
+        if (analyst.decides(String.join(" ", row))) {
           model.merge(
               String.join(" ", row),
               monotone

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 
-/** The memory and disk of all nodes of each role, in MiB, at one point of event time. */
+/** The memory and disk of all nodes of each role, in MiB, so many days after the first fact. */
 public record Footprint(double day, Role depots, Role tally) {
   public record Role(long pssMib, long heapMib, long diskMib) {
     static Role of(Meter meter, Predicate<Cluster.Node> nodes) {
@@ -42,7 +42,9 @@ public record Footprint(double day, Role depots, Role tally) {
       // Clear of the close, which a reading would delay.
       Timetable.sleepUntil(timetable.second(second) + Timetable.SECOND / 4);
       readings.add(
-          of(timetable.eventTime(timetable.second(second)), Meter.read(http, run.cluster())));
+          of(
+              timetable.eventTime(timetable.second(second)) - run.settings().history().from(),
+              Meter.read(http, run.cluster())));
       System.err.println((readings.size() == 1 ? HEADING + "\n" : "") + readings.getLast().text());
     }
     return readings;

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -16,8 +17,20 @@ import java.util.stream.IntStream;
 /**
  * One depot's client. It sends each batch and close when it is due, whatever is still unanswered,
  * and again until the reply is definite. A close waits only for batches that it would make late.
+ *
+ * <p>Under the wall clock it makes closes only until it has caught up with the timetable. Then it
+ * hands closing over to the depot, and takes it back at the end.
  */
 final class Gateway implements Uplink {
+  static final String CLOCK = "/v1/clock";
+  static final String MANUAL = "{\"mode\":\"manual\"}";
+
+  private static final String WALL =
+      "{\"mode\":\"wall\",\"allowance_ms\":" + Settings.ALLOWANCE_MILLIS + "}";
+
+  /** By this close, the scanners have sent what was due between the history and the timetable. */
+  private static final long FIRST_OWN_CLOSE = 3;
+
   private static final int CONNECTIONS = 8;
   private static final long RETRY_MILLIS = 50;
   private static final long RETRIES_SHOWN = 3;
@@ -31,6 +44,8 @@ final class Gateway implements Uplink {
   private final ArrayDeque<Long> closes = new ArrayDeque<>();
   private final AtomicInteger unacked = new AtomicInteger();
   private int member;
+  private boolean handedOver;
+  private boolean takenBack;
 
   Gateway(Http http, List<Cluster.Node> members, Run run) {
     this.http = http;
@@ -88,9 +103,27 @@ final class Gateway implements Uplink {
     totals.open().increment();
     http.run(
         () -> {
-          closes.add(close);
-          sendCloses();
+          if (handedOver) {
+            totals.open().decrement();
+          } else {
+            closes.add(close);
+            sendCloses();
+          }
         });
+  }
+
+  /** Stops the depot's clock, which must happen while its scanners still run. */
+  CompletableFuture<?> stopClock() {
+    return CompletableFuture.runAsync(() -> takenBack = true, http::run)
+        .thenCompose(_ -> http.insist(HttpMethod.PUT, members, CLOCK, MANUAL));
+  }
+
+  private boolean mayHandOver(long close) {
+    return !takenBack
+        && close >= FIRST_OWN_CLOSE
+        && close == timetable.closeDueBy(Timetable.now())
+        && closes.isEmpty()
+        && timetable.closesItself(members.getFirst().depot().orElseThrow());
   }
 
   private void sendCloses() {
@@ -98,7 +131,13 @@ final class Gateway implements Uplink {
         && (earliestUnacked.isEmpty()
             || timetable.through(closes.getFirst()) < earliestUnacked.element())) {
       long close = closes.removeFirst();
-      post(
+      if (mayHandOver(close)) {
+        handedOver = true;
+        totals.open().increment();
+        call(HttpMethod.PUT, CLOCK, WALL, _ -> totals.open().decrement());
+      }
+      call(
+          HttpMethod.POST,
           "/v1/close",
           "{\"through\":" + timetable.through(close) + "}",
           _ -> {
@@ -111,7 +150,8 @@ final class Gateway implements Uplink {
   private void send(Batch batch, List<Fact> facts, Runnable done) {
     var body = new StringBuilder();
     facts.forEach(fact -> fact.appendJson(body));
-    post(
+    call(
+        HttpMethod.POST,
         "/v1/facts/" + facts.getFirst().stream(),
         body.toString(),
         reply -> {
@@ -123,6 +163,7 @@ final class Gateway implements Uplink {
           var late = new BitSet();
           reply.json().path("late").forEach(line -> late.set(line.asInt()));
           totals.refused().add(late.cardinality());
+          totals.refusedOnTime().add(batch.late() ? 0 : late.cardinality());
           List<Fact> rest =
               IntStream.range(0, facts.size())
                   .filter(line -> !late.get(line))
@@ -136,9 +177,9 @@ final class Gateway implements Uplink {
         });
   }
 
-  private void post(String path, String body, Consumer<Http.Reply> definite) {
+  private void call(HttpMethod method, String path, String body, Consumer<Http.Reply> definite) {
     int asked = member;
-    http.call(HttpMethod.POST, members.get(asked).url() + path, body)
+    http.call(method, members.get(asked).url() + path, body)
         .onSuccess(
             reply -> {
               switch (reply.status()) {
@@ -150,7 +191,7 @@ final class Gateway implements Uplink {
                         "retrying " + path + " after " + reply.status() + " " + reply.body());
                   }
                   member = reply.status() == 0 ? (asked + 1) % members.size() : member;
-                  http.after(RETRY_MILLIS, () -> post(path, body, definite));
+                  http.after(RETRY_MILLIS, () -> call(method, path, body, definite));
                 }
                 default ->
                     throw new IllegalStateException(

@@ -3,7 +3,6 @@ package dev.tallymark.bench.run;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.parsetools.RecordParser;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -13,9 +12,9 @@ final class Listener {
   interface Ear {
     void answer(Heard answer);
 
-    default void progress(long through) {}
+    void progress(long through);
 
-    default void suspended(String reason) {}
+    void suspended(String reason);
   }
 
   private static final long RETRY_MILLIS = 100;
@@ -24,14 +23,12 @@ final class Listener {
   private final List<Cluster.Node> nodes;
   private final String program;
   private final Ear ear;
-  private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private String link = "";
   private String cursor = "";
   private String event = "";
   private String id = "";
   private String data = "";
   private int connection;
-  private volatile long progress = Long.MIN_VALUE;
   private volatile boolean stopped;
 
   Listener(Http http, List<Cluster.Node> nodes, String program, Ear ear) {
@@ -40,14 +37,6 @@ final class Listener {
     this.program = program;
     this.ear = ear;
     http.run(this::connect);
-  }
-
-  CompletableFuture<Void> connected() {
-    return connected;
-  }
-
-  long progress() {
-    return progress;
   }
 
   void stop() {
@@ -62,7 +51,6 @@ final class Listener {
         .compose(
             request ->
                 (cursor.isEmpty() ? request : request.putHeader("Last-Event-ID", cursor)).send())
-        .onSuccess(_ -> connected.complete(null))
         .compose(
             response ->
                 response
@@ -87,10 +75,7 @@ final class Listener {
       JsonNode json = JsonMapper.shared().readTree(data);
       switch (event) {
         case "answer" -> ear.answer(Heard.of(Timetable.now(), link, json));
-        case "progress" -> {
-          progress = json.get("through").asLong();
-          ear.progress(progress);
-        }
+        case "progress" -> ear.progress(json.get("through").asLong());
         case "suspended" -> ear.suspended(json.get("reason").asString());
         default -> {}
       }

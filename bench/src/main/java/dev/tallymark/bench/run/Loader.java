@@ -8,13 +8,14 @@ import dev.tallymark.bench.traffic.Selection;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.Upload;
 import io.vertx.core.http.HttpMethod;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -25,12 +26,14 @@ import java.util.stream.Stream;
  * Gives some depots their traffic up to a time, as fast as they take it.
  *
  * <p>The depots' closes are its only memory. It starts where they stand, so it can be run again
- * after any failure. And it keeps in step with the loaders of the other parts by asking one depot
- * of each.
+ * after any failure, and each machine can load its own depots.
  */
 public final class Loader implements AutoCloseable {
   private static final long SLICE = 10 * 60_000;
-  private static final long MOST_AHEAD = 6 * SLICE;
+
+  /** The scanners can make up this much, in milliseconds, when they take over. */
+  private static final long NEAR_ENOUGH = 1_000;
+
   private static final int BATCH = 2_000;
   private static final int BATCHES_AT_ONCE = 128;
   private static final int CONNECTIONS = 8;
@@ -39,9 +42,8 @@ public final class Loader implements AutoCloseable {
 
   private record Lane(String depot, String stream) {}
 
+  private final Settings settings;
   private final Profile profile;
-  private final Part part;
-  private final List<String> depots;
   private final List<String> mine;
   private final SortedMap<String, List<Cluster.Node>> sites;
   private final List<Http> threads;
@@ -54,34 +56,52 @@ public final class Loader implements AutoCloseable {
   private long lineAt = Timetable.now();
   private long lineAcked;
 
-  public Loader(Profile profile, Cluster cluster, Part part) {
-    this.profile = profile;
-    this.part = part;
+  /** Loads the depots whose first member is on a host, or else all of them. */
+  public Loader(Settings settings, Cluster cluster, Optional<String> host) {
+    this.settings = settings;
+    profile = settings.profile();
     sites = cluster.sites();
-    depots = cluster.depots();
-    mine = part.of(depots);
+    mine =
+        cluster.depots().stream()
+            .filter(
+                depot ->
+                    host.stream()
+                        .allMatch(
+                            name ->
+                                name.equals(URI.create(site(depot).getFirst().url()).getHost())))
+            .toList();
     threads =
         Stream.generate(() -> new Http(cluster, CONNECTIONS / THREADS)).limit(THREADS).toList();
     control = new Http(cluster, 1);
   }
 
   /**
-   * Returns the time up to which its depots have every upload. That may be later than was asked.
+   * What has been loaded.
+   *
+   * @param until its depots have every upload up to this time, which may be later than was asked
+   * @param rest the traffic after that
    */
-  public long load(long until) throws InterruptedException {
+  public record Loaded(long until, Traffic rest) {}
+
+  /** Leaves its depots with a manual clock. */
+  public Loaded load() {
     long start = Timetable.now();
-    long time = loaded(mine);
-    if (time >= until) {
-      return time;
-    }
-    var traffic = new Traffic(profile, new Selection(Set.copyOf(mine)::contains, 1, time));
+    Map<String, Long> had = stopClocks();
+    long time = had.values().stream().min(Long::compare).orElseGet(this::target);
+    var traffic = new Traffic(profile, Selection.ofDepots(had::containsKey, time));
+    boolean busy = !traffic.geography().idleDepots().containsAll(mine);
     CompletableFuture<?> closing = CompletableFuture.completedFuture(true);
-    while (time < until) {
-      time = Math.min(until, time + SLICE);
-      while (part.count() > 1 && loaded(depots.subList(0, part.count())) < time - MOST_AHEAD) {
-        Thread.sleep(200);
+    while (time < target() - (settings.wallClock() ? NEAR_ENOUGH : 0)) {
+      time = Math.min(target(), time + SLICE);
+      if (busy) {
+        traffic.until(
+            time,
+            upload -> {
+              if (!upload.late() && upload.time() > requireNonNull(had.get(upload.depot()))) {
+                add(upload);
+              }
+            });
       }
-      traffic.until(time, this::add);
       filling.forEach(this::send);
       filling.clear();
       // One slice may overlap the next, so that the depots are never idle.
@@ -91,27 +111,40 @@ public final class Loader implements AutoCloseable {
     }
     closing.join();
     double seconds = (Timetable.now() - start) / 1e6;
-    System.out.printf(
+    System.err.printf(
         Locale.ROOT,
         "loaded %d facts at %d depots in %.0f s: %.0f facts/s%n",
         acked.sum(),
         mine.size(),
         seconds,
         acked.sum() / seconds);
-    return time;
+    return new Loaded(time, traffic);
   }
 
-  /**
-   * Up to when these depots all have their uploads. A close of a time before any fact only asks.
-   */
-  private long loaded(List<String> some) {
+  private long target() {
+    return settings.wallClock()
+        ? Timetable.now() / 1000
+        : profile.start() + settings.history().millis() - 1;
+  }
+
+  /** Returns the time up to which each depot has its uploads. */
+  private Map<String, Long> stopClocks() {
     long first = profile.closableAt(profile.start() - 1);
-    long closed =
-        some.stream().map(depot -> close(depot, first)).toList().stream()
-            .mapToLong(reply -> reply.join().json().path("already").asLong(first))
-            .min()
-            .orElseThrow();
-    return closed + profile.disorder() + 1;
+    var asked = new HashMap<String, CompletableFuture<Http.Reply>>();
+    for (String depot : mine) {
+      // A close of a time before any fact only asks.
+      asked.put(
+          depot,
+          control
+              .insist(HttpMethod.PUT, site(depot), Gateway.CLOCK, Gateway.MANUAL)
+              .thenCompose(_ -> close(depot, first)));
+    }
+    var had = new HashMap<String, Long>();
+    asked.forEach(
+        (depot, reply) ->
+            had.put(
+                depot, reply.join().json().path("already").asLong(first) + profile.disorder() + 1));
+    return had;
   }
 
   private void add(Upload upload) {
@@ -163,10 +196,10 @@ public final class Loader implements AutoCloseable {
       long facts = acked.sum();
       var stats =
           control.insist(HttpMethod.GET, site(mine.getFirst()), "/v1/stats", "").join().json();
-      System.out.printf(
+      System.err.printf(
           Locale.ROOT,
           "hour %.1f: %d facts, %d facts/s; a member of %s has %d MiB on disk and %d MiB PSS%n",
-          time / 3.6e6,
+          (time - profile.start()) / 3.6e6,
           facts,
           (facts - lineAcked) * Timetable.SECOND / (now - lineAt),
           mine.getFirst(),

@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The figures of one run. Latencies and costs are of the measured seconds; verdicts are of all.
  *
- * @param byNeed waits by each program's widest need; for {@code none}, from fact to answer
+ * @param fleet what only a run on Tallymark has, and one on another system lacks
  */
 public record Report(
     Settings settings,
@@ -21,49 +21,10 @@ public record Report(
     int shards,
     Ingest ingest,
     Map<String, Outcome> programs,
-    Map<String, Wait> byNeed,
     Cost depotNodes,
     Cost tallyNodes,
     SortedMap<String, SortedMap<Long, Long>> worstMsBySecond,
-    Optional<Recovery> recovery,
-    Optional<CrowdReport> analysts,
-    List<Footprint> growth,
-    Optional<HistoryReport> history) {
-  Report with(
-      Optional<Recovery> afterOutage, Optional<CrowdReport> crowd, List<Footprint> footprints) {
-    return new Report(
-        settings,
-        tallies,
-        shards,
-        ingest,
-        programs,
-        byNeed,
-        depotNodes,
-        tallyNodes,
-        worstMsBySecond,
-        afterOutage,
-        crowd,
-        footprints,
-        history);
-  }
-
-  Report with(HistoryReport onHistory) {
-    return new Report(
-        settings,
-        tallies,
-        shards,
-        ingest,
-        Map.of("missing", onHistory.missing()),
-        Map.of(),
-        depotNodes,
-        tallyNodes,
-        worstMsBySecond,
-        recovery,
-        analysts,
-        growth,
-        Optional.of(onHistory));
-  }
-
+    Optional<FleetReport> fleet) {
   public record Spread(long count, double p50Ms, double p99Ms, double maxMs) {
     String text() {
       return count == 0
@@ -106,6 +67,7 @@ public record Report(
       long factsPerSecond,
       long acked,
       long refused,
+      long refusedOnTime,
       long retries,
       long unanswered,
       Spread close,
@@ -148,9 +110,15 @@ public record Report(
     }
   }
 
+  /** Whether no answer was wrong, and every program ran to the end. */
   public boolean isRight() {
-    return ingest.unanswered == 0
-        && analysts.stream().allMatch(crowd -> crowd.verdict().isRight())
+    return answersAreRight()
+        && ingest.unanswered == 0
+        && fleet.stream().allMatch(FleetReport::isComplete);
+  }
+
+  public boolean answersAreRight() {
+    return fleet.stream().allMatch(figures -> figures.analysts().verdict().isRight())
         && programs.values().stream().allMatch(outcome -> outcome.verdict.isRight());
   }
 
@@ -171,34 +139,50 @@ public record Report(
                 tallies,
                 shards,
                 settings.seed(),
-                settings.rate(),
+                settings.rate() * settings.peak(),
                 ingest.factsPerSecond,
                 settings.seconds()));
+    lines.add(
+        (settings.wallClock()
+                ? "real time"
+                : "event time at " + settings.speed() + " times the clock")
+            + "; "
+            + fleet
+                .map(figures -> figures.census().text())
+                .orElse(
+                    "at most "
+                        + settings.profile().factsPerHour() * 24
+                        + " facts in the window of 24 hours"));
+    fleet.flatMap(FleetReport::clocks).ifPresent(lines::add);
     lines.add("%-40s%9s %9s %9s %9s".formatted("wait", "answers", "p50 ms", "p99 ms", "max ms"));
     programs.forEach((name, outcome) -> addWait(lines, name, outcome.waits));
-    byNeed.forEach(
-        (need, wait) ->
-            addWait(lines, need.equals("none") ? "fact to answer" : "need: " + need, wait));
-    analysts.ifPresent(crowd -> crowd.waits().forEach((name, wait) -> addWait(lines, name, wait)));
-    lines.add("%-40s%s".formatted("close acked", ingest.close.text()));
-    lines.add("%-40s%s".formatted("  the slowest of each second", ingest.slowestClose.text()));
-    lines.add("%-40s%s".formatted("ack", ingest.ack.text()));
+    fleet.ifPresent(
+        figures -> {
+          figures.analysts().waits().forEach((name, wait) -> addWait(lines, name, wait));
+          figures
+              .progress()
+              .forEach((name, spread) -> lines.add(row("close to progress: " + name, spread)));
+        });
+    if (ingest.close.count > 0) {
+      lines.add(row("close acked", ingest.close));
+      lines.add(row("  the slowest of each second", ingest.slowestClose));
+    }
+    lines.add(row("ack", ingest.ack));
     if (settings.pauses() != Pauses.Mode.NONE) {
-      lines.add("%-40s%s".formatted("  from its floor", ingest.ackFromFloor.text()));
+      lines.add(row("  from its floor", ingest.ackFromFloor));
     }
     lines.add(
-        "facts: %d acked, %d refused as late; %d retries, %d calls unanswered"
-            .formatted(ingest.acked, ingest.refused, ingest.retries, ingest.unanswered));
+        "facts: %d acked, %d refused as late (%d of them sent on time); %d retries, %d calls unanswered"
+            .formatted(
+                ingest.acked,
+                ingest.refused,
+                ingest.refusedOnTime,
+                ingest.retries,
+                ingest.unanswered));
     lines.add(
         "depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
     lines.add("tally: " + tallyNodes.text());
-    recovery.ifPresent(outage -> lines.add(outage.text()));
-    if (!growth.isEmpty()) {
-      lines.add(Footprint.HEADING);
-      growth.forEach(footprint -> lines.add(footprint.text()));
-    }
-    analysts.ifPresent(crowd -> lines.addAll(crowd.lines()));
-    history.ifPresent(figures -> lines.addAll(figures.lines()));
+    fleet.ifPresent(figures -> lines.addAll(figures.lines()));
     programs.forEach(
         (name, outcome) -> {
           if (!outcome.verdict.isRight()) {
@@ -207,16 +191,27 @@ public record Report(
         });
     long checked =
         programs.values().stream().mapToLong(outcome -> outcome.verdict.expected).sum()
-            + analysts.map(crowd -> crowd.verdict().expected).orElse(0L);
-    lines.add(checked + " answers checked: " + (isRight() ? "all right" : "FAILED"));
+            + fleet.map(figures -> figures.analysts().verdict().expected).orElse(0L);
+    lines.add(
+        "%d answers checked (%s): %s"
+            .formatted(
+                checked,
+                fleet.map(FleetReport::sample).orElse("all answers"),
+                isRight()
+                    ? "all right"
+                    : answersAreRight() ? "none is wrong, but the run is INCOMPLETE" : "FAILED"));
     return String.join("\n", lines);
   }
 
+  static String row(String name, Spread spread) {
+    return "%-40s%s".formatted(name, spread.text());
+  }
+
   private void addWait(List<String> lines, String name, Wait wait) {
-    lines.add("%-40s%s".formatted(name, wait.all.text()));
+    lines.add(row(name, wait.all));
     if (wait.pastFloor.count > 0) {
-      lines.add("%-40s%s".formatted("  needing no paused depot", wait.unpaused.text()));
-      lines.add("%-40s%s".formatted("  the others, from their floor", wait.pastFloor.text()));
+      lines.add(row("  needing no paused depot", wait.unpaused));
+      lines.add(row("  the others, from their floor", wait.pastFloor));
     }
   }
 }

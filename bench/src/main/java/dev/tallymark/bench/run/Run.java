@@ -10,13 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * All of a run that does not depend on what is measured: the traffic, the faults and the verdict.
+ *
+ * @param kept which facts go into the ledger
  */
 public record Run(
     Settings settings,
@@ -24,22 +25,42 @@ public record Run(
     Timetable timetable,
     Pauses pauses,
     Ledger ledger,
-    Totals totals) {
+    Totals totals,
+    Predicate<Fact> kept) {
+
+  /** Keeps every fact. */
+  public Run(
+      Settings settings,
+      Cluster cluster,
+      Timetable timetable,
+      Pauses pauses,
+      Ledger ledger,
+      Totals totals) {
+    this(settings, cluster, timetable, pauses, ledger, totals, _ -> true);
+  }
 
   /** Returns after the last close was due. The faults go on {@code beside}, and may last longer. */
   public List<Future<Incident>> play(
       Traffic traffic, Map<String, Uplink> uplinks, ExecutorService beside)
       throws InterruptedException {
+    recordStatics(traffic);
+    List<Future<Incident>> incidents = startFaults(beside);
+    new Scanners(traffic, timetable, uplinks).play(() -> false);
+    return incidents;
+  }
+
+  void recordStatics(Traffic traffic) {
     traffic
         .geography()
         .statics()
         .forEach(
             (table, rows) -> rows.forEach(row -> ledger.add(table, String.join("\t", row) + "\n")));
+  }
+
+  /** Call it when the warm-up starts. */
+  List<Future<Incident>> startFaults(ExecutorService beside) {
     beside.execute(() -> pauses.carryOut(settings.warmupSeconds() + settings.seconds() + 5));
-    List<Future<Incident>> incidents =
-        settings.incidents().stream().map(one -> beside.submit(() -> cause(one))).toList();
-    new Scanners(traffic, timetable, uplinks).play();
-    return incidents;
+    return settings.incidents().stream().map(one -> beside.submit(() -> cause(one))).toList();
   }
 
   /** Notes facts of one stream as held by a depot. The answers are judged by these alone. */
@@ -55,7 +76,9 @@ public record Run(
     totals.acked().add(facts.size());
     var lines = new StringBuilder();
     for (Fact fact : facts) {
-      fact.appendLine(lines.append(floor).append('\t'));
+      if (kept.test(fact)) {
+        fact.appendLine(lines.append(floor).append('\t'));
+      }
     }
     ledger.add(facts.getFirst().stream(), lines);
   }
@@ -83,51 +106,36 @@ public record Run(
       Report.Cost depotNodes,
       Report.Cost tallyNodes)
       throws SQLException {
+    var outcomes = new LinkedHashMap<String, Report.Outcome>();
     try (Judge judge = judge()) {
-      return report(judge, workloads, coordination, depotNodes, tallyNodes, _ -> {});
+      for (Workload workload : workloads) {
+        String kind = requireNonNull(coordination.get(workload.name()));
+        var waits =
+            new Waits(this, kind.equals("none") ? "streamed" : "sealed", timetable::measures);
+        Report.Verdict verdict = judge.check(workload, waits::add);
+        outcomes.put(
+            workload.name(),
+            new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
+      }
     }
+    return report(outcomes, depotNodes, tallyNodes, Optional.empty());
   }
 
   Judge judge() throws SQLException {
     return new Judge(ledger, timetable.through(timetable.lastClose()));
   }
 
-  /** {@code each} is also given every answer that should have come. */
   Report report(
-      Judge judge,
-      List<Workload> workloads,
-      Map<String, String> coordination,
+      Map<String, Report.Outcome> outcomes,
       Report.Cost depotNodes,
       Report.Cost tallyNodes,
-      Consumer<Judge.Expected> each)
-      throws SQLException {
-    var outcomes = new LinkedHashMap<String, Report.Outcome>();
-    var byNeed = new TreeMap<String, Waits>();
-    for (Workload workload : workloads) {
-      String kind = requireNonNull(coordination.get(workload.name()));
-      var waits = new Waits(timetable, pauses, cluster, totals.timeline());
-      Waits ofKind =
-          byNeed.computeIfAbsent(
-              kind, _ -> new Waits(timetable, pauses, cluster, totals.timeline()));
-      Report.Verdict verdict =
-          judge.check(
-              workload,
-              answer -> {
-                waits.add(answer);
-                ofKind.add(answer);
-                each.accept(answer);
-              });
-      outcomes.put(
-          workload.name(),
-          new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
-    }
-    var summaries = new TreeMap<String, Report.Wait>();
-    byNeed.forEach((kind, waits) -> summaries.put(kind, waits.summary()));
+      Optional<FleetReport> fleet) {
     var ingest =
         new Report.Ingest(
             totals.measured().sum() / settings.seconds(),
             totals.acked().sum(),
             totals.refused().sum(),
+            totals.refusedOnTime().sum(),
             totals.retries().sum(),
             totals.open().sum(),
             totals.close().spread(),
@@ -140,14 +148,10 @@ public record Run(
         cluster.shards(),
         ingest,
         outcomes,
-        summaries,
         depotNodes,
         tallyNodes,
         totals.timeline().summary(),
-        Optional.empty(),
-        Optional.empty(),
-        List.of(),
-        Optional.empty());
+        fleet);
   }
 
   private Incident cause(Incident incident) throws InterruptedException, IOException {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 
 /**
  * Plays the traffic by the timetable. A depot uploads each stream once a second, at its own phase.
@@ -24,7 +26,7 @@ final class Scanners {
 
   private record Filling(Lane lane, long due, List<Fact> facts) {}
 
-  private final Traffic traffic;
+  private final List<Traffic> layers = new CopyOnWriteArrayList<>();
   private final Timetable timetable;
   private final Map<String, Uplink> gateways;
   private final Random random;
@@ -34,18 +36,27 @@ final class Scanners {
       new PriorityQueue<>(Comparator.comparingLong(Filling::due));
 
   Scanners(Traffic traffic, Timetable timetable, Map<String, Uplink> gateways) {
-    this.traffic = traffic;
+    layers.add(traffic);
     this.timetable = timetable;
     this.gateways = gateways;
     random = new Random(traffic.profile().seed());
   }
 
-  /** If it falls behind, it catches up: every delay is counted from when the thing was due. */
-  void play() throws InterruptedException {
+  /** Plays this traffic too, from now on. From any thread. */
+  void addLayer(Traffic more) {
+    layers.add(more);
+  }
+
+  /**
+   * Plays until the last close is due, and then for as long as it is asked to go on. If it falls
+   * behind, it catches up: every delay is counted from when the thing was due.
+   */
+  void play(BooleanSupplier goOn) throws InterruptedException {
     long close = 0;
-    for (long moment = timetable.second(0); close <= timetable.lastClose(); moment += STEP) {
+    long moment = timetable.second(0);
+    for (; close <= timetable.lastClose() || goOn.getAsBoolean(); moment += STEP) {
       Timetable.sleepUntil(moment);
-      if (moment == timetable.second(close)) {
+      if (moment == timetable.second(close) && close <= timetable.lastClose()) {
         long due = close++;
         gateways.values().forEach(gateway -> gateway.close(due));
       }
@@ -55,9 +66,13 @@ final class Scanners {
         flush(due, due.due);
       }
       long now = moment;
-      traffic.until(
-          timetable.eventTime(Math.min(now, timetable.measuredUntil())),
-          upload -> add(upload, now));
+      long time = timetable.eventTime(Math.min(now, timetable.lastUpload()));
+      for (Traffic traffic : layers) {
+        traffic.until(time, upload -> add(upload, now));
+      }
+    }
+    for (Filling rest : byDue) {
+      flush(rest, moment);
     }
   }
 

@@ -13,7 +13,10 @@ import java.util.Optional;
  * @param attach how many tally nodes each program is subscribed to; the first copy counts
  * @param incidents what is done to nodes during the measured seconds
  * @param watchSeconds between readings of memory and disk, or 0 for none
- * @param origin the event time at which the run starts. Above 0, the fleet holds the traffic so far
+ * @param wallClock whether event time is the time of day, and depots close by their own clocks
+ * @param peak from the warm-up on, the traffic is this many times the rate
+ * @param patienceSeconds how long the programs may take to be live, before the warm-up starts
+ *     anyway
  */
 public record Settings(
     long seed,
@@ -31,7 +34,15 @@ public record Settings(
     Optional<Outage> outage,
     Optional<Crowd> crowd,
     int watchSeconds,
-    long origin) {
+    History history,
+    boolean wallClock,
+    int peak,
+    int patienceSeconds) {
+  /** What a depot allows by default. */
+  static final long ALLOWANCE_MILLIS = 5_000;
+
+  /** With uploads once a second, this leaves two seconds of the allowance for delays. */
+  private static final long REAL_DISORDER_MILLIS = 2_000;
 
   /** With no hot key, outage, crowd, watch or history. */
   public Settings(
@@ -61,33 +72,15 @@ public record Settings(
         Optional.empty(),
         Optional.empty(),
         0,
+        History.NONE,
+        false,
+        1,
         0);
-  }
-
-  /** The same, on top of a history of this length. */
-  public Settings from(long time) {
-    return new Settings(
-        seed,
-        depots,
-        rate,
-        speed,
-        warmupSeconds,
-        seconds,
-        programs,
-        attach,
-        pauses,
-        incidents,
-        hot,
-        hubShare,
-        outage,
-        crowd,
-        watchSeconds,
-        time);
   }
 
   /** How many threads send for the depots. */
   public int senders() {
-    long wanted = Math.max(depots / 20, rate / 100_000);
+    long wanted = Math.max(depots / 20, rate * peak / 100_000);
     return Math.clamp(wanted, 1, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
   }
 
@@ -96,8 +89,8 @@ public record Settings(
         Profile.of(seed, depots, Math.max(1, rate * 3600 / speed))
             .flat()
             .with(hot)
-            .withHubShare(hubShare);
-    // With no late uploads, the seed alone says which facts a history holds.
-    return origin > 0 ? profile.withLateShare(0) : profile;
+            .withHubShare(hubShare)
+            .startingAt(history.from());
+    return wallClock ? profile.withDisorder(REAL_DISORDER_MILLIS) : profile;
   }
 }

@@ -3,8 +3,8 @@ package dev.tallymark.bench.run;
 import java.time.Duration;
 
 /**
- * The fixed schedule of a run, which nothing that the fleet does can move. Moments are microseconds
- * since 1970. Close k is due at every depot k seconds after the start.
+ * The schedule of a run. The fleet decides only when it is ready to be measured. Moments are
+ * microseconds since 1970. Close k is due at every depot k seconds after the start.
  */
 public final class Timetable {
   public static final long SECOND = 1_000_000;
@@ -16,12 +16,33 @@ public final class Timetable {
 
   private static final long EPOCH = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
 
-  private final Settings settings;
-  private final long start;
+  /** The warm-up of a run that is still waiting for its programs. */
+  private static final long UNDECIDED = 1L << 32;
 
+  private final Settings settings;
+  private final ClockOffsets offsets;
+  private final long start;
+  private final long origin;
+  private volatile long warmupSeconds;
+
+  /** For a fleet that is ready, and holds no facts. */
   public Timetable(Settings settings) {
+    this(settings, 0, new ClockOffsets());
+    warmupSeconds = settings.warmupSeconds();
+  }
+
+  /** Goes on from a history that is loaded up to a time, and has no end until {@link #warmUp}. */
+  Timetable(Settings settings, long loaded, ClockOffsets offsets) {
     this.settings = settings;
+    this.offsets = offsets;
     start = (now() / SECOND + 2) * SECOND;
+    origin = settings.wallClock() ? start / 1000 : loaded;
+    warmupSeconds = UNDECIDED;
+  }
+
+  /** Starts the warm-up now, which fixes the measured seconds. */
+  void warmUp() {
+    warmupSeconds = Math.max(0, Math.ceilDiv(now() - start, SECOND)) + settings.warmupSeconds();
   }
 
   public static long now() {
@@ -37,7 +58,7 @@ public final class Timetable {
   }
 
   public long measuredFrom() {
-    return second(settings.warmupSeconds());
+    return second(warmupSeconds);
   }
 
   /** Costs are counted from here to {@link #measuredUntil}. */
@@ -45,9 +66,8 @@ public final class Timetable {
     return measuredFrom() - 7 * SECOND / 2;
   }
 
-  /** No scanner makes an upload after this. */
   public long measuredUntil() {
-    return second(settings.warmupSeconds() + settings.seconds());
+    return second(warmupSeconds + settings.seconds());
   }
 
   boolean measures(long moment) {
@@ -88,21 +108,45 @@ public final class Timetable {
 
   /** The first close that is above every fact. A history is left open, for the next run. */
   public long lastClose() {
-    return settings.origin() > 0
-        ? settings.warmupSeconds() + settings.seconds()
-        : closeFor(eventTime(measuredUntil()));
+    return isLeftOpen() ? warmupSeconds + settings.seconds() : closeFor(eventTime(measuredUntil()));
+  }
+
+  /** No scanner makes an upload after this. */
+  long lastUpload() {
+    return isLeftOpen() ? Long.MAX_VALUE : measuredUntil();
+  }
+
+  /** Whether the depot's own clock makes its closes. The one with an outage must be told. */
+  boolean closesItself(String depot) {
+    return settings.wallClock() && !hasOutage(depot);
   }
 
   long eventTime(long moment) {
-    return settings.origin() + Math.floorDiv((moment - start) * settings.speed(), 1000);
+    return origin + Math.floorDiv(moment - start, 1000) * settings.speed();
   }
 
   public long through(long close) {
-    return settings.profile().closableAt(eventTime(second(close) - ALLOWANCE));
+    return settings.wallClock()
+        ? second(close) / 1000 - Settings.ALLOWANCE_MILLIS
+        : settings.profile().closableAt(eventTime(second(close) - ALLOWANCE));
   }
 
   /** The first close that covers a time. */
   long closeFor(long time) {
     return Math.max(0, Math.ceilDiv(time - through(0), 1000 * settings.speed()));
+  }
+
+  /** The last close that a time covers. */
+  long closeWithin(long time) {
+    return Math.floorDiv(
+        Math.clamp(time, -1, Long.MAX_VALUE / 2) - through(0), 1000 * settings.speed());
+  }
+
+  ClockOffsets offsets() {
+    return offsets;
+  }
+
+  private boolean isLeftOpen() {
+    return settings.wallClock() || settings.history().millis() > 0;
   }
 }

@@ -13,6 +13,7 @@ public record Totals(
     LongAdder acked,
     LongAdder measured,
     LongAdder refused,
+    LongAdder refusedOnTime,
     LongAdder retries,
     LongAdder open,
     Timeline timeline) {
@@ -22,6 +23,7 @@ public record Totals(
         new ConcurrentHashMap<>(),
         new Latency(),
         new Latency(),
+        new LongAdder(),
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),

@@ -19,6 +19,7 @@ final class Waits {
   private final Timetable timetable;
   private final Pauses pauses;
   private final Timeline timeline;
+  private final String kind;
   private final SortedMap<String, List<Cluster.Node>> sites;
   private final Map<Floor, Long> floors = new HashMap<>();
   private final Map<String, Boolean> needsOutage = new HashMap<>();
@@ -28,22 +29,14 @@ final class Waits {
   private final LongPredicate counted;
   private long early;
 
-  Waits(Timetable timetable, Pauses pauses, Cluster cluster, Timeline timeline) {
-    this(timetable, pauses, cluster, timeline, timetable::measures);
-  }
-
   /** Of only the answers that were due at the {@code counted} moments. */
-  Waits(
-      Timetable timetable,
-      Pauses pauses,
-      Cluster cluster,
-      Timeline timeline,
-      LongPredicate counted) {
+  Waits(Run run, String kindInTimeline, LongPredicate counted) {
     this.counted = counted;
-    this.timeline = timeline;
-    this.timetable = timetable;
-    this.pauses = pauses;
-    sites = cluster.sites();
+    kind = kindInTimeline;
+    timeline = run.totals().timeline();
+    timetable = run.timetable();
+    pauses = run.pauses();
+    sites = run.cluster().sites();
   }
 
   synchronized void add(Judge.Expected answer) {
@@ -52,7 +45,10 @@ final class Waits {
             ? timetable.second(timetable.closeFor(answer.need().getAsLong()))
             : answer.sent();
     long arrival = answer.arrival().orElse(due + Latency.FOR_EVER);
-    early += answer.need().isPresent() && arrival < due ? 1 : 0;
+    if (answer.need().isPresent() && answer.arrival().isPresent()) {
+      arrival -= timetable.offsets().behind(answer.depots()); // as the slowest of its depots saw it
+      early += due > timetable.second(0) && arrival < due - 2 * timetable.offsets().error() ? 1 : 0;
+    }
     if (counted.test(due)) {
       long floor =
           answer.depots().isEmpty()
@@ -64,13 +60,13 @@ final class Waits {
               || needsOutage.computeIfAbsent(
                   answer.depots(), depots -> named(depots).anyMatch(timetable::hasOutage));
       all.add(arrival - due);
-      timeline.add(answer.need().isPresent() ? "sealed" : "streamed", due, arrival - due);
+      timeline.add(kind, due, arrival - due);
       (hindered ? pastFloor : unpaused).add(arrival - floor);
     }
   }
 
   /** The answers that came before their close was even due. */
-  long early() {
+  synchronized long early() {
     return early;
   }
 

@@ -3,11 +3,14 @@ package dev.tallymark.bench.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.bench.programs.Program;
+import dev.tallymark.bench.programs.Programs;
+import dev.tallymark.bench.programs.Shape;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -29,6 +32,41 @@ public record Workload(String name, String source, String query) {
           "reached",
           "worst_depot",
           "cut_off");
+
+  /** The others are checked only when the sample is everything. */
+  private static final Map<String, Shape.Scope> SCOPES =
+      Map.of(
+          "missing", Shape.Scope.PARCEL,
+          "missing_unless_contained", Shape.Scope.PARCEL,
+          "not_received", Shape.Scope.PARCEL,
+          "moved_while_held", Shape.Scope.PARCEL,
+          "reached", Shape.Scope.PARCEL,
+          "late_per_route", Shape.Scope.ROUTE,
+          "route_in_trouble", Shape.Scope.ROUTE,
+          "page_once", Shape.Scope.DEPOT,
+          "lulls", Shape.Scope.DEPOT);
+
+  /** A workload by its name, or one of the variants of {@code missing}, as an analyst's program. */
+  static Program program(String name, Path home) throws IOException {
+    for (Program variant : Programs.missingVariants()) {
+      if (variant.name().equals(name)) {
+        return variant;
+      }
+    }
+    Workload workload = named(name, home);
+    var family =
+        workload.query.contains("AS need")
+            ? Shape.Family.SEALED_FLEET
+            : Shape.Family.STREAMING_FLEET;
+    return Program.of(
+        new Shape(
+            name,
+            family,
+            0,
+            SCOPES.getOrDefault(name, Shape.Scope.FLEET),
+            workload.source,
+            workload.query));
+  }
 
   /** An analyst's program that has run from the start. */
   public static Workload of(Program program) {

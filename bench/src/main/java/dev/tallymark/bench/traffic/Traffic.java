@@ -19,7 +19,10 @@ public final class Traffic {
   private static final int SAMPLES = 500;
   private static final long FACTS_PER_HOUR_FOR_EACH_CAGE = 1_000_000;
   private static final int MOST_BAGS = 128;
+  private static final long LONGEST_OFFLINE = 6 * HOUR;
   private static final long LONGEST_HANDLING = 5 * Journey.MINUTE;
+
+  private static final long JOURNEYS_IN_A_LAYER = 1L << 30;
 
   private record Step(long time, Journey journey, int step) {}
 
@@ -37,6 +40,7 @@ public final class Traffic {
       new PriorityQueue<>(Comparator.comparingLong(Step::time));
   private final PriorityQueue<Pending> pending =
       new PriorityQueue<>(Comparator.comparingLong(Pending::time));
+  private final long firstJourney;
   private long journeys;
   private @Nullable Upload next;
 
@@ -46,6 +50,12 @@ public final class Traffic {
 
   /** Only some of the uploads, each the same as in the whole. The others cost next to nothing. */
   public Traffic(Profile profile, Selection selection) {
+    this(profile, selection, 0);
+  }
+
+  /** Each layer, from 0 to 15, is as much traffic again, of other parcels on the same routes. */
+  public Traffic(Profile profile, Selection selection, int layer) {
+    firstJourney = layer * JOURNEYS_IN_A_LAYER;
     this.selection = selection;
     this.profile = profile;
     dice = new Dice(profile.seed()).at("traffic");
@@ -77,6 +87,16 @@ public final class Traffic {
     long number = (long) ((time - profile.start() + Journey.LONGEST) / interval);
     return labels.barcode(
         prefix, plan(number, dice.at(number), false, time), prefix.equals("TR") ? 0 : 1);
+  }
+
+  /** The number of the journey that a parcel or container is on. */
+  public long journeyOf(String barcode) {
+    return labels.journeyOf(barcode);
+  }
+
+  public String routeOf(long journey) {
+    Dice own = dice.at(journey);
+    return geography.route(own.at("route"), own.at("via hub").chance(viaHub)).name();
   }
 
   /** One of the people who sign for parcels. */
@@ -112,8 +132,11 @@ public final class Traffic {
       long born = profile.start() - Journey.LONGEST + (long) (journeys * interval);
       // A wave moves a step by less than two hours.
       if (born - 2 * HOUR <= Math.min(upload, step)) {
-        Dice own = dice.at(journeys);
-        schedule(plan(journeys++, own, own.at("via hub").chance(viaHub), born), 0);
+        long number = firstJourney + journeys++;
+        if (selection.journeys().test(number) && born + Journey.LONGEST > selection.after()) {
+          Dice own = dice.at(number);
+          schedule(plan(number, own, own.at("via hub").chance(viaHub), born), 0);
+        }
       } else if (step <= upload) {
         begin(steps.remove());
       } else {
@@ -132,6 +155,8 @@ public final class Traffic {
   private void schedule(Journey journey, int first) {
     for (int step = first; step < journey.steps(); step++) {
       if (journey.times()[step] + Journey.STEP >= profile.start()
+          && journey.times()[step] + Journey.STEP + 2 * profile.disorder() + LONGEST_OFFLINE
+              > selection.after()
           && selection.depots().test(journey.depot(step))) {
         steps.add(new Step(journey.times()[step], journey, step));
         return;
@@ -141,14 +166,12 @@ public final class Traffic {
 
   private void begin(Step step) {
     for (int bag = 0; bag < step.journey().bags(); bag++) {
-      if (step.journey().dice().at("selected").at(bag).below(selection.oneBagIn()) > 0) {
-        continue;
-      }
       Dice own = step.journey().dice().at("upload").at(step.step()).at(bag);
       long until = step.time() + own.at("until").between(handling, Journey.STEP);
       long sent = until + own.at("delay").between(0, profile.disorder() - handling);
       boolean late = own.at("late").chance(profile.lateShare());
-      long offline = late ? profile.disorder() + own.at("offline").between(HOUR, 6 * HOUR) : 0;
+      long offline =
+          late ? profile.disorder() + own.at("offline").between(HOUR, LONGEST_OFFLINE) : 0;
       if (sent + offline > selection.after()) {
         pending.add(new Pending(sent + offline, late, step.journey(), step.step(), bag, until));
       }

@@ -7,6 +7,7 @@ import dev.tallymark.bench.programs.Shape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,17 +31,33 @@ class ExaminerTest {
     }
   }
 
-  private static Analyst hearing(long since, Map<String, Integer> needs) {
-    var analyst = new Analyst(SEEN, since, _ -> 0);
+  private static final Settings SETTINGS =
+      new Settings(1, 1, 1, 1, 0, 3, List.of(), 1, Pauses.Mode.NONE, List.of());
+
+  private static Analyst hearing(
+      long since, long start, long progress, Map<String, Integer> needs) {
+    var unobserved =
+        new Analyst.Observer() {
+          @Override
+          public void answered(Analyst analyst, Heard answer) {}
+
+          @Override
+          public void progressed(Analyst analyst, long from, long through) {}
+        };
+    var analyst =
+        new Analyst(
+            SEEN, Analyst.Role.CROWD, new Timetable(SETTINGS), new Sample(SETTINGS), unobserved);
+    analyst.accepted(new Deployer.Terms(since, start, "fleet"));
     needs.forEach(
         (row, need) -> analyst.answer(new Heard(0, "t0#1", "", OptionalLong.of(need), "all", row)));
+    analyst.progress(progress);
     return analyst;
   }
 
   private Report.Verdict verdict(Analyst analyst, long lastClose) throws SQLException, IOException {
     try (var judge = new Judge(new Ledger(directory), lastClose)) {
       Examiner.prepare(judge);
-      try (var examiner = new Examiner(judge, lastClose)) {
+      try (var examiner = new Examiner(judge, lastClose, 30)) {
         return examiner.check(analyst, _ -> {});
       }
     }
@@ -48,21 +65,26 @@ class ExaminerTest {
 
   @Test
   void anAnswerFromBeforeItsSinceOrBeyondTheLastCloseIsWrong() throws SQLException, IOException {
-    assertThat(verdict(hearing(15, Map.of("A", 15, "B", 25, "C", 35)), 34))
+    assertThat(verdict(hearing(15, -1, 34, Map.of("A", 15, "B", 25, "C", 35)), 34))
         .isEqualTo(new Report.Verdict(1, 2, 0, 0, 0, 0));
   }
 
   @Test
+  void answersFromBeforeItsStartMayComeAndLaterOnesMust() throws SQLException, IOException {
+    assertThat(verdict(hearing(0, 25, 99, Map.of("A", 15)), 99))
+        .isEqualTo(new Report.Verdict(1, 0, 1, 0, 0, 0));
+  }
+
+  @Test
   void findsWhatIsMissingMislabeledOrRepeated() throws SQLException, IOException {
-    Analyst analyst = hearing(0, Map.of("A", 15, "B", 24));
+    Analyst analyst = hearing(0, -1, 99, Map.of("A", 15, "B", 24));
     analyst.answer(new Heard(1, "t0#1", "", OptionalLong.of(15), "all", "A"));
     assertThat(verdict(analyst, 99)).isEqualTo(new Report.Verdict(3, 0, 1, 1, 1, 0));
   }
 
   @Test
   void aRemovedProgramOwesWhatItsProgressPromisedAndMayHaveMore() throws SQLException, IOException {
-    Analyst analyst = hearing(0, Map.of("A", 15, "C", 35));
-    analyst.progress(25);
+    Analyst analyst = hearing(0, -1, 25, Map.of("A", 15, "C", 35));
     analyst.remove();
     assertThat(verdict(analyst, 99)).isEqualTo(new Report.Verdict(2, 0, 1, 0, 0, 0));
   }

@@ -24,8 +24,8 @@ class SelectionTest {
   void partsByDepotAndByTimeMakeUpTheWhole() {
     Predicate<String> low = depot -> depot.compareTo("d004") < 0;
     var parts = new ArrayList<>(facts(Selection.ALL, END / 2));
-    parts.addAll(facts(new Selection(low, 1, END / 2), END));
-    parts.addAll(facts(new Selection(low.negate(), 1, END / 2), END));
+    parts.addAll(facts(Selection.ofDepots(low, END / 2), END));
+    parts.addAll(facts(Selection.ofDepots(low.negate(), END / 2), END));
     Set<Fact> whole = facts(Selection.ALL, END);
     assertThat(parts).hasSameSizeAs(whole);
     assertThat(whole.equals(new HashSet<>(parts))).isTrue();
@@ -34,9 +34,24 @@ class SelectionTest {
   @Test
   void aSampleHasEveryScanOfItsParcels() {
     Map<String, Set<Fact.Scan>> whole = byParcel(facts(Selection.ALL, END));
-    Map<String, Set<Fact.Scan>> sample = byParcel(facts(Selection.sample(10), END));
+    Map<String, Set<Fact.Scan>> sample =
+        byParcel(facts(Selection.ofJourneys(number -> number % 10 == 0), END));
     assertThat(sample.size()).isBetween(whole.size() / 20, whole.size() / 5);
     sample.forEach((parcel, scans) -> assertThat(scans).isEqualTo(whole.get(parcel)));
+  }
+
+  @Test
+  void aBarcodeTellsItsJourneyAndRouteInEveryLayer() {
+    for (int layer : new int[] {0, 4}) {
+      var traffic = new Traffic(PROFILE, Selection.ofJourneys(number -> number % 10 == 3), layer);
+      for (int i = 0; i < 500; i++) {
+        if (traffic.next().facts().getFirst() instanceof Fact.Scan scan) {
+          long journey = traffic.journeyOf(scan.parcel());
+          assertThat(journey % 10).isEqualTo(3);
+          assertThat(traffic.routeOf(journey)).isEqualTo(scan.route());
+        }
+      }
+    }
   }
 
   private static Map<String, Set<Fact.Scan>> byParcel(Set<Fact> facts) {

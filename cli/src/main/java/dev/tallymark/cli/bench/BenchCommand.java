@@ -1,9 +1,11 @@
 package dev.tallymark.cli.bench;
 
+import dev.tallymark.bench.programs.Program;
+import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.run.Bench;
 import dev.tallymark.bench.run.Cluster;
-import dev.tallymark.bench.run.Crowd;
 import dev.tallymark.bench.run.Incident;
+import dev.tallymark.bench.run.Loader;
 import dev.tallymark.bench.run.Outage;
 import dev.tallymark.bench.run.Pauses;
 import dev.tallymark.bench.run.Report;
@@ -29,14 +31,19 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code tallymark bench}. Its options stay as they are, so that commits can be compared. */
+/** {@code tallymark bench}. docs/benchmarks.md describes a run. */
 @Command(
     name = "bench",
     showDefaultValues = true,
     sortOptions = false,
     description =
-        "Measures the main job on new traffic, open loop, and checks every answer. Exits 1 if one is wrong.")
+        "Loads a history, runs Northgate's programs and the analysts' in real time, and measures and checks their answers. Exits 1 if one is wrong, or a program did not keep up.")
 public final class BenchCommand implements Callable<Integer> {
+  /** Northgate has 40 million facts an hour at 600 depots. */
+  private static final double RATE_FOR_EACH_DEPOT = 11_112 / 600.0;
+
+  private static final int MAX_PEAK = 16;
+
   @Option(names = "--depots", description = "How many depots.")
   private int depots = 12;
 
@@ -46,13 +53,23 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "How many shards.")
   private int shards = 1;
 
-  @Option(names = "--rate", description = "Facts a second, over the whole fleet.")
-  private long rate = 11_112;
+  @Option(
+      names = "--rate",
+      description =
+          "Facts a second, over the whole fleet (default: its share of 11,112 at 600 depots).")
+  private @Nullable Long rate;
+
+  @Option(names = "--peak", description = "From the warm-up on, there are this many times as many.")
+  private int peak = 1;
+
+  @Option(
+      names = "--patience",
+      description = "Seconds to wait for all programs to be live, before measuring anyway.")
+  private int patience = 1_800;
 
   @Option(
       names = "--warmup",
-      description =
-          "Seconds that are checked but not measured. Alerts start after a day of event time.")
+      description = "Seconds after that which are checked but not measured.")
   private int warmup = 30;
 
   @Option(names = "--seconds", description = "Seconds that are measured.")
@@ -62,7 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--programs",
       split = ",",
       description =
-          "Programs by name, or `all` for Northgate's eleven, the default. There are also steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
+          "Programs by name, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
   private @Nullable List<String> programs;
 
   @Option(
@@ -140,8 +157,14 @@ public final class BenchCommand implements Callable<Integer> {
       new Pauses(settings.pauses(), settings.seed(), Cluster.read(load.existing)).carryOut(seconds);
       return ExitCode.OK;
     }
-    Optional<Report> report = run(settings);
-    return report.isPresent() ? tell(report.get()) : ExitCode.OK;
+    if (history.host != null && load.existing != null) {
+      try (var loader =
+          new Loader(settings, Cluster.read(load.existing), Optional.of(history.host))) {
+        loader.load();
+      }
+      return ExitCode.OK;
+    }
+    return tell(run(settings));
   }
 
   private int tell(Report report) throws IOException {
@@ -152,7 +175,7 @@ public final class BenchCommand implements Callable<Integer> {
     return report.isRight() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private Optional<Report> run(Settings settings) throws Exception {
+  private Report run(Settings settings) throws Exception {
     Path home = Path.of(System.getProperty("tallymark.home"));
     try (var scratch = new ScratchFleet("bench")) {
       Path cluster = load.existing;
@@ -163,19 +186,18 @@ public final class BenchCommand implements Callable<Integer> {
                 List.of(
                     "--schema=" + home.resolve("examples/northgate/schema.dl"),
                     "--static=" + written,
-                    "--clock=manual",
                     "--depots=" + depots,
                     "--tallies=" + tallies,
                     "--shards=" + shards));
+        // Programs should start now by default, but no depot may close the history before it has
+        // it.
+        options.add(settings.wallClock() ? "--allowance=3650d" : "--clock=manual");
         options.addAll(upOptions);
         cluster = scratch.up(options);
       }
       Path records = scratch.directory("records");
-      Optional<Report> report =
-          settings.origin() > 0
-              ? history.run(settings, Cluster.read(cluster), home, records)
-              : Optional.of(new Bench(settings, Cluster.read(cluster), home, records).run());
-      if (!report.stream().allMatch(Report::isRight)) {
+      Report report = new Bench(settings, Cluster.read(cluster), home, records).run();
+      if (!report.answersAreRight()) {
         scratch.keep();
       }
       return report;
@@ -183,31 +205,24 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Settings settings() {
-    if (depots < 1 || rate < 1 || load.speed < 1 || warmup < 0 || seconds < 3 || attach < 1) {
+    long speed = load.speedOr(1);
+    long facts = rate == null ? Math.round(RATE_FOR_EACH_DEPOT * depots) : rate;
+    if (depots < 1 || facts < 1 || speed < 1 || warmup < 0 || seconds < 3 || attach < 1) {
       throw new IllegalArgumentException(
           "--depots, --rate, --speed and --attach must be positive, and --seconds at least 3");
     }
-    Optional<Crowd> crowd = analysts.crowd(seconds);
-    long origin = history.origin(depots);
-    if (origin > 0
-        && (crowd.isPresent()
-            || programs != null
-            || outage != null
-            || watch > 0
-            || !hot.equals("none"))) {
-      throw new IllegalArgumentException(
-          "--history runs `missing` alone: not with --analysts, --programs, --outage, --watch or --hot");
+    if (peak < 1 || peak > MAX_PEAK) {
+      throw new IllegalArgumentException("--peak is from 1 to " + MAX_PEAK);
     }
-    String usual = crowd.isPresent() || origin > 0 ? "missing" : "all";
     return new Settings(
         load.seedOrNew(),
         depots,
-        rate,
-        load.speed,
+        facts,
+        speed,
         warmup,
         seconds,
-        Objects.requireNonNullElse(programs, List.of(usual)).stream()
-            .flatMap(name -> name.equals("all") ? Workload.NORTHGATE.stream() : Stream.of(name))
+        Objects.requireNonNullElse(programs, List.of("all")).stream()
+            .flatMap(BenchCommand::programsNamed)
             .distinct()
             .toList(),
         attach,
@@ -216,9 +231,20 @@ public final class BenchCommand implements Callable<Integer> {
         Hot.valueOf(hot.toUpperCase(Locale.ROOT)),
         hubShare,
         Optional.ofNullable(outage).map(text -> Outage.parse(text, depots, seconds)),
-        crowd,
+        analysts.crowd(depots, seconds),
         watch,
-        origin);
+        history.history(speed == 1, load.existing != null && !onlyPauses),
+        speed == 1,
+        peak,
+        patience);
+  }
+
+  private static Stream<String> programsNamed(String name) {
+    return switch (name) {
+      case "all" -> Workload.NORTHGATE.stream();
+      case "variants" -> Programs.missingVariants().stream().map(Program::name);
+      default -> Stream.of(name);
+    };
   }
 
   private static Path writeStatics(Path directory, Settings settings) throws IOException {

@@ -29,6 +29,8 @@ import picocli.CommandLine.Option;
     description =
         "Runs a fleet under load and faults, and checks what clients saw against each promise. Exits 1 if one is broken.")
 public final class ChaosCommand implements Callable<Integer> {
+  private static final long USUAL_SPEED = 3_600;
+
   @Option(names = "--seconds", description = "How long traffic is sent.")
   private int seconds = 120;
 
@@ -97,7 +99,7 @@ public final class ChaosCommand implements Callable<Integer> {
         return tell(Checker.check(kept, home));
       }
       require(
-          depots > 0 && rate > 0 && load.speed > 0 && patience > 0,
+          depots > 0 && rate > 0 && load.speedOr(USUAL_SPEED) > 0 && patience > 0,
           "--depots, --rate, --speed and --patience must be positive");
       require(0 <= calm && calm < seconds, "--calm must be less than --seconds");
       require(
@@ -159,7 +161,7 @@ public final class ChaosCommand implements Callable<Integer> {
         load.seedOrNew(),
         fleetSize,
         rate,
-        load.speed,
+        load.speedOr(USUAL_SPEED),
         Duration.ofSeconds(seconds),
         Duration.ofSeconds(calm),
         Duration.ofSeconds(patience),

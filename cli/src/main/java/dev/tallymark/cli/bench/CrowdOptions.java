@@ -14,11 +14,13 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code bench} for many analysts' programs. */
 final class CrowdOptions {
+  private static final int PROGRAMS_FOR_EACH_DEPOT = 5;
+
   @Option(
       names = "--analysts",
       description =
-          "Also runs this many analysts' programs, each with a subscriber. --programs is then `missing`, unless given.")
-  private int analysts;
+          "How many analysts' programs, each with a subscriber (default: 5 for each depot).")
+  private @Nullable Integer given;
 
   @Option(names = "--shapes", split = ",", description = "Their programs have only these shapes.")
   private List<String> shapes = List.of();
@@ -38,7 +40,8 @@ final class CrowdOptions {
       description = "Only writes the programs of these --analysts, --seed and --depots.")
   private @Nullable Path written;
 
-  Optional<Crowd> crowd(int seconds) {
+  Optional<Crowd> crowd(int depots, int seconds) {
+    int analysts = count(depots);
     if (analysts < 0 || replace < 0) {
       throw new IllegalArgumentException("--analysts and --replace must not be negative");
     }
@@ -52,13 +55,17 @@ final class CrowdOptions {
                 Optional.ofNullable(intruder).map(text -> Crowd.Intruder.parse(text, seconds))));
   }
 
+  private int count(int depots) {
+    return given == null ? PROGRAMS_FOR_EACH_DEPOT * depots : given;
+  }
+
   /** Returns whether that was asked for. */
   boolean writePrograms(Profile profile) throws IOException {
     if (written == null) {
       return false;
     }
     Files.createDirectories(written);
-    for (Program program : new Programs(profile, shapes).take(analysts)) {
+    for (Program program : new Programs(profile, shapes).take(count(profile.depots()))) {
       Files.writeString(written.resolve(program.name() + ".dl"), program.source());
     }
     return true;

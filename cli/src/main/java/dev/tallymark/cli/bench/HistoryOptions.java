@@ -1,61 +1,65 @@
 package dev.tallymark.cli.bench;
 
-import dev.tallymark.bench.run.Cluster;
-import dev.tallymark.bench.run.HistoryBench;
-import dev.tallymark.bench.run.Loader;
-import dev.tallymark.bench.run.Part;
-import dev.tallymark.bench.run.Report;
-import dev.tallymark.bench.run.Settings;
-import java.nio.file.Path;
-import java.util.Optional;
+import dev.tallymark.bench.run.History;
+import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code bench} for a run on top of a long history. */
+/** The options of {@code bench} for the history that fills the windows. */
 final class HistoryOptions {
+  private static final long HOUR = 3_600_000;
+  private static final int USUAL_HOURS = 50;
+
   @Option(
       names = "--history",
       paramLabel = "HOURS",
+      description = "How much traffic is loaded first (default: 50, or none with --speed above 1).")
+  private @Nullable Integer hours;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
       description =
-          "First loads what the fleet lacks of this much traffic, and times a backfill of `missing`. --speed 1 is the real density.")
-  private int hours;
+          "In place of --history: when the history begins, such as 2027-01-02T22:00:00Z. All commands on one --cluster must agree on it.")
+  private @Nullable Instant from;
 
   @Option(
       names = "--only-load",
-      paramLabel = "PART",
+      paramLabel = "HOST",
       description =
-          "Such as 3/24, from 0: only loads the --history of those depots, in step with the other parts' clients.")
-  private @Nullable String part;
+          "Only loads the history of the --cluster's depots whose first member is on this host.")
+  @Nullable String host;
+
+  @Option(
+      names = "--backfill",
+      paramLabel = "HOURS",
+      description = "Starts the answers of the --programs this long ago, and not now.")
+  private int backfill;
 
   @Option(
       names = "--sample",
-      description = "With --history, checks the parcels of one bag in this many.")
-  private int oneBagIn = 1_000;
+      paramLabel = "N",
+      description =
+          "Checks one journey, route and depot in N (default: as many as have some nine million facts).")
+  private int oneIn;
 
-  /** The event time at which the run starts. */
-  long origin(int depots) {
-    if (hours < 0 || oneBagIn < 1 || (hours == 0 && part != null)) {
+  History history(boolean wallClock, boolean existingFleet) {
+    if ((hours != null && hours < 0) || backfill < 0 || oneIn < 0) {
+      throw new IllegalArgumentException("--history, --backfill and --sample must not be negative");
+    }
+    if (host != null && !existingFleet) {
+      throw new IllegalArgumentException("--only-load needs a --cluster");
+    }
+    if (from != null ? !wallClock || hours != null : wallClock && existingFleet) {
       throw new IllegalArgumentException(
-          "--history and --sample must be positive, and --only-load needs --history");
+          "A --cluster in real time needs --from, which goes with neither --speed nor --history");
     }
-    part(depots);
-    return hours * 3_600_000L;
-  }
-
-  /** Gives no report if it only loads. */
-  Optional<Report> run(Settings settings, Cluster cluster, Path home, Path records)
-      throws Exception {
-    long origin;
-    try (var loader = new Loader(settings.profile(), cluster, part(settings.depots()))) {
-      origin = loader.load(settings.origin());
-    }
-    return part != null
-        ? Optional.empty()
-        : Optional.of(
-            new HistoryBench(settings.from(origin), cluster, oneBagIn, home, records).run());
-  }
-
-  private Part part(int depots) {
-    return part == null ? Part.WHOLE : Part.parse(part, depots);
+    long now = System.currentTimeMillis();
+    long millis =
+        from != null
+            ? now - from.toEpochMilli()
+            : HOUR * Objects.requireNonNullElse(hours, wallClock ? USUAL_HOURS : 0);
+    return new History(wallClock ? now - millis : 0, millis, backfill * HOUR, oneIn);
   }
 }

@@ -16,14 +16,15 @@ final class LoadOptions {
 
   @Option(
       names = "--speed",
-      description = "How much faster than the clock event time runs. At 3600 a day takes 24 s.")
-  long speed = 3_600;
+      description =
+          "How much faster than the clock event time runs (default: 1 for bench, and 3600 for chaos, where a day takes 24 s).")
+  private @Nullable Long speed;
 
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
       description =
-          "The cluster.json of a new fleet with a manual clock, in place of starting one. See --write-statics.")
+          "The cluster.json of a fleet that has no other use, in place of starting one. See --write-statics.")
   @Nullable Path existing;
 
   @Option(
@@ -32,6 +33,10 @@ final class LoadOptions {
       description =
           "Only writes the static data of this --seed and --depots, to found a fleet with.")
   @Nullable Path statics;
+
+  long speedOr(long usual) {
+    return speed == null ? usual : speed;
+  }
 
   long seedOrNew() {
     return seed == null ? new Random().nextInt(1_000_000) : seed;

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +35,7 @@ public final class ConfigureCommand extends FleetCommand {
       split = ",",
       paramLabel = "HOST",
       description =
-          "Names or IPv4 addresses, or @FILE. Each depot's nodes take the next ones in turn.")
+          "Names or IPv4 addresses, or @FILE. Each depot's nodes take the next ones in turn. A host may be named more than once.")
   private List<String> hosts;
 
   @Option(
@@ -58,7 +59,7 @@ public final class ConfigureCommand extends FleetCommand {
     }
     Blueprint blueprint =
         options.blueprint(false, hosts, Objects.requireNonNullElse(tallyHosts, hosts));
-    check("--hosts", blueprint.hosts(), 2 + blueprint.spares(), "a depot's nodes");
+    checkSites(blueprint);
     check(
         "--tally-hosts",
         blueprint.tallyHosts(),
@@ -73,6 +74,20 @@ public final class ConfigureCommand extends FleetCommand {
         taken.size(),
         new Keys(dir).useTls() ? ", with its own DIR/keys/HOST" : "",
         dir.clusterFile());
+  }
+
+  /** A host may be listed again and again, which gives it more nodes or chooses which ones. */
+  private static void checkSites(Blueprint blueprint) {
+    List<String> all = blueprint.hosts();
+    int size = 2 + blueprint.spares();
+    check("--hosts", all.stream().distinct().toList(), size, "a depot's nodes");
+    for (int depot = 0; depot < blueprint.depots(); depot++) {
+      IntStream places = IntStream.range(depot * size, (depot + 1) * size);
+      if (places.mapToObj(place -> all.get(place % all.size())).distinct().count() < size) {
+        throw new BadConfig(
+            "--hosts puts two nodes of " + Blueprint.depotName(depot) + " on one host.");
+      }
+    }
   }
 
   private int port(int number) {

@@ -62,6 +62,8 @@ class ShowsIT {
     Shell.Outcome bench =
         Shell.tallymark(
             "bench",
+            "--analysts",
+            0,
             "--depots",
             4,
             "--rate",
@@ -83,21 +85,21 @@ class ShowsIT {
   void aCrowdOfAnalystsThatComeAndGoGetsEveryAnswer() throws Exception {
     assertThat(
             bench(
-                "--analysts=120 --replace=120 --intruder=backfill@3 --speed=36000 --warmup=3 --seconds=5"))
+                "--rate=1000 --programs=missing --analysts=120 --replace=120 --intruder=backfill@3 --speed=36000 --warmup=3 --seconds=5"))
         .contains("from PUT to live", "all right");
   }
 
   @Test
-  void aHistoryIsLoadedBackfilledAndChecked() throws Exception {
-    assertThat(bench("--history=30 --sample=2 --speed=600 --warmup=0 --seconds=3"))
-        .contains("the backfill of missing took", "all right")
+  void theDefaultLoadsAHistoryAndGoesOnInRealTime() throws Exception {
+    assertThat(bench("--rate=3 --history=30 --backfill=4 --sample=2 --warmup=1 --seconds=3"))
+        .contains(
+            "by their own clocks", "in the window of 24 hours", "one journey in 2", "all right")
         .doesNotContain("\n0 answers checked");
   }
 
   private static String bench(String options) throws Exception {
     Shell.Outcome bench =
-        Shell.tallymark(
-            (Object[]) ("bench --depots=3 --rate=1000 --seed=1 " + options).split(" ", -1));
+        Shell.tallymark((Object[]) ("bench --depots=3 --seed=1 " + options).split(" ", -1));
     Shell.succeed(bench);
     return bench.output();
   }
