@@ -605,6 +605,7 @@ components:
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
         leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
+        guesses: {type: object, additionalProperties: {type: integer, format: int64}, description: 'For each private column, how many constants the program compares it with.'}
         state: {type: array, items: {type: object}}
         warnings: {type: array}
         source: {type: string}
@@ -883,6 +884,7 @@ components:
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
         leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
+        guesses: {type: object, additionalProperties: {type: integer, format: int64}, description: 'For each private column, how many constants the program compares it with.'}
         state: {type: array, items: {type: object}}
         warnings: {type: array}
     TrialAnswer:

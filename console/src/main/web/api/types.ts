@@ -42,6 +42,7 @@ export type Accepted = {
   diagnostics: Diagnostic[];
   outputs: Record<string, { coordination: Coordination; needs: RuleNeed[] }>;
   rules: Rule[];
+  guesses?: Record<string, number>;
   leaves: { relation: string; columns: string[]; to: string }[];
   state: { relation: string; columns: string[]; where: string; until: string; forEver: boolean }[];
   relations: (Relation & { reads: string[] })[];

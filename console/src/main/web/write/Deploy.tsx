@@ -73,6 +73,12 @@ export function Deploy({
             "No column leaves the depots."
           )}
         </li>
+        {Object.entries(analysis.guesses ?? {}).map(([column, constants]) => (
+          <li key={column}>
+            It compares the private <code>{column}</code> with {constants} constant
+            {constants === 1 ? "" : "s"}. The audit log records that.
+          </li>
+        ))}
         {analysis.state.some((kept) => kept.forEver) && (
           <li className="late">Some of its state is kept for ever.</li>
         )}

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.explain;
 
+import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Output;
@@ -53,7 +54,8 @@ public final class Explainer {
           "state grows without end: %s %s kept for ever, because no close shows that a row is of no further use. Give each relation a time column, and join rows only within a bounded time of each other."
               .formatted(String.join(", ", growing), growing.size() == 1 ? "is" : "are"));
     }
-    return new Explanation(outputs, rules(), places.leaves(), state, warnings);
+    Map<String, Integer> guesses = PrivateGuesses.of(analysis.program()).counts();
+    return new Explanation(outputs, rules(), places.leaves(), guesses, state, warnings);
   }
 
   /** A point beneath another is part of that one's need, so all beneath the output may count. */

@@ -8,12 +8,14 @@ import java.util.Map;
  *
  * @param outputs by name, in order of declaration
  * @param leaves all that leaves a depot
+ * @param guesses for each private column, how many constants the program compares it with
  * @param state all that is kept
  */
 public record Explanation(
     Map<String, Output> outputs,
     List<RuleReport> rules,
     List<Export> leaves,
+    Map<String, Integer> guesses,
     List<Kept> state,
     List<String> warnings) {
 

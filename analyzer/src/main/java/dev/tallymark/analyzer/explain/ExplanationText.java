@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.explain;
 
+import java.util.Map;
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Need;
@@ -24,6 +25,9 @@ public final class ExplanationText {
         "Outputs", explanation.outputs().entrySet(), e -> text.output(e.getKey(), e.getValue()));
     text.section("Rules", explanation.rules(), text::rule);
     text.section("What leaves the depots", explanation.leaves(), text::export);
+    if (!explanation.guesses().isEmpty()) {
+      text.section("What it tests private values for", explanation.guesses().entrySet(), text::guess);
+    }
     text.section("What is kept", explanation.state(), text::kept);
     if (!explanation.warnings().isEmpty()) {
       text.section("Warnings", explanation.warnings(), warning -> text.line(1, warning));
@@ -81,6 +85,14 @@ public final class ExplanationText {
         signature(export.relation(), export.columns())
             + ", for use "
             + export.to().replace("gathered ", ""));
+  }
+
+  private void guess(Map.Entry<String, Integer> column) {
+    int count = column.getValue();
+    line(
+        1,
+        "%s is compared with %d %s, and the answers can show which facts match"
+            .formatted(column.getKey(), count, count == 1 ? "constant" : "constants"));
   }
 
   private void kept(Kept kept) {

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.privacy;
 
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Plan;
@@ -25,83 +27,101 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The last line of defence for residency: follows private values through a finished plan, and
- * refuses it if one can reach a send or a need. It trusts none of the passes that made the plan.
+ * The last line of defence for residency. It trusts none of the passes that made the plan, and
+ * refuses it unless whatever meets a private value is kept apart from all else: it may come only
+ * from private columns and constants, be tested only for equality, and reach no send or need.
  */
 public final class LeakCheck {
-  private record Position(String relation, int column) {}
+  private final Stage stage;
+  private final PrivateFlow flow;
+  private final List<Diagnostic> leaks;
 
-  private final Set<Position> tainted = new HashSet<>();
-
-  private LeakCheck() {}
+  private LeakCheck(Stage stage, List<Diagnostic> leaks) {
+    this.stage = stage;
+    this.flow = PrivateFlow.of(stage);
+    this.leaks = leaks;
+  }
 
   public static Result<Plan> check(Plan plan) {
     var leaks = new ArrayList<Diagnostic>();
     for (Stage stage : plan.stages()) {
-      leaks.addAll(new LeakCheck().leaks(stage, plan.schema()));
+      var check = new LeakCheck(stage, leaks);
+      if (!check.flow.isEmpty()) {
+        stage.tables().forEach(check::table);
+        stage.strata().forEach(steps -> steps.forEach(check::step));
+      }
     }
     return Result.of(plan, leaks);
   }
 
-  private List<Diagnostic> leaks(Stage stage, Schema schema) {
-    for (Relation stream : schema.streams()) {
-      for (int i = 0; i < stream.columns().size(); i++) {
-        if (stream.columns().get(i).role() == Column.Role.PRIVATE) {
-          tainted.add(new Position(stream.name(), i));
-        }
+  private void table(Table table) {
+    Relation relation = table.relation();
+    boolean sent = stage.sends().stream().anyMatch(s -> s.relation().equals(relation.name()));
+    boolean derivedHere = relation.kind() instanceof Relation.Derived && !table.received();
+    for (int i = 0; i < relation.columns().size(); i++) {
+      if (!flow.marks(relation.name(), i)) {
+        continue;
       }
-    }
-    List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
-    for (int before = 0; before != tainted.size(); ) {
-      before = tainted.size();
-      steps.forEach(this::follow);
-    }
-    var leaks = new ArrayList<Diagnostic>();
-    for (Table table : stage.tables()) {
-      Relation relation = table.relation();
-      boolean sent = stage.sends().stream().anyMatch(s -> s.relation().equals(relation.name()));
-      for (int i = 0; sent && i < relation.columns().size(); i++) {
-        if (tainted.contains(new Position(relation.name(), i))) {
-          String column = relation.columns().get(i).name();
-          leaks.add(leak("as `" + column + "` of `" + relation.name() + "`", relation.span()));
-        }
-      }
-    }
-    for (Step step : steps) {
-      if (step instanceof Step.Decide decide
-          && !Collections.disjoint(variables(step), variables(decide.need()))) {
-        leaks.add(leak("in the need of an answer", decide.point().span()));
-      }
-    }
-    return leaks;
-  }
-
-  private void follow(Step step) {
-    Set<Variable> variables = variables(step);
-    List<Term> head = step.head().arguments();
-    for (int i = 0; i < head.size(); i++) {
-      if (!Collections.disjoint(Variables.of(head.get(i)), variables)) {
-        tainted.add(new Position(step.head().relation(), i));
+      Column column = relation.columns().get(i);
+      String name = "`" + column.name() + "` of `" + relation.name() + "`";
+      if (sent) {
+        leaks.add(leak("as " + name, relation.span()));
+      } else if (!derivedHere && column.role() != Column.Role.PRIVATE) {
+        leaks.add(leak("by being matched against " + name, relation.span()));
       }
     }
   }
 
-  /** The step's variables that equal a private value, or are computed from one. */
-  private Set<Variable> variables(Step step) {
-    List<Literal> body = Steps.asRule(step).body();
-    var found = new HashSet<Variable>();
-    for (Atom atom : Literals.atoms(body)) {
-      for (int i = 0; i < atom.arguments().size(); i++) {
-        if (tainted.contains(new Position(atom.relation(), i))) {
-          found.addAll(Variables.of(atom.arguments().get(i)));
-        }
+  private void step(Step step) {
+    Set<String> secrets = flow.variables(step);
+    Rule rule = Steps.asRule(step);
+    literal(rule.head(), secrets);
+    rule.body().forEach(literal -> literal(literal, secrets));
+    if (step instanceof Step.Decide decide && anyOf(variables(decide.need()), secrets)) {
+      leaks.add(leak("in the need of an answer", decide.point().span()));
+    }
+  }
+
+  private void literal(Literal literal, Set<String> secrets) {
+    boolean mixes =
+        switch (literal) {
+          case Atom atom -> mixes(atom, secrets);
+          case Literal.Comparison(var operator, var left, var right, _) ->
+              anyOf(Variables.of(literal), secrets)
+                  && (isComputed(left)
+                      || isComputed(right)
+                      || (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL));
+          case Literal.Range range -> anyOf(Variables.of(range), secrets);
+          case Literal.Aggregate aggregate ->
+              secrets.contains(aggregate.result().name())
+                  || anyOf(Variables.ofTerms(aggregate.target().stream().toList()), secrets);
+          case Literal.Negation _ -> false;
+        };
+    if (mixes) {
+      leaks.add(leak("through what is computed from it or compared with it", literal.span()));
+    }
+    if (literal instanceof Literal.Point point) {
+      point.body().forEach(inner -> literal(inner, secrets));
+    }
+  }
+
+  private boolean mixes(Atom atom, Set<String> secrets) {
+    for (int i = 0; i < atom.arguments().size(); i++) {
+      Term argument = atom.arguments().get(i);
+      if (isComputed(argument)
+          && (flow.marks(atom.relation(), i) || anyOf(Variables.of(argument), secrets))) {
+        return true;
       }
     }
-    for (int before = 0; before != found.size(); ) {
-      before = found.size();
-      spread(body, found);
-    }
-    return found;
+    return false;
+  }
+
+  private static boolean isComputed(Term term) {
+    return term instanceof Term.Call && !Variables.of(term).isEmpty();
+  }
+
+  private static boolean anyOf(Set<Variable> variables, Set<String> secrets) {
+    return variables.stream().anyMatch(variable -> secrets.contains(variable.name()));
   }
 
   private static Set<Variable> variables(List<Wait> need) {
@@ -117,23 +137,6 @@ public final class LeakCheck {
       }
     }
     return found;
-  }
-
-  private static void spread(List<Literal> body, Set<Variable> found) {
-    for (Literal literal : body) {
-      if (literal instanceof Literal.Point point) {
-        spread(point.body(), found);
-        if (point instanceof Literal.Aggregate aggregate
-            && !Collections.disjoint(
-                Variables.ofTerms(aggregate.target().stream().toList()), found)) {
-          found.add(aggregate.result());
-        }
-      } else if (!(literal instanceof Atom)
-          && !Collections.disjoint(Variables.of(literal), found)) {
-        // Any comparison counts: enough tests against values that leave would spell one out.
-        found.addAll(Variables.of(literal));
-      }
-    }
   }
 
   private static Diagnostic leak(String how, Span span) {

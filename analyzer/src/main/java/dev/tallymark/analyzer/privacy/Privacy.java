@@ -27,6 +27,7 @@ public final class Privacy {
     var refusals = new LinkedHashSet<Diagnostic>();
     refusals.addAll(revealedStreams(names.directives(), program));
     program.rules().forEach(rule -> refusals.addAll(PrivateUses.check(rule, columns, program)));
+    PrivateGuesses.of(program, columns).refusal().ifPresent(refusals::add);
     if (!refusals.isEmpty()) {
       return Result.refused(List.copyOf(refusals));
     }

@@ -17,7 +17,8 @@ import java.util.Set;
 
 /**
  * Checks what one rule does with private values, wherever it runs. They may be copied to private
- * columns, and tested for equality with constants and with each other.
+ * columns, and tested for equality with constants and with each other. So nothing but a private
+ * column or a constant may bind or test a variable that holds one.
  */
 final class PrivateUses {
   private final PrivateColumns columns;
@@ -73,6 +74,9 @@ final class PrivateUses {
       case Literal.Point point -> {
         if (point instanceof Literal.Aggregate aggregate) {
           aggregate.target().ifPresent(target -> computes(Variables.of(target), point.span()));
+          // The result is public, and can be any value that the program likes.
+          secret(aggregate.result())
+              .ifPresent(source -> refusals.add(Refusals.matched(source, point.span())));
         }
         point.body().forEach(this::literal);
       }

@@ -47,6 +47,17 @@ final class Refusals {
         .help(SELECT);
   }
 
+  static Diagnostic guessed(String source, Span span) {
+    return error(
+            "private-guesses",
+            "a program may compare private values with at most " + PrivateGuesses.MOST + " constants",
+            span,
+            "this is one more",
+            source)
+        .note("each constant is a guess that the answers confirm, and enough would find any value")
+        .help("test fewer constants, or select by a column that is not private");
+  }
+
   static Diagnostic carried(String source, String relation, Span span) {
     return error(
             "private-sent",

@@ -1,5 +1,8 @@
 package dev.tallymark.analyzer.privacy;
 
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.Language;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.explain.Analyzed;
@@ -17,7 +20,10 @@ import org.junit.jupiter.api.Test;
 /** Plans that skip the privacy pass, as if it had a hole. */
 class LeakCheckTest {
   private static List<String> findings(String rules) {
-    Program program = Analyzed.program(".decl r(x: symbol) .output r " + rules);
+    return findings(Analyzed.program(".decl r(x: symbol) .output r " + rules));
+  }
+
+  private static List<String> findings(Program program) {
     List<Step> steps =
         program.rules().stream()
             .<Step>map(rule -> new Step.Join(rule.head(), rule.body()))
@@ -35,8 +41,21 @@ class LeakCheckTest {
                 "r(s) :- scan{signer: s}.",
                 "r(x) :- scan{signer: s}, x = substr(s, 0, 1).",
                 "r(n) :- scan{signer: s}, region(_, n), s != n.",
+                "r(p) :- scan{parcel: p, signer: s}, s < \"m\".",
+                "r(n) :- scan{signer: s}, region(s, n).",
+                "r(p) :- scan{parcel: p, signer: s}, count : { region(s, _) } > 0.",
+                "r(p) :- scan{parcel: p, signer: s}, s = to_string(range(0, 9)).",
                 "r(p) :- scan{parcel: p, signer: s}, scan{parcel: q, signer: s}, p != q."))
         .allSatisfy(rule -> assertThat(findings(rule)).containsExactly("private-leak"));
+  }
+
+  @Test
+  void stopsAGuessThatAnAggregateHandsToAPrivateColumn() {
+    String stream = ".stream scan(depot: symbol owner, at: time clock, pin: number private)";
+    String rule = ".decl r(x: number) .output r r(g) :- g = range(0, 9), scan{pin: min v : { v = g }}.";
+    Schema schema = Language.schema(new Source("schema", stream)).orElseThrow();
+    assertThat(findings(Language.check(schema, new Source("program", rule)).orElseThrow()))
+        .containsExactly("private-leak");
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.tallymark.analyzer.privacy;
 
+import dev.tallymark.analyzer.explain.Analyzed;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Plans;
@@ -80,6 +85,30 @@ class PrivacyTest {
           .extracting(Diagnostic::code)
           .containsOnly(code);
     }
+  }
+
+  /** Each tests the same guesses in another way. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "r(p) :- scan{parcel: p, signer: \"%d\"}.",
+        "r(p) :- scan{parcel: p, signer: to_string(%d)}.",
+        "r(p) :- who(p, s), z = s, \"%d\" != z.",
+        "r(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u, signer: s}, u < t, s = \"%d\" }.",
+        "who(p, \"%d\") :- scan{parcel: p}."
+      })
+  void theGuessesOfOneProgramAreBoundedAndExplained(String guess) {
+    IntFunction<String> program =
+        count ->
+            DECLARATIONS
+                + "r(p) :- who(p, _)."
+                + IntStream.range(0, count).mapToObj(guess::formatted).collect(joining("\n"));
+    assertThat(PrivateGuesses.of(Analyzed.program(program.apply(64))).counts())
+        .containsExactly(Map.entry("scan.signer", 64));
+    assertThat(Plans.compile(program.apply(64), Plans.SHARDED).value()).isPresent();
+    assertThat(Plans.compile(program.apply(65), Plans.SHARDED).diagnostics())
+        .extracting(Diagnostic::code)
+        .containsExactly("private-guesses");
   }
 
   @Test

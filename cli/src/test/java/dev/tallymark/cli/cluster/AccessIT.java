@@ -115,6 +115,19 @@ class AccessIT {
   }
 
   @Test
+  void theAuditLogCountsTheGuessesAtAPrivateColumnWithoutNamingThem() throws Exception {
+    String source =
+        ".decl r(p: symbol) .output r r(p) :- scan{parcel: p, signer: s}, (s = \"kim\"; s = \"lee\").";
+    var added = admin.call("PUT", "/v1/programs/guesser", source).is(201);
+    assertThat(added.json().get("guesses").toString()).isEqualTo("{\"scan.signer\":2}");
+    Path audit = cluster.dir().resolve("logs/t0.audit.jsonl");
+    Shell.eventually(
+        "the guesses in the audit log",
+        () -> Files.readString(audit).contains("\"guesses\":{\"scan.signer\":2}"));
+    assertThat(Files.readString(audit)).doesNotContain("\"kim\"");
+  }
+
+  @Test
   void aTokenThatExpiresOrIsRevokedLosesItsStreamToo() throws Exception {
     admin.call("PUT", "/v1/programs/watched", program("missing")).is(201);
     JsonNode revoked = issue("leaver", "\"analyst\"");

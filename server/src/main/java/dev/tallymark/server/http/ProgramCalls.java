@@ -109,6 +109,9 @@ final class ProgramCalls {
   }
 
   private void add(Exchange exchange, Change.AddProgram change, ObjectNode analysis) {
+    if (!analysis.path("guesses").isEmpty()) {
+      exchange.remarks().set("guesses", analysis.get("guesses"));
+    }
     Session<Tally> session = serving(exchange, supervisor);
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
