@@ -98,6 +98,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Benchmarking 3,000 programs and two billion facts](benchmarking-many-programs.md): programs that differ, and checks that need no ledger.
 - [`substr` counts bytes, and keeps characters whole](substr-counts-bytes-and-keeps-characters-whole.md): no symbol is ill-formed.
 - [A time literal is typed by its place](time-literals-are-typed-by-their-place.md): and a constant with no value is an error.
+- [A depot's engine runs on pseudonyms](a-depot-runs-on-pseudonyms.md): the order of answers gave private values away; and a program may make 64 guesses.
 - [Against Flink](against-flink.md): the same job on Flink and Kafka.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.

@@ -60,6 +60,16 @@ public final class Values {
     return at;
   }
 
+  /** How many bytes the tuple has outside these columns. */
+  public static int sizeWithout(byte[] values, int[] columns) {
+    int size = values.length;
+    for (int column : columns) {
+      int start = offset(values, column);
+      size -= next(values, start) - start;
+    }
+    return size;
+  }
+
   /** The number in one column, without decoding the others. */
   public static long number(byte[] values, int column) {
     long zigzag = headAt(values, offset(values, column));

@@ -188,6 +188,11 @@ final class ScriptedFleet {
     call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);
   }
 
+  void signedScan(String parcel, String depot, long at, String signer) {
+    var rows = List.of(Values.encode(List.of(parcel, depot, at, "r", "arrive", 0L, signer)));
+    call(depot, (node, done) -> node.append(0, rows, false, done), Depot.Acked.class);
+  }
+
   void close(long through, String... depots) {
     List<Integer> streams = IntStream.range(0, SCHEMA.streams().size()).boxed().toList();
     for (String depot : depots) {

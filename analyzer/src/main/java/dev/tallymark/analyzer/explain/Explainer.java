@@ -1,12 +1,12 @@
 package dev.tallymark.analyzer.explain;
 
-import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Output;
 import dev.tallymark.analyzer.explain.Explanation.RuleReport;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Rule;

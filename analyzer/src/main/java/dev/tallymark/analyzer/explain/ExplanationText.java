@@ -1,6 +1,5 @@
 package dev.tallymark.analyzer.explain;
 
-import java.util.Map;
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Need;
@@ -9,6 +8,7 @@ import dev.tallymark.analyzer.explain.Explanation.RuleReport;
 import dev.tallymark.analyzer.explain.Explanation.Subgoal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Lays an {@link Explanation} out for a terminal. */
@@ -26,7 +26,8 @@ public final class ExplanationText {
     text.section("Rules", explanation.rules(), text::rule);
     text.section("What leaves the depots", explanation.leaves(), text::export);
     if (!explanation.guesses().isEmpty()) {
-      text.section("What it tests private values for", explanation.guesses().entrySet(), text::guess);
+      text.section(
+          "What it tests private values for", explanation.guesses().entrySet(), text::guess);
     }
     text.section("What is kept", explanation.state(), text::kept);
     if (!explanation.warnings().isEmpty()) {

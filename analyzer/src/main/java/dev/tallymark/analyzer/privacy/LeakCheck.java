@@ -1,8 +1,5 @@
 package dev.tallymark.analyzer.privacy;
 
-import dev.tallymark.language.core.Literal.Operator;
-import dev.tallymark.language.core.Rule;
-import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
@@ -14,14 +11,14 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
-import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -50,7 +50,9 @@ final class Refusals {
   static Diagnostic guessed(String source, Span span) {
     return error(
             "private-guesses",
-            "a program may compare private values with at most " + PrivateGuesses.MOST + " constants",
+            "a program may compare private values with at most "
+                + PrivateGuesses.MOST
+                + " constants",
             span,
             "this is one more",
             source)

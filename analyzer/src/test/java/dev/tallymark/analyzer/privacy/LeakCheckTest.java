@@ -1,8 +1,5 @@
 package dev.tallymark.analyzer.privacy;
 
-import dev.tallymark.language.core.Source;
-import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.Language;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.explain.Analyzed;
@@ -12,8 +9,11 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +52,8 @@ class LeakCheckTest {
   @Test
   void stopsAGuessThatAnAggregateHandsToAPrivateColumn() {
     String stream = ".stream scan(depot: symbol owner, at: time clock, pin: number private)";
-    String rule = ".decl r(x: number) .output r r(g) :- g = range(0, 9), scan{pin: min v : { v = g }}.";
+    String rule =
+        ".decl r(x: number) .output r r(g) :- g = range(0, 9), scan{pin: min v : { v = g }}.";
     Schema schema = Language.schema(new Source("schema", stream)).orElseThrow();
     assertThat(findings(Language.check(schema, new Source("program", rule)).orElseThrow()))
         .containsExactly("private-leak");

@@ -1,18 +1,18 @@
 package dev.tallymark.analyzer.privacy;
 
-import dev.tallymark.analyzer.explain.Analyzed;
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -5,6 +5,7 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The extracts of all programs that a fact of this depot could match, each once. */
@@ -104,7 +106,12 @@ final class Extracts {
     if (harvest.gathered() == facts.size()) {
       return true;
     }
-    int clock = works.genesis().schema().streams().get(entry.stream()).indexOf(Column.Role.CLOCK);
+    Relation stream = works.genesis().schema().streams().get(entry.stream());
+    int clock = stream.indexOf(Column.Role.CLOCK);
+    int[] privateColumns =
+        IntStream.range(0, stream.columns().size())
+            .filter(column -> stream.columns().get(column).role() == Column.Role.PRIVATE)
+            .toArray();
     do {
       byte[] fact = facts.get(harvest.gathered());
       if (only == null) {
@@ -116,8 +123,9 @@ final class Extracts {
       if (!matched.isEmpty()) {
         extractor.show(entry.stream(), fact);
         long time = Values.number(fact, clock);
+        int publicBytes = Values.sizeWithout(fact, privateColumns);
         for (int i = 0; i < matched.size(); i++) {
-          matched.get(i).apply(extractor, harvest, fact, time);
+          matched.get(i).apply(extractor, harvest, publicBytes, time);
         }
       }
       fuel.spend(WORK_A_FACT + WORK_A_MATCH * matched.size() + extractor.work() - before);

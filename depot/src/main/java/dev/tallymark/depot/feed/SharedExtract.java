@@ -78,8 +78,13 @@ final class SharedExtract {
     latestSince = readers.stream().mapToLong(Program::since).max().orElse(Time.NEVER);
   }
 
-  /** Adds what follows from the extractor's current fact to the harvest. */
-  void apply(Extractor extractor, Harvest harvest, byte[] fact, long clock) {
+  /**
+   * Adds what follows from the extractor's current fact to the harvest.
+   *
+   * @param publicBytes the fact's size without its private values. Whether an extract is too costly
+   *     shows on the wire, so it must not depend on their lengths (I1).
+   */
+  void apply(Extractor extractor, Harvest harvest, int publicBytes, long clock) {
     if (clock < earliestSince) {
       return;
     }
@@ -92,7 +97,7 @@ final class SharedExtract {
     }
     long undefinedBefore = extractor.undefinedResults();
     output = 0;
-    if (!evaluate(extractor, WORK_A_FACT + fact.length) || output > OUTPUT_A_FACT) {
+    if (!evaluate(extractor, WORK_A_FACT + publicBytes) || output > OUTPUT_A_FACT) {
       close();
       into.giveUp();
       untried = Math.min(MOST_ENTRIES_UNTRIED, (1 << Math.min(failures++, 30)) - 1);

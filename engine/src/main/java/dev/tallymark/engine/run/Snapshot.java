@@ -27,6 +27,10 @@ import java.util.zip.CRC32C;
  */
 final class Snapshot implements Engine.Saving {
   private static final int MAGIC = 0x544D4532;
+
+  /** State that was saved without pseudonyms goes on without them, so older state is still read. */
+  private static final int MAGIC_WITH_PSEUDONYMS = 0x544D4533;
+
   private static final int BLOCK = 1 << 16;
   private static final int LARGEST_BLOCK = 1 << 28;
 
@@ -36,9 +40,11 @@ final class Snapshot implements Engine.Saving {
   private final Deque<Still> stills = new ArrayDeque<>();
   private final Deque<byte[]> blocks = new ArrayDeque<>();
   private final Out block = new Out();
+  private final int magic;
   private boolean begun;
 
-  Snapshot(Out header, List<Holder> holders, Codec codec) {
+  Snapshot(Out header, List<Holder> holders, Codec codec, boolean pseudonyms) {
+    magic = pseudonyms ? MAGIC_WITH_PSEUDONYMS : MAGIC;
     blocks.add(layout(holders).toBytes());
     blocks.add(header.toBytes());
     for (int i = 0; i < holders.size(); i++) {
@@ -55,7 +61,7 @@ final class Snapshot implements Engine.Saving {
     var out = new DataOutputStream(stream);
     if (!begun) {
       begun = true;
-      out.writeInt(MAGIC);
+      out.writeInt(magic);
     }
     long left = rows == Integer.MAX_VALUE ? Long.MAX_VALUE : rows;
     while (left > 0 && !stills.isEmpty()) {
@@ -94,12 +100,18 @@ final class Snapshot implements Engine.Saving {
     }
   }
 
+  /** Reads the version, which comes before what {@link #read} takes. */
+  static boolean readHasPseudonyms(InputStream stream) throws IOException {
+    int magic = new DataInputStream(stream).readInt();
+    if (magic != MAGIC && magic != MAGIC_WITH_PSEUDONYMS) {
+      throw new IOException("not a saved engine of this version");
+    }
+    return magic == MAGIC_WITH_PSEUDONYMS;
+  }
+
   /** Fills the holders and returns the header. It reads no further than what was written. */
   static In read(InputStream stream, List<Holder> holders, Codec codec) throws IOException {
     var in = new DataInputStream(stream);
-    if (in.readInt() != MAGIC) {
-      throw new IOException("not a saved engine of this version");
-    }
     if (!Arrays.equals(readBlock(in), layout(holders).toBytes())) {
       throw new IOException("the saved engine ran another stage");
     }

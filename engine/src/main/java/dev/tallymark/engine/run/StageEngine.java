@@ -57,6 +57,7 @@ public final class StageEngine implements Engine {
     FORGET
   }
 
+  private final @Nullable PseudonymizedStage pseudonymized;
   private final Circuit circuit;
   private final Machine machine;
   private final Cuts cuts;
@@ -80,7 +81,15 @@ public final class StageEngine implements Engine {
   private boolean rivalIsDue;
 
   StageEngine(Setup setup, Sink sink, Machine machine, boolean restoring) {
-    circuit = new Circuit(setup.schema(), setup.stage(), machine);
+    this(setup, sink, machine, restoring, PseudonymizedStage.isNeeded(setup.stage()));
+  }
+
+  private StageEngine(
+      Setup setup, Sink sink, Machine machine, boolean restoring, boolean pseudonyms) {
+    pseudonymized = pseudonyms ? new PseudonymizedStage(setup.schema(), setup.stage()) : null;
+    circuit =
+        new Circuit(
+            setup.schema(), pseudonymized == null ? setup.stage() : pseudonymized.stage(), machine);
     this.machine = machine;
     cuts = circuit.cuts;
     order = new CutOrder(setup.stage());
@@ -102,9 +111,14 @@ public final class StageEngine implements Engine {
     return new StageEngine(setup, sink, new Machine(pages), false);
   }
 
+  static Engine create(Setup setup, Sink sink, Pages pages, boolean pseudonyms) {
+    return new StageEngine(setup, sink, new Machine(pages), false, pseudonyms);
+  }
+
   public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved)
       throws IOException {
-    var engine = new StageEngine(setup, sink, new Machine(pages), true);
+    var engine =
+        new StageEngine(setup, sink, new Machine(pages), true, Snapshot.readHasPseudonyms(saved));
     engine.restore(saved);
     return engine;
   }
@@ -152,8 +166,9 @@ public final class StageEngine implements Engine {
   public void fact(int stream, byte[] values) {
     Port port = streams[stream];
     if (port != null) {
-      inbox.add(new Fact(port, stream, values));
-      inboxBytes += values.length;
+      byte[] taken = pseudonymized == null ? values : pseudonymized.fact(stream, values);
+      inbox.add(new Fact(port, stream, taken));
+      inboxBytes += taken.length;
     }
   }
 
@@ -389,7 +404,7 @@ public final class StageEngine implements Engine {
         cut.write(header);
       }
     }
-    return new Snapshot(header, circuit.changing, codec);
+    return new Snapshot(header, circuit.changing, codec, pseudonymized != null);
   }
 
   // The fixed relations are computed again. They have been sent, and have fed the others already.

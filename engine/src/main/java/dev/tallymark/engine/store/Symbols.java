@@ -78,7 +78,8 @@ public final class Symbols {
 
   /** A symbol that is never forgotten. */
   public long constant(String text) {
-    long symbol = intern(text.getBytes(UTF_8));
+    long symbol =
+        intern(Pseudonyms.isConstant(text) ? Pseudonyms.ofConstant(text) : text.getBytes(UTF_8));
     pinned.add(symbol);
     return symbol;
   }
