@@ -182,6 +182,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
         required: true
@@ -235,6 +236,24 @@ paths:
           description: 'It runs.'
           content: {application/json: {schema: {$ref: '#/components/schemas/ProgramSummary'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/priority:
+    put:
+      operationId: setPriority
+      tags: [programs]
+      summary: 'Move a program to another lane'
+      description: Takes its author's token, or the admin's for a move into or out of `critical`.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [priority], properties: {priority: {$ref: '#/components/schemas/Priority'}}}}}
+      responses:
+        '200':
+          description: 'It has that priority.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/ProgramSummary'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'Facts that it reads have expired.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}/answers:
     get:
@@ -561,6 +580,7 @@ components:
         relation: {type: string}
         columns: {type: array, items: {type: string}}
         to: {type: string}
+    Priority: {type: string, enum: [critical, normal, background]}
     ProgramSummary:
       type: object
       required: [name, id, start, since, author]
@@ -571,6 +591,7 @@ components:
         since: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
+        priority: {$ref: '#/components/schemas/Priority'}
         suspended: {type: string, description: 'The reason.'}
     Meters:
       type: object
@@ -601,6 +622,7 @@ components:
         since: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
+        priority: {$ref: '#/components/schemas/Priority'}
         suspended: {type: string, description: 'The reason.'}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
@@ -787,6 +809,7 @@ components:
         since: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
+        priority: {$ref: '#/components/schemas/Priority'}
         suspended: {type: string, description: 'The reason.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
         answers: {type: integer, format: int64}

@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
@@ -77,6 +78,7 @@ final class Forms {
                       .text(c.author()));
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
       case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
+      case Change.SetPriority c -> c.priority().write(out.octet(50).natural(c.id()));
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -130,6 +132,7 @@ final class Forms {
       case 7 -> new Change.ResumeProgram(in.natural(), in.index());
       case 70 -> new Change.ReportOldCopy(in.text(), LogPoint.read(in));
       case 71 -> new Change.ClearOldCopy(in.text(), LogPoint.read(in));
+      case 50 -> new Change.SetPriority(in.natural(), Lane.read(in));
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

@@ -71,6 +71,16 @@ public final class TallyClient {
     nodes.call("POST", path(program) + "/resume?quotas=" + quotas, "");
   }
 
+  /**
+   * Moves a program to another lane. It is evaluated afresh there, and no answer comes twice.
+   *
+   * @param priority {@code critical} (for the admin), {@code normal} or {@code background}
+   */
+  public void setPriority(String program, String priority)
+      throws IOException, InterruptedException {
+    nodes.call("PUT", path(program) + "/priority", "{\"priority\": \"" + priority + "\"}");
+  }
+
   /** Has two tally nodes run a shard, and returns once the move has begun. For the admin. */
   public void place(int shard, String twin, String otherTwin)
       throws IOException, InterruptedException {

@@ -2,7 +2,7 @@ package dev.tallymark.depot;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.depot.feed.Feed;
+import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
@@ -196,13 +196,13 @@ public final class DepotNode implements Depot {
     final String depot;
     final Member member;
     final Forwarded forwarded;
-    final Feed feed;
+    final LaneFeeds feeds;
 
     AtSite(Site listed) {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
-      feed = new Feed(host, genesis, catalog, depot, committed);
+      feeds = new LaneFeeds(host, genesis, catalog, depot, committed);
     }
 
     Optional<String> trouble() {
@@ -235,7 +235,7 @@ public final class DepotNode implements Depot {
       owner =
           lead == null
               ? null
-              : new Owner(host, genesis, catalog, listed(), log, lead, feed.readers());
+              : new Owner(host, genesis, catalog, listed(), log, lead, feeds::readers);
       if (owner != null) {
         owner.start(listed().joinedAt().orElse(Time.NEVER));
       }

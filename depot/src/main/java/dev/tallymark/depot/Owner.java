@@ -6,11 +6,13 @@ import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the depot's calls, for as long as one session leads. */
@@ -38,7 +40,13 @@ final class Owner {
   private @Nullable Closer closer;
 
   Owner(
-      Host host, Genesis genesis, Catalog catalog, Site site, Log log, Lead lead, Readers readers) {
+      Host host,
+      Genesis genesis,
+      Catalog catalog,
+      Site site,
+      Log log,
+      Lead lead,
+      Function<Lane, Readers> readers) {
     this.host = host;
     this.genesis = genesis;
     this.log = log;

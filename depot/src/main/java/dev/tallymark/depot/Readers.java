@@ -3,7 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.node.link.Saved;
 import java.util.Optional;
 
-/** Those who read a depot's log, as one who wants to shorten it sees them. */
+/** Those who read a depot's log in one lane, as one who wants to shorten it sees them. */
 public interface Readers {
   /** A stateful part, as it is after the entries before a position. */
   record Snapshot(long position, byte[] state) {}

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ final class Reaper {
   private final Log log;
   private final Streams streams;
   private final Lead lead;
-  private final Readers readers;
+  private final Function<Lane, Readers> lanes;
   private @Nullable AgedPrefix aged;
   private long lookedAtLength = -1;
   private long lookedThrough = Time.NEVER;
@@ -48,13 +50,19 @@ final class Reaper {
   private boolean proposing;
   private boolean writing;
 
-  Reaper(Host host, Catalog catalog, Log log, Streams streams, Lead lead, Readers readers) {
+  Reaper(
+      Host host,
+      Catalog catalog,
+      Log log,
+      Streams streams,
+      Lead lead,
+      Function<Lane, Readers> lanes) {
     this.host = host;
     this.catalog = catalog;
     this.log = log;
     this.streams = streams;
     this.lead = lead;
-    this.readers = readers;
+    this.lanes = lanes;
   }
 
   /** It costs nothing while facts are kept for ever. */
@@ -131,7 +139,7 @@ final class Reaper {
       if (!mine.isDone()) {
         lead.later(1, () -> proceed(mine));
       } else if (mine.isWorthwhile()) {
-        readers.inquire();
+        inquire();
       } else {
         aged = null;
       }
@@ -144,6 +152,28 @@ final class Reaper {
       lookedThrough = Time.NEVER;
       return;
     }
+    boolean safe = host.disk().isChecked();
+    var unsaved = new ArrayDeque<Deployment>();
+    for (Lane lane : Lane.BY_PRIORITY) {
+      Fleet own = fleet.inLane(lane);
+      if (!own.programs().isEmpty()) {
+        safe &= isSafeFor(lanes.apply(lane), own, ripe, unsaved);
+      }
+    }
+    if (safe) {
+      aged = null;
+      writing = true;
+      lead.append(ripe.entries());
+      lead.whenCommitted(() -> writing = false);
+    } else {
+      inquire();
+      saveNext(unsaved, ripe.end());
+    }
+  }
+
+  /** Whether one lane can do without the prefix. Adds the programs whose states the log lacks. */
+  private boolean isSafeFor(
+      Readers readers, Fleet fleet, AgedPrefix ripe, Deque<Deployment> unsaved) {
     // The others read nothing that goes. So neither does a program that is newer than this fleet.
     List<Deployment> touched =
         fleet.programs().values().stream().filter(one -> one.since() <= ripe.through()).toList();
@@ -151,9 +181,7 @@ final class Reaper {
     boolean safe =
         saved.position() >= ripe.end()
             && touched.stream().allMatch(program -> program.id() <= saved.version())
-            && readers.position() >= ripe.end()
-            && host.disk().isChecked();
-    var unsaved = new ArrayDeque<Deployment>();
+            && readers.position() >= ripe.end();
     for (Deployment program : touched) {
       if (readers.keepsState(program.id())) {
         Optional<Entry.State> state = log.state(program.mark(), ripe.end());
@@ -164,15 +192,11 @@ final class Reaper {
         }
       }
     }
-    if (safe) {
-      aged = null;
-      writing = true;
-      lead.append(ripe.entries());
-      lead.whenCommitted(() -> writing = false);
-    } else {
-      readers.inquire();
-      saveNext(unsaved, ripe.end());
-    }
+    return safe;
+  }
+
+  private void inquire() {
+    Lane.BY_PRIORITY.forEach(lane -> lanes.apply(lane).inquire());
   }
 
   private void saveNext(Deque<Deployment> programs, long atLeast) {
@@ -181,7 +205,8 @@ final class Reaper {
     // Most have no state at all, and those share a commit.
     for (int left = EMPTY_STATES_AT_ONCE; left > 0 && !programs.isEmpty(); left--) {
       Deployment program = programs.remove();
-      Readers.Snapshot snapshot = readers.snapshot(program.id()).orElse(null);
+      Readers.Snapshot snapshot =
+          lanes.apply(program.priority()).snapshot(program.id()).orElse(null);
       if (snapshot != null && snapshot.position() >= atLeast) {
         boolean empty = snapshot.state().length == 0;
         save(program.mark(), snapshot, new ArrayList<>(), empty ? () -> {} : next);

@@ -1,16 +1,23 @@
 package dev.tallymark.node;
 
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that all the programs of a node share. State that outgrows it goes to the disk; when
- * they outgrow that too, one is stopped. The threads of a node's twins all use the same one.
+ * The memory that the programs of one lane share on a node. State that outgrows it goes to the
+ * disk; when they outgrow that too, one is stopped. The threads of the lane's twins all use the
+ * same one.
+ *
+ * <p>A lane may use what the higher lanes leave of the node's quota. It never counts what a lower
+ * lane holds, and the lower lane gives way when a higher one grows.
  */
 public final class Kennel {
   /** {@code bytes} are on the heap. */
@@ -44,6 +51,25 @@ public final class Kennel {
   private final Lodging lodging;
   private volatile long bytes;
   private long onDisk;
+  private @Nullable Kennel higher;
+  private @Nullable Kennel lower;
+
+  /** The pools of a node's lanes, which have one quota of heap between them. */
+  public static Map<Lane, Kennel> forLanes(
+      Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
+    var pools = new EnumMap<Lane, Kennel>(Lane.class);
+    Kennel previous = null;
+    for (Lane lane : Lane.BY_PRIORITY) {
+      var pool = new Kennel(quotas, heapBytes, scratch, watchdog);
+      pool.higher = previous;
+      if (previous != null) {
+        previous.lower = pool;
+      }
+      pools.put(lane, pool);
+      previous = pool;
+    }
+    return pools;
+  }
 
   public Kennel(Quotas quotas) {
     this(quotas, Runtime.getRuntime().maxMemory());
@@ -87,12 +113,17 @@ public final class Kennel {
   }
 
   Lodging.Room room(BooleanSupplier maySpill) {
-    return lodging.room(() -> bytes, maySpill);
+    return lodging.room(this::bytesWithHigher, maySpill);
+  }
+
+  private long bytesWithHigher() {
+    return bytes + (higher == null ? 0 : higher.bytesWithHigher());
   }
 
   /** Whether it is time to slow the programs down, so that none need be stopped. */
   public boolean isCrowded() {
-    return bytes > maxBytes / 100 * CROWDED_PERCENT || lodging.fillsDisk(CROWDED_PERCENT);
+    return bytesWithHigher() > maxBytes / 100 * CROWDED_PERCENT
+        || lodging.fillsDisk(CROWDED_PERCENT);
   }
 
   /** Whether it is crowded, and this program is not one of the small ones. */
@@ -110,7 +141,16 @@ public final class Kennel {
     Weight before = weights.put(leash, new Weight(held, spilled, unexplained));
     onDisk += spilled - (before == null ? 0 : before.onDisk);
     bytes = bytes + held - (before == null ? 0 : before.bytes);
-    while (bytes > maxBytes) {
+    // The lock of a lower lane is taken only when that lane has to give way.
+    for (Kennel pool = this; pool != null; pool = pool.lower) {
+      if (pool.bytes > 0 && pool.bytesWithHigher() > maxBytes) {
+        pool.makeRoom();
+      }
+    }
+  }
+
+  private synchronized void makeRoom() {
+    while (bytes > 0 && bytesWithHigher() > maxBytes) {
       long allowed = maxBytes + onDisk;
       Leash largest = largest();
       long freed = release(largest);

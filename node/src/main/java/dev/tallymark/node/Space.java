@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Out;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -30,6 +31,19 @@ public enum Space {
   COPY,
   /** The furthest point of each depot's log that a tally node has seen. */
   FURTHEST;
+
+  /** The first byte of a key has the space in its low bits, and the lane above them. */
+  private static final int LANE_SHIFT = 6;
+
+  /** Starts a key in one lane's part of this space. */
+  public Out key(Lane lane) {
+    return new Out().octet(lane.ordinal() << LANE_SHIFT | ordinal());
+  }
+
+  /** Whether the key is in this space, in any lane. */
+  public boolean has(byte[] key) {
+    return (key[0] & ((1 << LANE_SHIFT) - 1)) == ordinal();
+  }
 
   /** Starts a key in this space. */
   public Out key() {

@@ -1,10 +1,13 @@
 package dev.tallymark.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +39,23 @@ class KennelTest {
   }
 
   @Test
+  void aLowerLaneGivesWayToAHigherOneAndNeverCrowdsIt() {
+    Map<Lane, Kennel> pools =
+        Kennel.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
+    Kennel critical = requireNonNull(pools.get(Lane.CRITICAL));
+    Kennel normal = requireNonNull(pools.get(Lane.NORMAL));
+    Leash analysts = honest(normal, 70);
+    Leash alerts = honest(critical, 20);
+    assertThat(normal.isCrowded()).isTrue();
+    assertThat(critical.isCrowded()).isFalse();
+    assertThat(analysts.stopped()).isEmpty();
+
+    Leash larger = honest(critical, 75);
+    assertThat(analysts.stopped()).isPresent();
+    assertThat(List.of(alerts, larger)).allMatch(one -> one.stopped().isEmpty());
+  }
+
+  @Test
   void whatIsReleasedIsFreeAgain() {
     honest(90).release();
     assertThat(honest(90).stopped()).isEmpty();
@@ -58,7 +78,11 @@ class KennelTest {
   }
 
   private Leash honest(long mebibytes) {
-    Leash leash = leash();
+    return honest(kennel, mebibytes);
+  }
+
+  private static Leash honest(Kennel pool, long mebibytes) {
+    Leash leash = pool.leash(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
     leash.fed(mebibytes * MIB / 100);
     leash.weigh(mebibytes * MIB);
     return leash;

@@ -96,10 +96,10 @@ final class Copies {
 
   /** Nor does a checkpoint then wait long for a program that is never at rest. */
   void watch(Batch batch) {
-    byte[] holdings = Space.COPY.key().toBytes();
+
     for (Batch.Edit edit : batch.edits()) {
       if (edit instanceof Batch.Put(byte[] key, byte[] value)
-          && key[0] == holdings[0]
+          && Space.COPY.has(key)
           && value.length > 0) {
         Set<Long> saved = Holdings.decode(value).programs();
         ProgramSet.read(new In(value)).stream()

@@ -5,6 +5,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.copy.Holdings;
@@ -79,7 +80,9 @@ final class Expiries {
     long copies = 0;
     for (Machine<Node.AtTally> machine : cluster.tallies()) {
       Optional<Holdings> saved =
-          TwinStore.holdingsOn(machine.disk().durableView(), shard).map(Holdings::decode);
+          TwinStore.holdingsOn(
+                  machine.disk().durableView(), new LaneShard(program.priority(), shard))
+              .map(Holdings::decode);
       copies +=
           saved.filter(one -> one.position(depot, program.id()) >= position).isPresent() ? 1 : 0;
     }

@@ -9,7 +9,8 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.link.Route;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.TwinStore;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Watches twins being copied and moved, and what is left on the tally nodes' disks in the end. */
@@ -50,7 +52,7 @@ final class Moves {
 
   static Note noteIn(Envelope message) {
     var in = new In(message.body());
-    in.signed();
+    LaneShard.read(in);
     return Note.read(in);
   }
 
@@ -66,13 +68,13 @@ final class Moves {
         .filter(twins -> twins.size() > 2)
         .forEach(twins -> left.add("a move to " + twins));
     for (Machine<Node.AtTally> machine : cluster.tallies()) {
-      for (int shard = 0; shard < shards.size(); shard++) {
-        boolean placed = shards.get(shard).contains(machine.name());
-        byte[] outboxes = Space.OUTBOX.key().fixed(shard).toBytes();
+      for (LaneShard shard : everyLaneOf(IntStream.range(0, shards.size()))) {
+        boolean placed = shards.get(shard.shard()).contains(machine.name());
+        byte[] outboxes = shard.keyIn(Space.OUTBOX).toBytes();
         if (machine.disk().items().subMap(outboxes, Space.after(outboxes)).keySet().stream()
             .anyMatch(key -> !placed || key.length >= BODY_KEY_BYTES)) {
           left.add(
-              "%s of shard %d at %s"
+              "%s of %s at %s"
                   .formatted(placed ? "an outbox" : "a former twin", shard, machine.name()));
         }
       }
@@ -88,7 +90,9 @@ final class Moves {
         for (String twin : twins) {
           Disk disk = requireNonNull(cluster.world().machine(twin)).disk().durableView();
           Violation.check(
-              cluster.copies().wasLostAt(twin) || TwinStore.hasCheckpoint(disk, shard),
+              cluster.copies().wasLostAt(twin)
+                  || everyLaneOf(IntStream.of(shard)).stream()
+                      .allMatch(one -> TwinStore.hasCheckpoint(disk, one)),
               "a move leaves two good copies",
               shard,
               twin);
@@ -97,12 +101,20 @@ final class Moves {
     }
   }
 
-  /** The operator resumes a program only to change its quotas. */
+  private static List<LaneShard> everyLaneOf(IntStream shards) {
+    return shards
+        .boxed()
+        .flatMap(shard -> Lane.BY_PRIORITY.stream().map(lane -> new LaneShard(lane, shard)))
+        .toList();
+  }
+
+  /** The operator gives a program a new id only to change its quotas or its priority. */
   private void countRebuilt(Fleet before, Fleet after) {
     for (Deployment now : after.programs().values()) {
       if (now.id() == after.version()
           && before.programs().get(now.name()) instanceof Deployment was
-          && was.quotas() == now.quotas()) {
+          && was.quotas() == now.quotas()
+          && was.priority() == now.priority()) {
         cluster.copies().checkLoss("it is evaluated afresh", was);
         counts.merge(REBUILT, 1L, Long::sum);
       }
@@ -112,7 +124,7 @@ final class Moves {
   private void countCopy(Envelope message) {
     if (isPiece(message)) {
       var in = new In(message.body());
-      String what = in.signed() == Route.ANSWERS ? ANSWERS : TWINS;
+      String what = LaneShard.read(in).isAnswers() ? ANSWERS : TWINS;
       if (Note.read(in) instanceof Note.Piece last
           && last.next().length == 0
           && copies.add(last.name())) {

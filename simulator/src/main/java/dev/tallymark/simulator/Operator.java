@@ -40,12 +40,15 @@ final class Operator {
   private static boolean needsExpiredFacts(Change change, Fleet fleet) {
     return switch (change) {
       case Change.AddProgram add -> !fleet.retention().hasAllSince(add.since());
-      case Change.ResumeProgram resume ->
-          fleet.programs().values().stream()
-              .noneMatch(
-                  one -> one.id() == resume.id() && fleet.retention().hasAllSince(one.since()));
+      case Change.ResumeProgram resume -> cannotStartAfresh(resume.id(), fleet);
+      case Change.SetPriority set -> cannotStartAfresh(set.id(), fleet);
       default -> false;
     };
+  }
+
+  private static boolean cannotStartAfresh(long id, Fleet fleet) {
+    return fleet.programs().values().stream()
+        .noneMatch(one -> one.id() == id && fleet.retention().hasAllSince(one.since()));
   }
 
   private void attempt(Change change, Consumer<Fleet> then, @Nullable Consumer<Fleet> tooLate) {

@@ -55,6 +55,7 @@ public final class Simulation {
   private final Operator operator;
   private final Sharing sharing;
   private final Moves moves;
+  private final Priorities priorities;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -73,6 +74,7 @@ public final class Simulation {
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);
     moves = new Moves(cluster);
+    priorities = new Priorities(seed, operator, shape, this::tell);
   }
 
   /**
@@ -220,7 +222,7 @@ public final class Simulation {
     String name = add.name();
     operator.after(
         delay,
-        workload.outlined(add),
+        priorities.draw(workload.outlined(add)),
         fleet -> {
           Deployment program = requireNonNull(fleet.programs().get(name));
           tell("added " + program);
@@ -241,6 +243,8 @@ public final class Simulation {
                 });
           } else if (dice.percent(25)) {
             suspendAndResume(judge);
+          } else {
+            priorities.perhapsChange(program);
           }
         },
         fleet -> {
@@ -513,6 +517,7 @@ public final class Simulation {
         "twins replaced",
         cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
     sharing.report(seen);
+    priorities.report(seen);
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

@@ -10,6 +10,8 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
@@ -188,7 +190,10 @@ class CopyTest {
     fleet.world.run(SAVED);
 
     assertThat(fleet.catalog.fleet().shards()).containsExactly(List.of("t1", "t2"));
-    assertThat(TwinStore.hasCheckpoint(fleet.tally("t0").disk().durableView(), 0)).isFalse();
+    assertThat(
+            TwinStore.hasCheckpoint(
+                fleet.tally("t0").disk().durableView(), new LaneShard(Lane.NORMAL, 0)))
+        .isFalse();
     fleet.tally("t1").crash();
     fleet.close(50 * HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", missing)).containsExactly(EARLY, PENDING);
@@ -254,7 +259,9 @@ class CopyTest {
         .network()
         .lose(
             message -> {
-              if (!Moves.isPiece(message) || new In(message.body()).signed() != part) {
+              if (!Moves.isPiece(message)
+                  || !LaneShard.read(new In(message.body()))
+                      .equals(new LaneShard(Lane.NORMAL, part))) {
                 return false;
               }
               first.add(message.body());

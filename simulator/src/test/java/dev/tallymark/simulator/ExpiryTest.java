@@ -12,6 +12,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -123,7 +124,9 @@ class ExpiryTest {
         fleet
             .world
             .network()
-            .lose(message -> Moves.isPiece(message) && new In(message.body()).signed() == 0);
+            .lose(
+                message ->
+                    Moves.isPiece(message) && !LaneShard.read(new In(message.body())).isAnswers());
     fleet.wipeAndStart("t0");
     fleet.world.run(30_000);
     assertThat(fleet.tally("t0").node().health()).isEqualTo(new Health.Serving());

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Search;
@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies answers and evidence from another node, when the twins have trimmed what this one lacks.
- * The copy is merged with what is here, so it can break off anywhere, and subscribers can stay.
+ * Copies a lane's answers and evidence from another node, when the twins have trimmed what this one
+ * lacks. The copy is merged with what is here, so it can break off anywhere, and subscribers can
+ * stay.
  */
 final class AnswerMender {
   private static final Logger LOG = LoggerFactory.getLogger(AnswerMender.class);
@@ -30,16 +31,18 @@ final class AnswerMender {
 
   private final Host host;
   private final Catalog catalog;
-  private final Answers answers;
+  private final AnswerLane answers;
+  private final LaneShard place;
   private final Search search;
   private @Nullable Fetch fetch;
   private long looks;
 
-  AnswerMender(Host host, Catalog catalog, Answers answers) {
+  AnswerMender(Host host, Catalog catalog, AnswerLane answers) {
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
-    search = new Search(host, Route.ANSWERS);
+    place = LaneShard.answersOf(answers.lane());
+    search = new Search(host, place);
     host.clock().after(LOOK_MILLIS, this::look);
   }
 
@@ -54,17 +57,17 @@ final class AnswerMender {
         var places = new Out();
         answers.inbox().write(places);
         new Note.Offer(name, catalog.current().version(), false, places.toBytes())
-            .send(host, from, Route.ANSWERS);
+            .send(host, from, place);
       }
       case Note.Offer offer -> {
         if (search.heard(from, offer)
             && fetch == null
             && answers.inbox().isHelpedBy(Trails.read(new In(offer.summary())))) {
           LOG.info("copying answers and evidence from {}", from);
-          fetch = new Fetch(host, Route.ANSWERS, from, answers.loan().borrower(this::ended));
+          fetch = new Fetch(host, place, from, answers.loan().borrower(this::ended));
         }
       }
-      case Note.Pull pull -> answers.loan().lend(pull).send(host, from, Route.ANSWERS);
+      case Note.Pull pull -> answers.loan().lend(pull).send(host, from, place);
       case Note.Piece piece -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
       case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
     }

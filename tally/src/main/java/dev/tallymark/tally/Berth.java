@@ -6,6 +6,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Route;
@@ -29,8 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The place on this node for one shard's twin. It starts the twin from its own checkpoint, from
- * another node's, or from nothing; lends what it has; and sees a move of the shard through.
+ * The place on this node for the twin of one lane of a shard. It starts the twin from its own
+ * checkpoint, from another node's, or from nothing; lends what it has; and sees a move of the shard
+ * through.
  */
 final class Berth {
   private static final Logger LOG = LoggerFactory.getLogger(Berth.class);
@@ -43,9 +45,10 @@ final class Berth {
   private static final int LOOKS_A_WARNING = 30;
 
   private final Host host;
-  private final int shard;
+  private final LaneShard shard;
   private final BiFunction<Fleet, TwinStore, Twin> start;
   private final Consumer<Change> propose;
+  private final Consumer<List<String>> maySettle;
   private final TwinStore store;
   private final Search search;
   private final Placement placement;
@@ -65,17 +68,20 @@ final class Berth {
   private long warnings;
   private volatile boolean wasGood;
 
+  /** {@code maySettle} is told of a placement whose first two twins are good in this lane. */
   Berth(
       Host host,
-      int shard,
+      LaneShard shard,
       Fleet fleet,
       BiFunction<Fleet, TwinStore, Twin> start,
-      Consumer<Change> propose) {
+      Consumer<Change> propose,
+      Consumer<List<String>> maySettle) {
     this.host = host;
     this.shard = shard;
     this.fleet = fleet;
     this.start = start;
     this.propose = propose;
+    this.maySettle = maySettle;
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
     placement = new Placement(host, shard);
@@ -128,11 +134,11 @@ final class Berth {
 
   private void look() {
     if (!placed && !store.isEmpty() && placement.isSound(fleet, false)) {
-      LOG.info("shard {} is safe on {}: erasing what is left of it here", shard, twins());
+      LOG.info("{} is safe on {}: erasing what is left of it here", shard, twins());
       store.erase();
     }
     if (placed && twins().size() > 2 && placement.isSound(fleet, isGood())) {
-      propose.accept(new Change.SettleShard(shard, twins()));
+      maySettle.accept(twins());
     }
     if (placed && twin == null && fetch == null) {
       startIfDue();
@@ -174,7 +180,7 @@ final class Berth {
       lacks.giveUp(verdict, fleet.retention().isReplayable());
       if (verdict != Verdict.OPEN && lacks.any() && warnings++ % LOOKS_A_WARNING == 0) {
         LOG.warn(
-            "shard {} needs a copy, and of {} only {} have said that they have none",
+            "{} needs a copy, and of {} only {} have said that they have none",
             shard,
             fleet.tallies(),
             search.offers().keySet());
@@ -202,7 +208,7 @@ final class Berth {
   }
 
   private void copyFrom(String lender) {
-    LOG.info("copying shard {} from {}", shard, lender);
+    LOG.info("copying {} from {}", shard, lender);
     stop();
     store.beginCopy();
     fetch = new Fetch(host, shard, lender, new Installer());
@@ -231,7 +237,7 @@ final class Berth {
     Link.keepOnly(
         greetings,
         placed && twin == null ? fleet.tallies() : List.of(),
-        node -> new Outlink(host, node, new Route(shard, Route.ANSWERS), new NothingYet()));
+        node -> new Outlink(host, node, shard.to(Route.ANSWERS), new NothingYet()));
   }
 
   private boolean isGood() {
@@ -239,7 +245,7 @@ final class Berth {
   }
 
   private List<String> twins() {
-    return fleet.shards().get(shard);
+    return fleet.shards().get(shard.shard());
   }
 
   private static Holdings holdingsOf(Note.Offer offer) {
@@ -263,15 +269,11 @@ final class Berth {
       if (whole) {
         long millis = host.clock().steadyMillis() - since;
         LOG.info(
-            "copied shard {} from {}: {} bytes in {} ms",
-            shard,
-            done.lender(),
-            done.bytes(),
-            millis);
+            "copied {} from {}: {} bytes in {} ms", shard, done.lender(), done.bytes(), millis);
         store.finishCopy();
         start();
       } else {
-        LOG.warn("the copy of shard {} from {} broke off", shard, done.lender());
+        LOG.warn("the copy of {} from {} broke off", shard, done.lender());
         store.erase();
       }
     }

@@ -3,6 +3,9 @@ package dev.tallymark.tally;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.twin.Twin;
@@ -20,7 +23,7 @@ import java.util.function.Function;
 final class Inquiries {
   /** Asks a twin on this node, which replies only if it is there and knows the program. */
   interface Twins {
-    void ask(int shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply);
+    void ask(LaneShard shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply);
   }
 
   private enum Kind {
@@ -30,7 +33,11 @@ final class Inquiries {
   }
 
   private record Inquiry(
-      Kind kind, long program, Map<Integer, In> byShard, Consumer<Optional<Collection<In>>> done) {}
+      Kind kind,
+      Lane lane,
+      long program,
+      Map<Integer, In> byShard,
+      Consumer<Optional<Collection<In>>> done) {}
 
   private static final long RETRY_MILLIS = 250;
   private static final int TRIES = 12;
@@ -51,14 +58,19 @@ final class Inquiries {
     host.network().listen(Topic.WAITING, this::receive);
   }
 
-  void waiting(long program, Consumer<Optional<List<Tally.Waiting>>> done) {
-    start(Kind.WAITING, program, replies -> done.accept(replies.map(Inquiries::merge)));
+  void waiting(Deployment program, Consumer<Optional<List<Tally.Waiting>>> done) {
+    start(
+        Kind.WAITING,
+        program.priority(),
+        program.id(),
+        replies -> done.accept(replies.map(Inquiries::merge)));
   }
 
-  void meters(long program, Consumer<Optional<Meters>> done) {
+  void meters(Deployment program, Consumer<Optional<Meters>> done) {
     start(
         Kind.METERS,
-        program,
+        program.priority(),
+        program.id(),
         replies ->
             done.accept(
                 replies.flatMap(all -> all.stream().map(Meters::read).reduce(Meters::plus))));
@@ -67,13 +79,13 @@ final class Inquiries {
   /** The twins' newest closes then come as evidence, among the answers. */
   void closes() {
     if (open.values().stream().noneMatch(inquiry -> inquiry.kind == Kind.CLOSES)) {
-      start(Kind.CLOSES, 0, _ -> {});
+      Lane.BY_PRIORITY.forEach(lane -> start(Kind.CLOSES, lane, 0, _ -> {}));
     }
   }
 
-  private void start(Kind kind, long program, Consumer<Optional<Collection<In>>> done) {
+  private void start(Kind kind, Lane lane, long program, Consumer<Optional<Collection<In>>> done) {
     long name = host.random().nextLong();
-    open.put(name, new Inquiry(kind, program, new TreeMap<>(), done));
+    open.put(name, new Inquiry(kind, lane, program, new TreeMap<>(), done));
     ask(name, TRIES);
   }
 
@@ -94,6 +106,7 @@ final class Inquiries {
               .natural(shard)
               .flag(true)
               .octet(inquiry.kind.ordinal())
+              .octet(inquiry.lane.ordinal())
               .natural(inquiry.program)
               .toBytes();
       if (!inquiry.byShard.containsKey(shard)) {
@@ -109,9 +122,10 @@ final class Inquiries {
     int shard = in.index();
     if (in.flag()) {
       Kind kind = in.constant(Kind.values());
+      var place = new LaneShard(Lane.read(in), shard);
       long program = in.natural();
       twins.ask(
-          shard,
+          place,
           twin -> answer(twin, kind, program),
           reply ->
               host.network()

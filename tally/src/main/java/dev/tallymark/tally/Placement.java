@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Search;
 import java.util.List;
@@ -11,10 +12,10 @@ final class Placement {
   private static final long FRESH_MILLIS = 3_000;
 
   private final Host host;
-  private final int shard;
+  private final LaneShard shard;
   private final Search search;
 
-  Placement(Host host, int shard) {
+  Placement(Host host, LaneShard shard) {
     this.host = host;
     this.shard = shard;
     search = new Search(host, shard);
@@ -26,7 +27,7 @@ final class Placement {
 
   /** Goes by the answers to its last call, and asks again. */
   boolean isSound(Fleet fleet, boolean goodHere) {
-    List<String> keepers = fleet.shards().get(shard).stream().limit(2).toList();
+    List<String> keepers = fleet.shards().get(shard.shard()).stream().limit(2).toList();
     boolean sound =
         search.millis() < FRESH_MILLIS
             && keepers.stream()

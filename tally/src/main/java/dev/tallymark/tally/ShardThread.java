@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Optional;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One shard's berth, which has a thread to itself. So while its twin saves or is busy, the node
- * goes on handing its subscribers what the other twin finds.
+ * The berth of one lane of a shard, which has a thread to itself. So while its twin saves or is
+ * busy, the node goes on handing its subscribers what the other twin finds.
  */
 final class ShardThread {
   private static final Logger LOG = LoggerFactory.getLogger(ShardThread.class);
@@ -30,7 +31,7 @@ final class ShardThread {
   private static final long FOLLOW_MILLIS = 200;
 
   private final Host host;
-  private final int shard;
+  private final LaneShard shard;
   private final Alarm following;
   private final Function<Fleet, Berth> build;
 
@@ -40,15 +41,16 @@ final class ShardThread {
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
 
-  /** {@code propose} is called on the node's thread. */
+  /** {@code propose} and {@code handover} are called on the node's thread. */
   ShardThread(
       Host node,
-      int shard,
+      LaneShard shard,
       Genesis genesis,
       Function<Deployment, Planned> plans,
       Kennel kennel,
-      Consumer<Change> propose) {
-    host = node.threads().start("shard-" + shard);
+      Consumer<Change> propose,
+      ShardHandover handover) {
+    host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word());
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
     build =
@@ -58,7 +60,8 @@ final class ShardThread {
                 shard,
                 first,
                 (fleet, store) -> new Twin(host, shard, genesis, fleet, plans, kennel, store),
-                change -> node.clock().after(0, () -> propose.accept(change)));
+                change -> node.clock().after(0, () -> propose.accept(change)),
+                twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)));
   }
 
   /** Starts the twin, or stops it, as the catalog places the shard. */
@@ -89,7 +92,7 @@ final class ShardThread {
               try {
                 Optional.ofNullable(berth).ifPresent(message);
               } catch (In.Malformed e) {
-                LOG.warn("shard {} dropped a malformed message", shard, e);
+                LOG.warn("{} dropped a malformed message", shard, e);
               }
             });
   }
@@ -107,10 +110,11 @@ final class ShardThread {
     if (newest == null) {
       return;
     }
+    Fleet own = newest.inLane(shard.lane());
     if (berth == null) {
-      berth = build.apply(newest);
+      berth = build.apply(own);
     }
-    berth.follow(newest);
+    berth.follow(own);
     newest = null;
     followDue = host.clock().steadyMillis() + FOLLOW_MILLIS;
   }

@@ -3,6 +3,7 @@ package dev.tallymark.tally;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -105,5 +106,11 @@ public interface Tally {
    */
   boolean isWhole();
 
+  /** Whether it has caught up with the critical and the normal lane. */
   Health health();
+
+  /** Whether it can serve the programs of one lane, however far behind the others are. */
+  default Health health(Lane lane) {
+    return health();
+  }
 }

@@ -1,19 +1,25 @@
 package dev.tallymark.tally;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trail;
@@ -23,24 +29,29 @@ import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
-/** A tally node: the twins that the catalog places on it, and a copy of all answers. */
+/**
+ * A tally node: a twin for each lane of the shards that the catalog places on it, and a copy of all
+ * answers.
+ */
 public final class TallyNode implements Tally {
   private final Host host;
 
   private final Catalog catalog;
   private final Plans plans;
-  private final List<ShardThread> shards;
+  private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
-  private final AnswerMender mender;
+  private final Map<Lane, AnswerMender> menders = new EnumMap<>(Lane.class);
   private final SiteReports sites;
   private final Lookout lookout;
 
@@ -57,26 +68,26 @@ public final class TallyNode implements Tally {
 
     plans = new Plans(host, genesis);
     plans.hasten(catalog.current());
-    var kennel = new Kennel(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
+    Map<Lane, Kennel> pools =
+        Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
-    shards =
-        IntStream.range(0, genesis.fleet().shards().size())
-            .mapToObj(
-                shard ->
-                    new ShardThread(
-                        host,
-                        shard,
-                        genesis,
-                        this::planOf,
-                        kennel,
-                        change -> catalog.propose(change, _ -> {})))
-            .toList();
+    Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
+    for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
+      var handover = new ShardHandover(shard, host.clock(), propose);
+      for (Lane lane : Lane.BY_PRIORITY) {
+        var place = new LaneShard(lane, shard);
+        Kennel pool = requireNonNull(pools.get(lane));
+        shards.put(
+            place, new ShardThread(host, place, genesis, this::planOf, pool, propose, handover));
+      }
+    }
     inquiries = new Inquiries(host, catalog, this::askTwin);
-    mender = new AnswerMender(host, catalog, answers);
+    Lane.BY_PRIORITY.forEach(
+        lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane))));
     sites = new SiteReports(host, catalog);
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
-    shards.forEach(shard -> shard.follow(catalog.current()));
+    shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     catalog.refresh(_ -> versionAtStart = OptionalLong.of(catalog.current().version()));
     host.network().listen(Topic.FLOW, this::receiveForward);
@@ -92,14 +103,15 @@ public final class TallyNode implements Tally {
 
   @Override
   public void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done) {
-    inquiries.waiting(program.id(), done);
+    inquiries.waiting(program, done);
   }
 
   @Override
   public void usage(Deployment program, Consumer<Usage> done) {
-    long id = program.id();
+    AnswerLane lane = answers.in(program.priority());
     inquiries.meters(
-        id, meters -> done.accept(new Usage(answers.count(id), answers.stops(id), meters)));
+        program,
+        meters -> done.accept(new Usage(answers.count(program), lane.stops(program.id()), meters)));
   }
 
   @Override
@@ -113,7 +125,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public Optional<String> suspended(Deployment program) {
-    return answers.suspended(program.id());
+    return answers.suspended(program);
   }
 
   @Override
@@ -130,20 +142,28 @@ public final class TallyNode implements Tally {
   public boolean isWhole() {
     List<List<String>> twins = catalog.current().shards();
     return answers.areWhole()
-        && IntStream.range(0, shards.size())
+        && shards.entrySet().stream()
             .allMatch(
-                shard -> !twins.get(shard).contains(host.name()) || shards.get(shard).isGood());
+                one ->
+                    !twins.get(one.getKey().shard()).contains(host.name())
+                        || one.getValue().isGood());
   }
 
   @Override
   public Health health() {
+    // Background programs may be behind for as long as others have work.
+    return health(Lane.CRITICAL) instanceof Health.NotServing reason ? reason : health(Lane.NORMAL);
+  }
+
+  @Override
+  public Health health(Lane lane) {
     if (versionAtStart.isEmpty()) {
       return new Health.NotServing("asking the catalog what has changed");
     }
-    OptionalInt behind = answers.shardBehind(versionAtStart.getAsLong());
+    OptionalInt behind = answers.in(lane).shardBehind(versionAtStart.getAsLong());
     return behind.isPresent()
         ? new Health.NotServing(
-            mender
+            requireNonNull(menders.get(lane))
                 .lender()
                 .map(node -> "copying answers from " + node)
                 .orElse("catching up with shard " + behind.getAsInt()))
@@ -153,21 +173,28 @@ public final class TallyNode implements Tally {
   private void follow(Fleet fleet) {
 
     answers.follow(fleet);
-    plans.follow(fleet, compiled -> shards.forEach(shard -> shard.follow(compiled)));
+    plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
   }
 
   private void suspendHere(Suspended one) {
-    shards.forEach(shard -> shard.hand(twin -> twin.suspend(one.program(), one.reason())));
+    shards.values().forEach(shard -> shard.hand(twin -> twin.suspend(one.program(), one.reason())));
   }
 
   private void askTwin(
-      int shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply) {
-    In.among(shards, shard)
+      LaneShard shard, Function<Twin, Optional<byte[]>> question, Consumer<byte[]> reply) {
+    threadOf(shard)
         .hand(
             twin ->
                 question
                     .apply(twin)
                     .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
+  }
+
+  private ShardThread threadOf(LaneShard place) {
+    if (shards.get(place) instanceof ShardThread thread) {
+      return thread;
+    }
+    throw new In.Malformed("there is no such shard");
   }
 
   private Planned planOf(Deployment program) {
@@ -178,32 +205,32 @@ public final class TallyNode implements Tally {
     var in = new In(body);
     Route route = Route.read(in);
     if (route.to() == Route.ANSWERS) {
-      answers.receive(route.from(), from, Forward.read(in));
+      answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
     } else {
-      In.among(shards, route.to()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
+      threadOf(route.receiver()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
     }
   }
 
   private void receiveSaved(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    In.among(shards, route.from()).hand(twin -> twin.saved(route.to(), from, Trail.read(in)));
+    threadOf(route.sender()).hand(twin -> twin.saved(route.to(), from, Trail.read(in)));
   }
 
   private void receiveNote(String from, byte[] body) {
     var in = new In(body);
-    int part = (int) in.signed();
-    if (part == Route.ANSWERS) {
-      mender.receive(from, Note.read(in));
+    LaneShard part = LaneShard.read(in);
+    if (part.isAnswers()) {
+      requireNonNull(menders.get(part.lane())).receive(from, Note.read(in));
     } else {
-      In.among(shards, part).handBerth(berth -> berth.receive(from, Note.read(in)));
+      threadOf(part).handBerth(berth -> berth.receive(from, Note.read(in)));
     }
   }
 
   private void receiveReply(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    In.among(shards, route.from()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
+    threadOf(route.sender()).hand(twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 
   private final class Here implements Lookout.Here {
@@ -214,17 +241,31 @@ public final class TallyNode implements Tally {
 
     @Override
     public void twin(int shard, Consumer<TwinView> reply) {
-      shards
-          .get(shard)
-          .hand(
-              twin -> {
-                TwinView view = twin.readings().view();
-                host.clock().after(0, () -> reply.accept(view));
-              });
+      var views = new EnumMap<Lane, TwinView>(Lane.class);
+      for (Lane lane : Lane.BY_PRIORITY) {
+        threadOf(new LaneShard(lane, shard))
+            .hand(
+                twin -> {
+                  TwinView view = twin.readings().view();
+                  host.clock().after(0, () -> gather(views, lane, view, reply));
+                });
+      }
+    }
+
+    private static void gather(
+        Map<Lane, TwinView> views, Lane lane, TwinView view, Consumer<TwinView> reply) {
+      views.put(lane, view);
+      if (views.size() == Lane.values().length) {
+        reply.accept(
+            views.values().stream()
+                .filter(one -> !one.isIdle())
+                .reduce(TwinView::plus)
+                .orElse(requireNonNull(views.get(Lane.NORMAL))));
+      }
     }
 
     @Override
-    public View.Output output(long program) {
+    public View.Output output(Deployment program) {
       return new View.Output(
           answers.count(program), answers.progress(program), answers.suspended(program));
     }

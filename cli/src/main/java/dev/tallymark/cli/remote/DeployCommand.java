@@ -43,6 +43,12 @@ public final class DeployCommand extends RemoteCommand {
       description = "Hides the facts before this time, which may change the answers.")
   private @Nullable Long since;
 
+  @Option(
+      names = "--priority",
+      paramLabel = "P",
+      description = "Its lane: critical (for the admin), normal or background. Default: normal.")
+  private @Nullable String priority;
+
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     if (name == null && file.equals("-")) {
@@ -55,7 +61,9 @@ public final class DeployCommand extends RemoteCommand {
     String source = Whereabouts.read(file);
     JsonNode added;
     try {
-      added = fleet.asAnalyst().call("PUT", program(chosen) + query(), source);
+      added =
+          (ProgramsCommand.needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst())
+              .call("PUT", program(chosen) + query(), source);
     } catch (Refused e) {
       if (e.status() != 422) {
         throw e;
@@ -87,6 +95,9 @@ public final class DeployCommand extends RemoteCommand {
     }
     if (since != null) {
       query.add("since=" + since);
+    }
+    if (priority != null) {
+      query.add("priority=" + priority);
     }
     return query.toString();
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code tallymark programs}. */
 @Command(
     name = "programs",
-    description = "Lists, shows, deletes and resumes programs.",
+    description = "Lists, shows, deletes and resumes programs, and changes their priority.",
     subcommands = {
       ProgramsCommand.ListAll.class,
       ProgramsCommand.Show.class,
       ProgramsCommand.Delete.class,
-      ProgramsCommand.Resume.class
+      ProgramsCommand.Resume.class,
+      ProgramsCommand.Priority.class
     })
 public final class ProgramsCommand extends Family {
   @Command(name = "list", description = "Lists the programs. This is the default.")
@@ -76,6 +78,7 @@ public final class ProgramsCommand extends Family {
               .row("name", name)
               .row("author", program.path("author").asString())
               .row("gives", DeployCommand.answers(program))
+              .row("priority", program.path("priority").asString())
               .row("state", state(program));
       program
           .path("stopped_twins")
@@ -136,6 +139,37 @@ public final class ProgramsCommand extends Family {
               : fleet.asAdmin().call("POST", program(name) + "/resume?quotas=" + quotas, "");
       return show(reply, () -> say(name + " is running."));
     }
+  }
+
+  @Command(
+      name = "priority",
+      description = "Moves a program to another lane. No answer is lost, and none comes twice.")
+  static final class Priority extends RemoteCommand {
+    @Parameters(index = "0", paramLabel = "PROGRAM", description = "Its name.")
+    private String name;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "PRIORITY",
+        description =
+            "critical, normal or background. Only the admin may move a program into or out of critical.")
+    private String priority;
+
+    @Override
+    Exit run(Fleet fleet) throws IOException, InterruptedException {
+      String now = fleet.asAnalyst().get(program(name)).path("priority").asString();
+      JsonNode reply =
+          (needsAdmin(now) || needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst())
+              .call(
+                  "PUT",
+                  program(name) + "/priority",
+                  Json.object().put("priority", priority).toString());
+      return show(reply, () -> say(name + " has the priority " + priority + "."));
+    }
+  }
+
+  static boolean needsAdmin(@Nullable String priority) {
+    return Lane.CRITICAL.word().equals(priority);
   }
 
   static String state(JsonNode program) {

@@ -99,6 +99,7 @@ class OpenApiIT {
     api.call(tally, "GET", "/v1/programs", "", 200);
     api.call(tally, "GET", MISSING, "", 200);
     api.call(tally, "POST", MISSING + "/resume", "", 200);
+    api.call(tally, "PUT", "/v1/programs/other/priority", "{\"priority\": \"background\"}", 200);
     api.call(tally, "GET", "/v1/fleet/programs", "", 200);
     api.call(tally, "DELETE", "/v1/programs/other", "", 204);
     api.call(tally, "GET", "/v1/programs/other", "", 404);

@@ -3,7 +3,6 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
-import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
@@ -13,7 +12,7 @@ import dev.tallymark.seal.Out;
  */
 final class Carries {
   /** Beside the record of {@link Savings}. */
-  private static final byte[] KNOWN = StatefulPart.keyOf(Long.MAX_VALUE).octet(0).toBytes();
+  private final byte[] knownKey;
 
   private final Disk disk;
   private final CommittedLog log;
@@ -23,9 +22,10 @@ final class Carries {
   Carries(Works works) {
     disk = works.host().disk();
     log = works.log();
-    known = disk.get(KNOWN) instanceof byte[] bytes ? new In(bytes).natural() : 0;
+    knownKey = works.keyOf(Long.MAX_VALUE).octet(0).toBytes();
+    known = disk.get(knownKey) instanceof byte[] bytes ? new In(bytes).natural() : 0;
     if (known != log.carriedAt()) {
-      disk.write(new Batch().deletePrefix(Space.FEED.key().toBytes()));
+      disk.write(new Batch().deletePrefix(works.keys().toBytes()));
       acknowledge();
     }
   }
@@ -36,7 +36,7 @@ final class Carries {
       return false;
     }
     known = log.carriedAt();
-    disk.write(new Batch().put(KNOWN, new Out().natural(known).toBytes()));
+    disk.write(new Batch().put(knownKey, new Out().natural(known).toBytes()));
     return true;
   }
 }

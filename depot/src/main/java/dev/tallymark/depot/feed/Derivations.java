@@ -9,6 +9,7 @@ import java.util.List;
 
 /** What one stateful part has derived, on disk by position. Most positions have nothing. */
 final class Derivations {
+  private final Works works;
   private final Disk disk;
   private final long program;
 
@@ -21,8 +22,9 @@ final class Derivations {
 
   private long keptFrom = -1;
 
-  Derivations(Disk disk, long program) {
-    this.disk = disk;
+  Derivations(Works works, long program) {
+    this.works = works;
+    disk = works.host().disk();
     this.program = program;
   }
 
@@ -39,7 +41,7 @@ final class Derivations {
     keptFrom = position;
     disk.write(
         new Batch()
-            .deletePrefix(StatefulPart.keyOf(program).toBytes())
+            .deletePrefix(works.keyOf(program).toBytes())
             .put(originKey(), new Out().natural(position).toBytes()));
   }
 
@@ -91,10 +93,10 @@ final class Derivations {
   }
 
   private byte[] originKey() {
-    return StatefulPart.keyOf(program).octet(2).toBytes();
+    return works.keyOf(program).octet(2).toBytes();
   }
 
   private byte[] keyAt(long position) {
-    return StatefulPart.keyOf(program).octet(1).fixed(position).toBytes();
+    return works.keyOf(program).octet(1).fixed(position).toBytes();
   }
 }

@@ -4,11 +4,12 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.Topic;
+import dev.tallymark.node.Kennel;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Link;
@@ -18,7 +19,6 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
-import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
@@ -33,10 +33,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that leaves a depot. While this member leads, it runs the depot's part of each plan over the
- * committed log, and serves a flow to each twin of each shard.
+ * All that leaves a depot in one lane. While this member leads, it runs the depot's part of each
+ * plan over the committed log, and serves a flow to each twin of each shard.
  */
-public final class Feed {
+final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
   private static final long FILL_MILLIS = 1;
@@ -45,6 +45,8 @@ public final class Feed {
 
   private final Catalog catalog;
   private final String depot;
+  private final Lane lane;
+  private final Kennel kennel;
   private final CommittedLog log;
   private final Alarm turn;
   private final Genesis genesis;
@@ -77,7 +79,16 @@ public final class Feed {
 
   private int nextLink = -1;
 
-  public Feed(Host host, Genesis genesis, Catalog catalog, String depot, CommittedLog log) {
+  Feed(
+      Host host,
+      Genesis genesis,
+      Catalog catalog,
+      String depot,
+      Lane lane,
+      Kennel kennel,
+      CommittedLog log) {
+    this.lane = lane;
+    this.kennel = kennel;
     this.host = host;
 
     this.catalog = catalog;
@@ -87,14 +98,14 @@ public final class Feed {
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
     this.genesis = genesis;
-    host.network().listen(Topic.FLOW_REPLY, this::receive);
+
     catalog.watch(_ -> turn.within(0));
     log.watch(this::logChanged);
     turn.within(0);
   }
 
   /** For expiry. */
-  public Readers readers() {
+  Readers readers() {
     return new Tenants(links.values(), () -> Optional.ofNullable(parts).filter(Parts::isReady));
   }
 
@@ -131,10 +142,9 @@ public final class Feed {
     }
   }
 
-  private void receive(String from, byte[] body) {
-    var in = new In(body);
-    if (log.leads() && links.get(new TwinName(Route.read(in).to(), from)) instanceof Outlink link) {
-      link.receive(Reply.read(in));
+  void receive(TwinName twin, Reply reply) {
+    if (log.leads() && links.get(twin) instanceof Outlink link) {
+      link.receive(reply);
     }
   }
 
@@ -142,8 +152,8 @@ public final class Feed {
     if (!log.leads()) {
       return;
     }
-    Fleet fleet = catalog.current();
-    if (!following.equals(OptionalLong.of(fleet.version()))) {
+    if (!following.equals(OptionalLong.of(catalog.current().version()))) {
+      Fleet fleet = catalog.current().inLane(lane);
       following = OptionalLong.of(fleet.version());
       parts().follow(fleet);
       followTwins(fleet);
@@ -187,7 +197,8 @@ public final class Feed {
       start = log.start();
       parts =
           new Parts(
-              Works.of(host, genesis, depot, log, links::size),
+              Works.of(host, genesis, depot, lane, log, links::size),
+              kennel,
               () -> turn.within(0),
               program -> readers.values().forEach(reader -> reader.lose(program)));
     }
@@ -196,7 +207,8 @@ public final class Feed {
 
   private void followTwins(Fleet fleet) {
     var twins = new ArrayList<TwinName>();
-    for (int shard = 0; shard < fleet.shards().size(); shard++) {
+    boolean connected = lane.isAlwaysConnected() || !fleet.programs().isEmpty();
+    for (int shard = 0; connected && shard < fleet.shards().size(); shard++) {
       for (String node : fleet.shards().get(shard)) {
         twins.add(new TwinName(shard, node));
       }
@@ -206,7 +218,8 @@ public final class Feed {
         links,
         twins,
         twin ->
-            new Outlink(host, twin.node(), new Route(Route.DEPOT, twin.shard()), new Source(twin)));
+            new Outlink(
+                host, twin.node(), new Route(lane, Route.DEPOT, twin.shard()), new Source(twin)));
   }
 
   /** Only if the catalog has lost a change that this node had heard of. */

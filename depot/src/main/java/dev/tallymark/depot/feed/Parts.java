@@ -3,7 +3,6 @@ package dev.tallymark.depot.feed;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
-import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -23,8 +22,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of all programs at a member, for as long as it leads. A turn does a bounded amount, for
- * those that have something to do, however many programs there are and whatever they are.
+ * The parts of one lane's programs at a member, for as long as it leads. A turn does a bounded
+ * amount, for those that have something to do, however many programs there are and whatever they
+ * are.
  */
 final class Parts {
   /** For the newest entries, which answers wait for. */
@@ -63,16 +63,11 @@ final class Parts {
   private long starts;
 
   /** {@code again} asks for another turn. {@code lost} is told of programs that stop running. */
-  Parts(Works works, Runnable again, LongConsumer lost) {
+  Parts(Works works, Kennel kennel, Runnable again, LongConsumer lost) {
     this.works = works;
     this.again = again;
     this.lost = lost;
-    kennel =
-        new Kennel(
-            works.genesis().quotas().atDepot(),
-            Runtime.getRuntime().maxMemory(),
-            Scratch.NONE,
-            works.host().watchdog());
+    this.kennel = kennel;
     extracts = new Extracts(works);
     carries = new Carries(works);
     dispatcher = new Dispatcher(works, again);
@@ -179,7 +174,7 @@ final class Parts {
       }
     }
     if (wrote) {
-      Space.dropRemoved(works.host().disk(), Space.FEED.key().toBytes(), fleet.removed());
+      Space.dropRemoved(works.host().disk(), works.keys().toBytes(), fleet.removed());
     }
     for (Deployment program : added) {
       if (!running.containsKey(program.id()) && !suspended.containsKey(program.id())) {

@@ -26,7 +26,7 @@ final class Savings {
   private static final long AFTER_CLOSE_MILLIS = 300;
 
   /** Under an id that no program has, or is ever taken to have had. */
-  private static final byte[] IDLE = StatefulPart.keyOf(Long.MAX_VALUE).toBytes();
+  private final byte[] idleKey;
 
   /** For each program, a position up to which no entry after its checkpoint concerns its part. */
   record Idle(long position, SortedMap<Long, Long> through) {}
@@ -47,9 +47,10 @@ final class Savings {
 
   Savings(Works works, Runnable again) {
     this.works = works;
+    idleKey = works.keyOf(Long.MAX_VALUE).toBytes();
     alarm = new Alarm(works.host().clock(), again);
     recordAt = works.now() + CHECKPOINT_MILLIS;
-    if (works.host().disk().get(IDLE) instanceof byte[] bytes) {
+    if (works.host().disk().get(idleKey) instanceof byte[] bytes) {
       var in = new In(bytes);
       recorded = in.natural();
       Invariant.check(recorded <= works.log().length(), "what was committed stays in the log");
@@ -77,7 +78,7 @@ final class Savings {
 
   /** The part's checkpoint is about to be erased, so nothing may be said to follow from it. */
   void forget(StatefulPart part) {
-    if (works.host().disk().get(IDLE) instanceof byte[] bytes) {
+    if (works.host().disk().get(idleKey) instanceof byte[] bytes) {
       var in = new In(bytes);
       var out = new Out().natural(in.natural());
       List<long[]> others =
@@ -85,7 +86,7 @@ final class Savings {
               .filter(one -> one[0] != part.program())
               .toList();
       out.list(others, (one, o) -> o.natural(one[0]).natural(one[1]));
-      works.host().disk().write(new Batch().put(IDLE, out.toBytes()));
+      works.host().disk().write(new Batch().put(idleKey, out.toBytes()));
     }
   }
 
@@ -149,7 +150,7 @@ final class Savings {
       out.list(
           state.through.entrySet(),
           (one, o) -> o.natural(one.getKey()).natural(recorded - one.getValue()));
-      works.host().disk().write(new Batch().put(IDLE, out.toBytes()));
+      works.host().disk().write(new Batch().put(idleKey, out.toBytes()));
     }
   }
 }

@@ -12,7 +12,6 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Leash;
-import dev.tallymark.node.Space;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
@@ -94,18 +93,13 @@ final class StatefulPart {
     log = works.log();
     guard = fitting.guard();
     needsAFact = fitting.needsAFact();
-    derivations = new Derivations(works.host().disk(), berth.id());
+    derivations = new Derivations(works, berth.id());
   }
 
   /** Empty if it could never send anything from this depot. */
   static Optional<StatefulPart> of(Outline.Remainder remainder, Works works, Berth berth) {
     var part = new StatefulPart(remainder, works, berth, works.fit(remainder.form()));
     return part.needsAFact && part.guard.passesNothing() ? Optional.empty() : Optional.of(part);
-  }
-
-  /** Starts every key of one program. */
-  static Out keyOf(long program) {
-    return Space.FEED.key().fixed(program);
   }
 
   /**
@@ -410,6 +404,6 @@ final class StatefulPart {
   }
 
   private Blob checkpoint() {
-    return new Blob(works.host().disk(), keyOf(berth.id()).octet(0).toBytes());
+    return new Blob(works.host().disk(), works.keyOf(berth.id()).octet(0).toBytes());
   }
 }

@@ -4,34 +4,50 @@ import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.function.IntSupplier;
 
-/** What all the parts at one depot work with. */
+/** What all the parts of one lane at one depot work with. */
 record Works(
     Host host,
     Genesis genesis,
     String depot,
+    Lane lane,
     CommittedLog log,
     Statics statics,
     Unclaimed unclaimed,
     Repeats.Room room,
     Leisure leisure) {
-  static Works of(Host host, Genesis genesis, String depot, CommittedLog log, IntSupplier twins) {
+  static Works of(
+      Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
     return new Works(
         host,
         genesis,
         depot,
+        lane,
         log,
         new Statics(genesis.statics()),
         new Unclaimed(twins),
         new Repeats.Room(),
         new Leisure());
+  }
+
+  /** Starts every key of the lane. */
+  Out keys() {
+    return Space.FEED.key(lane);
+  }
+
+  /** Starts every key of one program. */
+  Out keyOf(long program) {
+    return keys().fixed(program);
   }
 
   Fitting fit(Form form) {

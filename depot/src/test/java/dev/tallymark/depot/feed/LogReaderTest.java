@@ -11,9 +11,11 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Kennel;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -137,7 +139,11 @@ class LogReaderTest {
   private static Parts parts() {
     Host host = new World(1).start("d", made -> made).node();
     var parts =
-        new Parts(Works.of(host, GENESIS, "d000", new Ticking(), () -> 1), () -> {}, _ -> {});
+        new Parts(
+            Works.of(host, GENESIS, "d000", Lane.NORMAL, new Ticking(), () -> 1),
+            new Kennel(GENESIS.quotas()),
+            () -> {},
+            _ -> {});
     parts.follow(fleet(SEEN, SEEN));
     return parts;
   }

@@ -58,6 +58,12 @@ public sealed interface Change {
    */
   record ResumeProgram(long id, int quotas) implements Change {}
 
+  /**
+   * Evaluates it afresh under a new id, in another lane. Nothing happens if it no longer has this
+   * id. Refused if its facts may have expired.
+   */
+  record SetPriority(long id, Lane priority) implements Change {}
+
   /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
   record IssueToken(String hash, Bearer bearer, long now) implements Change {}
 

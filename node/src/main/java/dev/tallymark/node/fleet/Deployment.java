@@ -35,6 +35,10 @@ public record Deployment(
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
   }
 
+  public Lane priority() {
+    return options.priority();
+  }
+
   public Optional<Outline> outline() {
     return options.outline();
   }

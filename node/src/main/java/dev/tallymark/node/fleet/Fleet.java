@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -38,6 +39,13 @@ public record Fleet(
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
     return new Fleet(version + 1, sites, nodes, twins, programs, tokens, retention);
+  }
+
+  /** The fleet as one lane sees it. The programs of the other lanes count as removed. */
+  public Fleet inLane(Lane lane) {
+    var own = new TreeMap<>(programs);
+    own.values().removeIf(program -> program.priority() != lane);
+    return new Fleet(version, sites, tallies, shards, own, tokens, retention);
   }
 
   /** Its programs that the other lacks. One quick pass, since versions share most of them. */

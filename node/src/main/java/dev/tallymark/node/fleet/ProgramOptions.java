@@ -16,9 +16,10 @@ import java.util.Optional;
  * @param lookBack its start point and what that makes it read. A program without one was deployed
  *     with a {@code since} alone.
  */
-public record ProgramOptions(Optional<Outline> outline, Optional<LookBack> lookBack) {
+public record ProgramOptions(
+    Optional<Outline> outline, Optional<LookBack> lookBack, Lane priority) {
   public static final ProgramOptions DEFAULT =
-      new ProgramOptions(Optional.empty(), Optional.empty());
+      new ProgramOptions(Optional.empty(), Optional.empty(), Lane.NORMAL);
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -26,14 +27,19 @@ public record ProgramOptions(Optional<Outline> outline, Optional<LookBack> lookB
   private static final int TAGGED = 2;
 
   private static final int OUTLINE_TAG = 1;
+  private static final int PRIORITY_TAG = 2;
   private static final int LOOK_BACK_TAG = 3;
 
   public ProgramOptions withOutline(Outline made) {
-    return new ProgramOptions(Optional.of(made), lookBack);
+    return new ProgramOptions(Optional.of(made), lookBack, priority);
   }
 
   public ProgramOptions withLookBack(LookBack derived) {
-    return new ProgramOptions(outline, Optional.of(derived));
+    return new ProgramOptions(outline, Optional.of(derived), priority);
+  }
+
+  public ProgramOptions withPriority(Lane lane) {
+    return new ProgramOptions(outline, lookBack, lane);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -44,6 +50,7 @@ public record ProgramOptions(Optional<Outline> outline, Optional<LookBack> lookB
   public void write(Out out) {
     new TaggedFields()
         .putIfPresent(OUTLINE_TAG, outline, Outline::write)
+        .put(PRIORITY_TAG, priority, Lane::write)
         .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
         .write(out.octet(TAGGED));
   }
@@ -59,6 +66,8 @@ public record ProgramOptions(Optional<Outline> outline, Optional<LookBack> lookB
 
   private static ProgramOptions of(TaggedFields fields) {
     return new ProgramOptions(
-        fields.get(OUTLINE_TAG, Outline::read), fields.get(LOOK_BACK_TAG, LookBack::read));
+        fields.get(OUTLINE_TAG, Outline::read),
+        fields.get(LOOK_BACK_TAG, LookBack::read),
+        fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL));
   }
 }

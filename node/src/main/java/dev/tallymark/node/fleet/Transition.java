@@ -38,6 +38,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.AddProgram add -> addProgram(fleet, add, reign);
       case Change.RemoveProgram(long id) -> removeProgram(fleet, id);
       case Change.ResumeProgram resume -> resumeProgram(fleet, resume, reign);
+      case Change.SetPriority set -> setPriority(fleet, set, reign);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -99,26 +100,42 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume, long reign) {
-    for (Deployment held : fleet.programs().values()) {
-      if (held.id() == resume.id()) {
-        if (!fleet.retention().hasAllSince(held.since())) {
-          return unchanged(fleet, false);
-        }
-        var program =
-            new Deployment(
-                fleet.version() + 1,
-                held.name(),
-                held.source(),
-                held.since(),
-                held.origin(),
-                resume.quotas(),
-                held.author(),
-                reign,
-                held.options());
-        return withPrograms(fleet, with(fleet.programs(), held.name(), program));
-      }
+    return withId(fleet, resume.id())
+        .map(held -> evaluateAfresh(fleet, held, resume.quotas(), held.options(), reign))
+        .orElse(unchanged(fleet, true));
+  }
+
+  private static Transition setPriority(Fleet fleet, Change.SetPriority set, long reign) {
+    return withId(fleet, set.id())
+        .filter(held -> held.priority() != set.priority())
+        .map(
+            held ->
+                evaluateAfresh(
+                    fleet, held, held.quotas(), held.options().withPriority(set.priority()), reign))
+        .orElse(unchanged(fleet, true));
+  }
+
+  private static Optional<Deployment> withId(Fleet fleet, long id) {
+    return fleet.programs().values().stream().filter(held -> held.id() == id).findFirst();
+  }
+
+  private static Transition evaluateAfresh(
+      Fleet fleet, Deployment held, int quotas, ProgramOptions options, long reign) {
+    if (!fleet.retention().hasAllSince(held.since())) {
+      return unchanged(fleet, false);
     }
-    return unchanged(fleet, true);
+    var program =
+        new Deployment(
+            fleet.version() + 1,
+            held.name(),
+            held.source(),
+            held.since(),
+            held.origin(),
+            quotas,
+            held.author(),
+            reign,
+            options);
+    return withPrograms(fleet, with(fleet.programs(), held.name(), program));
   }
 
   private static Transition createLog(Fleet fleet, Change.CreateLog create) {

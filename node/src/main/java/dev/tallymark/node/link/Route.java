@@ -1,21 +1,31 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
-/** Which part of the sending node talks to which part of the receiving one. */
-public record Route(int from, int to) {
+/** Which part of the sending node talks to which part of the receiving one, in one lane. */
+public record Route(Lane lane, int from, int to) {
   /** As {@code from}: a depot, rather than a shard. */
   public static final int DEPOT = -1;
 
   /** As {@code to}: a tally node's answers, rather than a shard. */
   public static final int ANSWERS = -1;
 
-  Out start() {
-    return new Out().signed(from).signed(to);
+  public LaneShard sender() {
+    return new LaneShard(lane, from);
+  }
+
+  public LaneShard receiver() {
+    return new LaneShard(lane, to);
+  }
+
+  /** Starts a message on this route. */
+  public Out start() {
+    return lane.write(new Out()).signed(from).signed(to);
   }
 
   public static Route read(In in) {
-    return new Route((int) in.signed(), (int) in.signed());
+    return new Route(Lane.read(in), (int) in.signed(), (int) in.signed());
   }
 }

@@ -29,9 +29,14 @@ final class AnswerCalls {
   }
 
   void answers(Exchange exchange) {
-    Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
+    Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
     Optional<String> cursor = exchange.header("Last-Event-ID").filter(id -> !id.isEmpty());
-    ProgramCalls.find(session, program -> new AnswerStream(session, schema).start(program, cursor));
+    ProgramCalls.find(
+        session,
+        program -> {
+          session.requireServing(tally -> tally.health(program.priority()));
+          new AnswerStream(session, schema).start(program, cursor);
+        });
   }
 
   void waiting(Exchange exchange) {
@@ -61,7 +66,7 @@ final class AnswerCalls {
   }
 
   void seal(Exchange exchange) {
-    seal(ProgramCalls.serving(exchange, supervisor), exchange.path("id"), SEAL_TRIES);
+    seal(ProgramCalls.servingCritical(exchange, supervisor), exchange.path("id"), SEAL_TRIES);
   }
 
   private void seal(Session<Tally> session, String id, int tries) {

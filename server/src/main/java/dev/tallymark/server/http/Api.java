@@ -29,6 +29,7 @@ public final class Api {
   private static final String ANSWERS = PROGRAM + "/answers";
   private static final String WAITING = PROGRAM + "/waiting";
   private static final String RESUME = PROGRAM + "/resume";
+  private static final String PRIORITY = PROGRAM + "/priority";
   private static final String ME = "/v1/me";
   private static final String SEAL = "/v1/seals/:id";
 
@@ -70,6 +71,7 @@ public final class Api {
     routes.add("PUT", PROGRAM, elsewhere);
     routes.add("DELETE", PROGRAM, elsewhere);
     routes.add("POST", RESUME, elsewhere);
+    routes.add("PUT", PRIORITY, elsewhere);
     return routes;
   }
 
@@ -96,6 +98,7 @@ public final class Api {
     Consumer<Exchange> raise = gate.forAdmin(programs::resume);
     routes.add(
         "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
+    routes.add("PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies)::put));
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));

@@ -29,6 +29,7 @@ final class CostsJson {
               .put("name", program.name())
               .put("id", program.id())
               .put("author", program.author())
+              .put("priority", program.priority().word())
               .put("through", FleetJson.time(output.progress()))
               .put("answers", output.answers());
       one.setAll(StartJson.of(program));

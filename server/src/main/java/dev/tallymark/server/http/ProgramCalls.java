@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -50,6 +51,13 @@ final class ProgramCalls {
     return session;
   }
 
+  /** For calls that must not wait until this node has caught up with the analysts' programs. */
+  static Session<Tally> servingCritical(Exchange exchange, Supervisor<Tally> supervisor) {
+    var session = new Session<>(exchange, supervisor);
+    session.requireServing(tally -> tally.health(Lane.CRITICAL));
+    return session;
+  }
+
   /**
    * The program that the path names, with every change that any node has confirmed. With no quorum
    * this node's version serves, so answers flow without the catalog; but it proves no absence.
@@ -88,6 +96,8 @@ final class ProgramCalls {
     Optional<StartPoint> given = StartJson.ofQuery(exchange);
     StartPoint startPoint =
         given.orElse(wallClock ? StartPoint.at(System.currentTimeMillis()) : StartPoint.BEGINNING);
+    Optional<Lane> priority =
+        exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
     bodies.whole(
         exchange,
         MAX_SOURCE_BYTES,
@@ -104,11 +114,15 @@ final class ProgramCalls {
                   add(
                       exchange,
                       change.with(accepted.outline()).with(accepted.lookBack()),
+                      priority,
                       accepted.analysis()));
         });
   }
 
-  private void add(Exchange exchange, Change.AddProgram change, ObjectNode analysis) {
+  private void add(
+      Exchange exchange, Change.AddProgram asked, Optional<Lane> priority, ObjectNode analysis) {
+    Change.AddProgram change =
+        asked.with(asked.options().withPriority(priority.orElse(Lane.NORMAL)));
     if (!analysis.path("guesses").isEmpty()) {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
@@ -136,6 +150,7 @@ final class ProgramCalls {
           if (program == null || !program.source().equals(change.source())) {
             throw new Problem(409, "The program was added, but somebody has already removed it.");
           }
+          PriorityCalls.requireSame(program, priority);
           exchange.response().putHeader("Location", "/v1/programs/" + program.name());
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
@@ -254,7 +269,7 @@ final class ProgramCalls {
         });
   }
 
-  private static void requireAuthor(Exchange exchange, Deployment program) {
+  static void requireAuthor(Exchange exchange, Deployment program) {
     if (!exchange.bearer().isAdmin() && !exchange.bearer().name().equals(program.author())) {
       throw new Problem(
           403,
@@ -291,13 +306,13 @@ final class ProgramCalls {
     return session.ask(machines -> machines.catalog().current().programs());
   }
 
-  private static ObjectNode summary(Session<Tally> session, Deployment program) {
+  static ObjectNode summary(Session<Tally> session, Deployment program) {
     ObjectNode json =
         Json.object()
             .put("name", program.name())
             .put("id", program.id())
             .setAll(StartJson.of(program));
-    json.put("author", program.author());
+    json.put("author", program.author()).put("priority", program.priority().word());
     session
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));

@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * One node's answers and evidence, in pieces for another. First come its places in the outboxes,
- * then its evidence, then each program's answers. Logs only grow, so the whole is at least what
- * those places say, and nothing need stand still meanwhile.
+ * One node's answers of a lane and its evidence, in pieces for another. First come its places in
+ * the outboxes, then its evidence, then each program's answers. Logs only grow, so the whole is at
+ * least what those places say, and nothing need stand still meanwhile.
  */
 public final class AnswerLoan {
   private static final int PIECE_BYTES = 64 << 10;
@@ -48,13 +48,13 @@ public final class AnswerLoan {
 
   private static final byte[] START = new byte[0];
 
-  private final Answers answers;
+  private final AnswerLane answers;
   private final EvidenceStore evidence;
 
   /** A power cut may shorten the logs, so a cursor holds for one run of the node. */
   private final long run;
 
-  AnswerLoan(Answers answers, EvidenceStore evidence, long run) {
+  AnswerLoan(AnswerLane answers, EvidenceStore evidence, long run) {
     this.answers = answers;
     this.evidence = evidence;
     this.run = run;

@@ -2,6 +2,7 @@ package dev.tallymark.tally.copy;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.link.LaneShard;
 
 /**
  * Pulls a copy from one node, a piece at a time. So the lender holds nothing for it, and never has
@@ -21,7 +22,7 @@ public final class Fetch {
   private static final int TRIES = 12;
 
   private final Host host;
-  private final int part;
+  private final LaneShard part;
   private final String lender;
   private final Taker taker;
   private final Alarm pull;
@@ -31,7 +32,7 @@ public final class Fetch {
   private long bytes;
   private boolean over;
 
-  public Fetch(Host host, int part, String lender, Taker taker) {
+  public Fetch(Host host, LaneShard part, String lender, Taker taker) {
     this.host = host;
     this.part = part;
     this.lender = lender;

@@ -2,6 +2,7 @@ package dev.tallymark.tally.copy;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
@@ -26,9 +27,8 @@ public sealed interface Note {
   /** What was being copied has changed, so the pieces would not fit together. */
   record Withdrawn(long name) implements Note {}
 
-  /** {@code part} is a shard, or {@code Route.ANSWERS}. */
-  default void send(Host host, String to, int part) {
-    Out out = new Out().signed(part);
+  default void send(Host host, String to, LaneShard part) {
+    Out out = part.write(new Out());
     switch (this) {
       case Ask(long name) -> out.octet(0).fixed(name);
       case Offer(long name, long version, boolean good, byte[] summary) ->

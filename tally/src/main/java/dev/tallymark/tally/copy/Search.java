@@ -2,6 +2,7 @@ package dev.tallymark.tally.copy;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.tally.exchange.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +13,13 @@ public final class Search {
   private static final long PATIENCE_MILLIS = 10_000;
 
   private final Host host;
-  private final int part;
+  private final LaneShard part;
   private final Map<String, Note.Offer> offers = new TreeMap<>();
   private long name;
   private long since;
   private long reason = -1;
 
-  public Search(Host host, int part) {
+  public Search(Host host, LaneShard part) {
     this.host = host;
     this.part = part;
     restart();

@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.exchange.Outbox;
@@ -30,24 +31,24 @@ public final class TwinStore {
   private long loan;
   private long lentUntil = Long.MIN_VALUE;
 
-  public TwinStore(Host host, int shard) {
+  public TwinStore(Host host, LaneShard shard) {
     this.host = host;
     disk = host.disk();
     prefixes = List.of(checkpointKey(shard), Outbox.keyOf(shard).toBytes());
     holdingsKey = holdingsKey(shard);
-    partialKey = Space.COPY.key().fixed(shard).octet(1).toBytes();
+    partialKey = shard.keyIn(Space.COPY).octet(1).toBytes();
   }
 
   /** Starts every key of a checkpoint. */
-  public static byte[] checkpointKey(int shard) {
-    return Space.SHARD.key().fixed(shard).toBytes();
+  public static byte[] checkpointKey(LaneShard shard) {
+    return shard.keyIn(Space.SHARD).toBytes();
   }
 
-  public static boolean hasCheckpoint(Disk disk, int shard) {
+  public static boolean hasCheckpoint(Disk disk, LaneShard shard) {
     return disk.get(holdingsKey(shard)) != null;
   }
 
-  public static Optional<byte[]> holdingsOn(Disk disk, int shard) {
+  public static Optional<byte[]> holdingsOn(Disk disk, LaneShard shard) {
     return Optional.ofNullable(disk.get(holdingsKey(shard)));
   }
 
@@ -121,8 +122,8 @@ public final class TwinStore {
     disk.sync(() -> {});
   }
 
-  private static byte[] holdingsKey(int shard) {
-    return Space.COPY.key().fixed(shard).octet(0).toBytes();
+  private static byte[] holdingsKey(LaneShard shard) {
+    return shard.keyIn(Space.COPY).octet(0).toBytes();
   }
 
   private Batch erasure() {

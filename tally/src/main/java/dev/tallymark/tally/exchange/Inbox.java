@@ -6,8 +6,8 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
-import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -37,7 +37,7 @@ public final class Inbox {
   private static final long SILENT_MILLIS = 5_000;
 
   private final Host host;
-  private final int target;
+  private final LaneShard target;
   private final Receiver receiver;
   private final Trails trails = new Trails();
   private final Map<TwinName, Inlink> links = new LinkedHashMap<>();
@@ -48,8 +48,7 @@ public final class Inbox {
   private final BitSet heard = new BitSet();
   private long refusalsHeard;
 
-  /** {@code target} is a shard, or {@code Route.ANSWERS}. */
-  public Inbox(Host host, int target, Receiver receiver) {
+  public Inbox(Host host, LaneShard target, Receiver receiver) {
     this.host = host;
     this.target = target;
     this.receiver = receiver;
@@ -65,7 +64,7 @@ public final class Inbox {
     }
     refusals.keySet().retainAll(twins);
     Link.keepOnly(
-        links, twins, twin -> new Inlink(host, new Route(twin.shard(), target), new From(twin)));
+        links, twins, twin -> new Inlink(host, target.from(twin.shard()), new From(twin)));
   }
 
   public void receive(int shard, String from, Forward message) {
@@ -99,7 +98,7 @@ public final class Inbox {
   /** Tells the senders what is safe on this node's disk, so that they can trim their outboxes. */
   public void confirm(Trails saved) {
     for (TwinName twin : links.keySet()) {
-      Out route = new Out().signed(twin.shard()).signed(target);
+      Out route = target.from(twin.shard()).start();
       host.network().send(twin.node(), Topic.SAVED, saved.of(twin.shard()).write(route).toBytes());
     }
   }

@@ -8,6 +8,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Packer;
@@ -84,8 +85,8 @@ public final class Outbox {
   }
 
   /** Starts the keys of all of a shard's outboxes. */
-  public static Out keyOf(int shard) {
-    return Space.OUTBOX.key().fixed(shard);
+  public static Out keyOf(LaneShard shard) {
+    return shard.keyIn(Space.OUTBOX);
   }
 
   public void add(Item item) {
@@ -184,7 +185,7 @@ public final class Outbox {
   }
 
   private Out prefix() {
-    return keyOf(route.from()).signed(route.to());
+    return keyOf(route.sender()).signed(route.to());
   }
 
   private byte[] floorKey() {

@@ -4,6 +4,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.copy.TwinStore;
@@ -92,7 +93,11 @@ final class Checkpoints {
   private long putOffUntil = Long.MIN_VALUE;
 
   Checkpoints(
-      Host host, int shard, Evaluations evaluations, Places places, BooleanSupplier isFirstTwin) {
+      Host host,
+      LaneShard shard,
+      Evaluations evaluations,
+      Places places,
+      BooleanSupplier isFirstTwin) {
     this.host = host;
     this.evaluations = evaluations;
     this.places = places;
@@ -102,7 +107,7 @@ final class Checkpoints {
     awaitTurn();
   }
 
-  static byte[] keyOf(int shard) {
+  static byte[] keyOf(LaneShard shard) {
     return TwinStore.checkpointKey(shard);
   }
 

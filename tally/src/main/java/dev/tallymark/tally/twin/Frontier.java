@@ -10,6 +10,7 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
@@ -63,7 +64,7 @@ final class Frontier {
   private static final long UNSERVED_PATIENCE_MILLIS = 15_000;
 
   private final Host host;
-  private final int shard;
+  private final LaneShard place;
   private final int streams;
   private final Receiver receiver;
   private final TreeMap<String, Source> sources = new TreeMap<>();
@@ -85,9 +86,9 @@ final class Frontier {
 
   private long refusalsHeard;
 
-  Frontier(Host host, int shard, Genesis genesis, Receiver receiver) {
+  Frontier(Host host, LaneShard place, Genesis genesis, Receiver receiver) {
     this.host = host;
-    this.shard = shard;
+    this.place = place;
     this.receiver = receiver;
     furthest = new FurthestPoints(host);
     streams = genesis.schema().streams().size();
@@ -116,8 +117,13 @@ final class Frontier {
         site.nodes().forEach(node -> byNode.put(node, source));
       }
     }
-    sources.values().forEach(Source::link);
+    sources.values().forEach(isDormant() ? Source::disconnect : Source::link);
     cuts = null;
+  }
+
+  /** Whether the lane has no program, and so keeps no flow from any depot. */
+  boolean isDormant() {
+    return programs.isEmpty() && !place.lane().isAlwaysConnected();
   }
 
   /** These programs have lost what they had. */
@@ -127,7 +133,7 @@ final class Frontier {
   }
 
   void receive(String from, Forward message) {
-    if (byNode.get(from) instanceof Source source) {
+    if (!isDormant() && byNode.get(from) instanceof Source source) {
       source.link().receive(from, message);
     }
   }
@@ -186,19 +192,20 @@ final class Frontier {
 
   /** A depot that is far behind with {@code excused} programs alone counts as current. */
   boolean isCurrent(LongPredicate excused) {
-    return sources.values().stream()
-        .allMatch(
-            source ->
-                source.current
-                    || source.link().silentMillis() > PATIENCE_MILLIS
-                    || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
-                    || (!backfills.at(source.depot).isEmpty()
-                        && backfills.at(source.depot).stream().allMatch(excused::test)));
+    return isDormant()
+        || sources.values().stream()
+            .allMatch(
+                source ->
+                    source.current
+                        || source.link().silentMillis() > PATIENCE_MILLIS
+                        || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
+                        || (!backfills.at(source.depot).isEmpty()
+                            && backfills.at(source.depot).stream().allMatch(excused::test)));
   }
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
   Meters meters(long program) {
-    long undefined = shard == 0 ? remarks.undefinedResults(program) : 0;
+    long undefined = place.shard() == 0 ? remarks.undefinedResults(program) : 0;
     return new Meters(
         0, 0, 0, 0, undefined, backfills.meters(program, host.clock().steadyMillis()));
   }
@@ -217,12 +224,14 @@ final class Frontier {
 
   /** Whether every depot has sealed since the twin started, but for those that have left. */
   boolean hasHeardEveryDepot() {
-    return sources.values().stream().allMatch(source -> source.heard || source.hasLeft());
+    return isDormant()
+        || sources.values().stream().allMatch(source -> source.heard || source.hasLeft());
   }
 
   List<TwinView.Depot> view() {
     long now = host.clock().steadyMillis();
     return sources.values().stream()
+        .filter(_ -> !isDormant())
         .map(
             source ->
                 source.stillness.describe(
@@ -259,7 +268,7 @@ final class Frontier {
   }
 
   void stop() {
-    sources.values().forEach(source -> source.link().stop());
+    sources.values().forEach(Source::disconnect);
   }
 
   void write(Out out) {
@@ -317,9 +326,17 @@ final class Frontier {
 
     Inlink link() {
       if (link == null) {
-        link = new Inlink(host, new Route(Route.DEPOT, shard), this);
+        link = new Inlink(host, place.from(Route.DEPOT), this);
       }
       return link;
+    }
+
+    void disconnect() {
+      if (link != null) {
+        link.stop();
+      }
+      link = null;
+      heard = false;
     }
 
     boolean hasLeft() {

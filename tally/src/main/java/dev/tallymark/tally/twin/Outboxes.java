@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -22,13 +23,12 @@ final class Outboxes {
   private byte[] report = new byte[0];
 
   /** {@code saved} has the lengths that {@link #write} wrote, if there was a checkpoint. */
-  Outboxes(Host host, int shard, int shards, Optional<In> saved) {
-    this.shard = shard;
+  Outboxes(Host host, LaneShard place, int shards, Optional<In> saved) {
+    shard = place.shard();
     for (int to = 0; shards > 1 && to < shards; to++) {
-      toShards.add(new Outbox(host, new Route(shard, to), saved.map(In::natural).orElse(0L)));
+      toShards.add(new Outbox(host, place.to(to), saved.map(In::natural).orElse(0L)));
     }
-    toAnswers =
-        new Outbox(host, new Route(shard, Route.ANSWERS), saved.map(In::natural).orElse(0L));
+    toAnswers = new Outbox(host, place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
   }
 
   void write(Out out) {

@@ -22,6 +22,9 @@ final class Savings {
   private Trails saved = new Trails();
   private boolean good;
 
+  /** Counts the calls of {@link #startOver}, so that a sync from before one counts for nothing. */
+  private long starts;
+
   Savings(Host host, TwinStore store, Inbox inbox, List<Outbox> outboxes) {
     this.host = host;
     this.store = store;
@@ -41,12 +44,20 @@ final class Savings {
     store.setHoldings(holdings);
     outboxes.forEach(Outbox::checkpointed);
     boolean whole = wasWhole;
+    long start = starts;
     host.disk()
         .sync(
             () -> {
               saved = Holdings.decode(holdings).trails();
-              good |= whole;
+              good |= whole && start == starts;
             });
+  }
+
+  /** The twin had no programs, so that it caught up then says nothing of those that it has now. */
+  void startOver() {
+    starts++;
+    wasWhole = false;
+    good = false;
   }
 
   /** Whether a checkpoint of this run is durable that was made after catching up. */
@@ -55,8 +66,11 @@ final class Savings {
   }
 
   /** {@code mayVouch}: other shards may trim their outboxes on the word of this twin. */
-  void beat(long version, boolean mayVouch) {
+  void confirm(boolean mayVouch) {
     inbox.confirm(mayVouch ? saved : new Trails());
+  }
+
+  void trim(long version) {
     if (!store.isLent()) {
       outboxes.forEach(outbox -> outbox.trim(version));
     }

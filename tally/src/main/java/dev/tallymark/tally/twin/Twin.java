@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
@@ -31,9 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One of the two copies of a shard. It takes tuples and seals from the depots and from other
- * shards, runs the engines, and sends on what they derive. It never talks to its twin about that:
- * both say only what stays true, so a receiver may listen to either.
+ * One of the two copies of a shard, for the programs of one lane. It takes tuples and seals from
+ * the depots and from other shards, runs the engines, and sends on what they derive. It never talks
+ * to its twin about that: both say only what stays true, so a receiver may listen to either.
  *
  * <p>All its state follows from the depots' logs. Once those expire, the two twins' checkpoints,
  * with their outboxes, take their place (I8).
@@ -50,6 +51,9 @@ public final class Twin {
   private static final int CUT_REST = 4;
 
   private static final long HEARTBEAT_MILLIS = 1_000;
+
+  /** A twin with no programs repeats itself to its peers only at one heartbeat in so many. */
+  private static final int DORMANT_BEATS = 10;
 
   /** A change of pace is a message to every depot that waits. */
   private static final long PACE_MILLIS = 20;
@@ -89,13 +93,14 @@ public final class Twin {
 
   private boolean sealsMoved = true;
   private long cutDue;
+  private long beats;
   private boolean caughtUp;
   private boolean hasEverCaughtUp;
   private boolean congested;
 
   public Twin(
       Host host,
-      int shard,
+      LaneShard place,
       Genesis genesis,
       Fleet fleet,
       Function<Deployment, Planned> plans,
@@ -103,7 +108,7 @@ public final class Twin {
       TwinStore store) {
     this.host = host;
     this.store = store;
-    this.shard = shard;
+    shard = place.shard();
     this.genesis = genesis;
     this.fleet = fleet;
     var founders = new Roster(genesis.fleet().sites().keySet());
@@ -111,11 +116,11 @@ public final class Twin {
     statements = new Statements(founders);
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
-    frontier = new Frontier(host, shard, genesis, new FromDepots());
+    frontier = new Frontier(host, place, genesis, new FromDepots());
     pacer = new Pacer(frontier, kennel.maxQueuedBytes() / fleet.shards().size());
     this.kennel = kennel;
     pacing = new Alarm(host.clock(), this::pace);
-    inbox = new Inbox(host, shard, new FromShards());
+    inbox = new Inbox(host, place, new FromShards());
     evaluations =
         new Evaluations(
             plans,
@@ -124,10 +129,10 @@ public final class Twin {
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
     chores = new Chores(evaluations, host.clock(), turn);
-    checkpoints = new Checkpoints(host, shard, evaluations, new Places(), this::isFirstTwin);
+    checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     Optional<Checkpoints.Restored> restored = checkpoints.restore();
     outboxes =
-        new Outboxes(host, shard, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
+        new Outboxes(host, place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
     notary = new Notary(frontier, outboxes.to(Route.ANSWERS), statements::reached);
     savings = new Savings(host, store, inbox, outboxes.all().toList());
     lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
@@ -138,6 +143,7 @@ public final class Twin {
     heartbeat.within(HEARTBEAT_MILLIS);
   }
 
+  /** Takes the fleet as the twin's lane sees it. */
   public void follow(Fleet newer) {
     fleet = newer;
     evaluations.follow(fleet);
@@ -192,7 +198,9 @@ public final class Twin {
 
   /** For a seal whose evidence was lost with the twin that made it: any later close will do. */
   public void showCloses() {
-    notary.showAll(genesis.schema().streams().size());
+    if (!frontier.isDormant()) {
+      notary.showAll(genesis.schema().streams().size());
+    }
     turn.within(0);
   }
 
@@ -309,8 +317,12 @@ public final class Twin {
     statements.follow(evaluations.all());
     neighbours.follow(statements.staged(), statements.deepest());
     programs = running;
+    boolean wasDormant = frontier.isDormant();
     frontier.follow(
         fleet, programs, Reigns.of(evaluations.all().stream().map(Evaluation::program).toList()));
+    if (wasDormant && !frontier.isDormant()) {
+      savings.startOver();
+    }
   }
 
   private void beat() {
@@ -322,8 +334,11 @@ public final class Twin {
     } else if (outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
     }
-    savings.beat(evaluations.version(), fleet.retention().isReplayable() || isServedByAll());
-    outboxes.all().forEach(Outbox::repeat);
+    savings.trim(evaluations.version());
+    if (!frontier.isDormant() || beats++ % DORMANT_BEATS == 0) {
+      savings.confirm(fleet.retention().isReplayable() || isServedByAll());
+      outboxes.all().forEach(Outbox::repeat);
+    }
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
   }

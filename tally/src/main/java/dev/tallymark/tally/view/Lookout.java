@@ -29,7 +29,7 @@ public final class Lookout {
     /** Replies later, and only if this node has a twin of the shard. */
     void twin(int shard, Consumer<TwinView> reply);
 
-    View.Output output(long program);
+    View.Output output(Deployment program);
   }
 
   private enum Kind {
@@ -150,7 +150,7 @@ public final class Lookout {
   private void finish(Round round) {
     open = null;
     for (Deployment program : round.view.fleet().programs().values()) {
-      round.view.outputs().put(program.id(), here.output(program.id()));
+      round.view.outputs().put(program.id(), here.output(program));
     }
     round.askers.forEach(asker -> asker.accept(round.view));
   }

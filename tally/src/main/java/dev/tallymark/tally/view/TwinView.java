@@ -5,6 +5,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What one twin would tell a person who asked how it is doing. No answer depends on it.
@@ -32,6 +34,34 @@ public record TwinView(boolean caughtUp, long backlog, List<Depot> depots, List<
   public record Close(Mark mark, long stillMillis) {}
 
   public record Cost(long program, Leash.Bill bill) {}
+
+  /** Joins it with the view of another lane of the same shard, on the same node. */
+  public TwinView plus(TwinView other) {
+    var byName = new TreeMap<String, Depot>();
+    Stream.concat(depots.stream(), other.depots.stream())
+        .forEach(depot -> byName.merge(depot.name, depot, TwinView::join));
+    return new TwinView(
+        caughtUp && other.caughtUp,
+        backlog + other.backlog,
+        List.copyOf(byName.values()),
+        Stream.concat(costs.stream(), other.costs.stream()).toList());
+  }
+
+  private static Depot join(Depot one, Depot other) {
+    Depot ahead = other.entriesKnown > one.entriesKnown ? other : one;
+    return new Depot(
+        ahead.name,
+        Math.min(one.silentMillis, other.silentMillis),
+        Math.min(one.entries, other.entries),
+        ahead.entriesKnown,
+        one.backfilling + other.backfilling,
+        ahead.closes);
+  }
+
+  /** Whether it runs no program. Its places in the depots' logs are then out of date. */
+  public boolean isIdle() {
+    return costs.isEmpty();
+  }
 
   void write(Out out) {
     out.flag(caughtUp).natural(backlog).list(depots, TwinView::write).list(costs, TwinView::write);

@@ -1,0 +1,91 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import java.util.Optional;
+
+/** A program's priority, which chooses its lane. */
+final class PriorityCalls {
+  private static final int MAX_BODY_BYTES = 1 << 10;
+
+  private final Supervisor<Tally> supervisor;
+  private final Bodies bodies;
+
+  PriorityCalls(Supervisor<Tally> supervisor, Bodies bodies) {
+    this.supervisor = supervisor;
+    this.bodies = bodies;
+  }
+
+  /** The lane that the caller names, if they may use it. */
+  static Lane permitted(Exchange exchange, String word) {
+    Lane lane =
+        Lane.named(word)
+            .orElseThrow(
+                () -> new Problem(400, "`priority` is `critical`, `normal` or `background`."));
+    requireAdminFor(exchange, lane);
+    return lane;
+  }
+
+  /** Adding a program again does not move it, and must not seem to. */
+  static void requireSame(Deployment program, Optional<Lane> asked) {
+    if (asked.isPresent() && asked.get() != program.priority()) {
+      throw new Problem(
+          409,
+          "`%s` is there already, with priority `%s`. PUT /v1/programs/%s/priority changes that."
+              .formatted(program.name(), program.priority().word(), program.name()));
+    }
+  }
+
+  void put(Exchange exchange) {
+    bodies.object(
+        exchange,
+        MAX_BODY_BYTES,
+        body -> {
+          Lane lane = permitted(exchange, body.path("priority").stringValue(""));
+          move(ProgramCalls.servingCritical(exchange, supervisor), lane);
+        });
+  }
+
+  /** If the program gets another id meanwhile, the change does nothing, and is made again. */
+  private static void move(Session<Tally> session, Lane lane) {
+    ProgramCalls.find(
+        session,
+        program -> {
+          ProgramCalls.requireAuthor(session.exchange(), program);
+          requireAdminFor(session.exchange(), program.priority());
+          if (program.priority() == lane) {
+            session.exchange().reply(200, ProgramCalls.summary(session, program));
+            return;
+          }
+          session.<Catalog.Outcome>await(
+              (machines, done) ->
+                  machines.catalog().propose(new Change.SetPriority(program.id(), lane), done),
+              outcome -> {
+                switch (outcome) {
+                  case CHANGED, ALREADY_SO -> move(session, lane);
+                  case UNKNOWN -> throw Problem.noQuorum();
+                  case REFUSED -> refuse(session, program);
+                }
+              });
+        });
+  }
+
+  private static void refuse(Session<Tally> session, Deployment program) {
+    RetentionCalls.requireFactsSince(
+        session,
+        program.since(),
+        "Another lane would evaluate it afresh, so it keeps its priority. Add it again under another name, with the priority that you want.");
+    throw new Problem(409, "The catalog refused the change, and the program keeps its priority.");
+  }
+
+  private static void requireAdminFor(Exchange exchange, Lane lane) {
+    if (lane == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+      throw new Problem(
+          403, "Only the admin may give a program the priority `critical`, or take it away.");
+    }
+  }
+}

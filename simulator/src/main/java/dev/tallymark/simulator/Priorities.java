@@ -1,0 +1,59 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Draws the programs' lanes, and moves some programs from lane to lane while they run. */
+final class Priorities {
+  private final Dice dice;
+  private final Operator operator;
+  private final Shape shape;
+  private final Consumer<String> tell;
+  private final boolean allNormal;
+  private long changes;
+  private long outsideNormal;
+
+  Priorities(long seed, Operator operator, Shape shape, Consumer<String> tell) {
+    dice = new Dice(new SplittableRandom(Long.reverse(seed) + 13));
+    this.operator = operator;
+    this.shape = shape;
+    this.tell = tell;
+    // Programs share most when they are in one lane.
+    allNormal = dice.percent(50);
+  }
+
+  Change.AddProgram draw(Change.AddProgram add) {
+    Lane lane = allNormal ? Lane.NORMAL : dice.among(Lane.BY_PRIORITY);
+    outsideNormal += lane == Lane.NORMAL ? 0 : 1;
+    return add.with(add.options().withPriority(lane));
+  }
+
+  /** Perhaps changes the program's priority later, and then perhaps again. */
+  void perhapsChange(Deployment program) {
+    if (allNormal || !dice.percent(40)) {
+      return;
+    }
+    Lane lane = dice.among(Lane.BY_PRIORITY);
+    operator.after(
+        dice.upToOneOf(100, shape.millis() / 3),
+        new Change.SetPriority(program.id(), lane),
+        fleet -> {
+          Deployment now = requireNonNull(fleet.programs().get(program.name()));
+          tell.accept("%s is %s, with id %d".formatted(now.name(), now.priority(), now.id()));
+          changes += now.priority() == program.priority() ? 0 : 1;
+          perhapsChange(now);
+        },
+        _ -> tell.accept(program.name() + " keeps its priority, for its facts have expired"));
+  }
+
+  void report(Map<String, Long> seen) {
+    seen.put("programs outside the normal lane", outsideNormal);
+    seen.put("priorities changed", changes);
+  }
+}

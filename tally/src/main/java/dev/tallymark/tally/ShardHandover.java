@@ -1,0 +1,42 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Lane;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Ends the move of a shard, once both of its new twins are good in every lane. Until then the old
+ * twins may hold one of the two copies of some lane's state (I8).
+ */
+final class ShardHandover {
+  /** Each lane repeats its word every second, for as long as it is true. */
+  private static final long FRESH_MILLIS = 1_500;
+
+  private record Word(List<String> twins, long at) {}
+
+  private final int shard;
+  private final Clock clock;
+  private final Consumer<Change> propose;
+  private final Map<Lane, Word> words = new EnumMap<>(Lane.class);
+
+  ShardHandover(int shard, Clock clock, Consumer<Change> propose) {
+    this.shard = shard;
+    this.clock = clock;
+    this.propose = propose;
+  }
+
+  /** The first two of these twins are good in the lane. */
+  void areGood(Lane lane, List<String> twins) {
+    long now = clock.steadyMillis();
+    words.put(lane, new Word(twins, now));
+    words.values().removeIf(word -> !word.twins.equals(twins) || now - word.at > FRESH_MILLIS);
+    if (words.size() == Lane.values().length) {
+      words.clear();
+      propose.accept(new Change.SettleShard(shard, twins));
+    }
+  }
+}

@@ -1,0 +1,294 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.Suspended;
+import dev.tallymark.node.link.TwinName;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.exchange.Inbox;
+import dev.tallymark.tally.exchange.Report;
+import dev.tallymark.tally.exchange.Trails;
+import dev.tallymark.tally.twin.Lacks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Takes the answers of one lane from the twins of every shard, and adds them to their programs'
+ * logs. It has its own places in the twins' outboxes, so it waits for no other lane.
+ */
+public final class AnswerLane {
+  private static final String LOST = Lacks.reason("no node has all of its answers");
+
+  /** A lane with no programs repeats its receipts only once in so many times. */
+  private static final int DORMANT_CONFIRMATIONS = 10;
+
+  private final Host host;
+  private final Lane lane;
+  private final byte[] placesKey;
+  private final Inbox inbox;
+  private final EvidenceStore evidence;
+  private final Clerk clerk;
+  private final AnswerLoan loan;
+  private final Consumer<Suspended> whenSuspended;
+
+  /** The lane's programs, by the id that each has now. */
+  private final TreeMap<Long, AnswerLog> logs = new TreeMap<>();
+
+  /** What each twin said last. It is forgotten when there is a new log, which has heard nothing. */
+  private final Map<TwinName, Report> reports = new HashMap<>();
+
+  private final Suspensions suspensions = new Suspensions();
+
+  /** For each shard, the newest version of the catalog under which a twin had caught up. */
+  private final long[] currentAt;
+
+  private Fleet fleet;
+  private boolean placesMoved;
+  private Trails saved = new Trails();
+  private boolean savedWhole;
+  private long confirmations;
+
+  /** Answers of the lane's programs with ids up to this may be missing here, for good. */
+  private long lostThrough;
+
+  AnswerLane(
+      Host host,
+      Lane lane,
+      Fleet fleet,
+      EvidenceStore evidence,
+      Clerk clerk,
+      Consumer<Suspended> whenSuspended) {
+    this.host = host;
+    this.lane = lane;
+    this.fleet = fleet;
+    this.evidence = evidence;
+    this.clerk = clerk;
+    this.whenSuspended = whenSuspended;
+    placesKey = Space.ANSWERS.key(lane).octet(0).toBytes();
+    currentAt = new long[fleet.shards().size()];
+    Arrays.fill(currentAt, -1);
+    inbox = new Inbox(host, LaneShard.answersOf(lane), new FromTwins());
+    if (host.disk().get(placesKey) instanceof byte[] places) {
+      var in = new In(places);
+      inbox.restore(in);
+      lostThrough = in.natural();
+      placesMoved = true;
+    }
+    loan = new AnswerLoan(this, evidence, host.random().nextLong());
+  }
+
+  public Lane lane() {
+    return lane;
+  }
+
+  public void receive(int shard, String from, Forward message) {
+    inbox.receive(shard, from, message);
+  }
+
+  public List<Tally.Stop> stops(long program) {
+    return suspensions.of(program, fleet.shards());
+  }
+
+  /** A shard of which no twin has caught up with this version of the catalog, if there is one. */
+  public OptionalInt shardBehind(long version) {
+    return IntStream.range(0, currentAt.length)
+        .filter(shard -> currentAt[shard] < version)
+        .findFirst();
+  }
+
+  public Inbox inbox() {
+    return inbox;
+  }
+
+  public AnswerLoan loan() {
+    return loan;
+  }
+
+  /** The programs with ids up to this make no more progress here, and say so. */
+  public void lose(long through) {
+    lostThrough = Math.max(lostThrough, through);
+    noteLosses();
+  }
+
+  public Collection<Long> lost() {
+    return logs.headMap(lostThrough, true).keySet();
+  }
+
+  /** The answers that the lane's twins send under this id go to this log. */
+  void attach(long id, AnswerLog log) {
+    logs.put(id, log);
+    reports.clear();
+  }
+
+  void detach(long id) {
+    logs.remove(id);
+  }
+
+  /** To be called once the logs of this version have been attached. */
+  void follow(Fleet newer) {
+    fleet = newer;
+    noteSuspensions();
+    noteLosses();
+    inbox.listenTo(fleet.shards());
+  }
+
+  /** Whether it has caught up with every shard since it started, and that is durable. */
+  boolean isWhole() {
+    return savedWhole && !inbox.isRefused();
+  }
+
+  long lostThrough() {
+    return lostThrough;
+  }
+
+  long version() {
+    return fleet.version();
+  }
+
+  NavigableMap<Long, AnswerLog> byOrigin() {
+    var byOrigin = new TreeMap<Long, AnswerLog>();
+    logs.values().forEach(log -> byOrigin.put(log.program(), log));
+    return byOrigin;
+  }
+
+  /** Tells the twins which places are durable here, so that they can trim their outboxes. */
+  void confirm() {
+    if (!logs.isEmpty()
+        || lane.isAlwaysConnected()
+        || confirmations++ % DORMANT_CONFIRMATIONS == 0) {
+      inbox.confirm(saved);
+    }
+  }
+
+  /**
+   * Notes the places in the outboxes, if they have moved. The task saves them, and must run only
+   * after the answers that they describe have been written (I4).
+   */
+  Optional<Runnable> notePlaces() {
+    boolean whole = inbox.hasHeardEveryShard() && !inbox.isRefused();
+    if (!placesMoved && (savedWhole || !whole)) {
+      return Optional.empty();
+    }
+    placesMoved = false;
+    var out = new Out();
+    inbox.write(out);
+    byte[] places = out.natural(lostThrough).toBytes();
+    return Optional.of(() -> save(places, whole));
+  }
+
+  private void save(byte[] places, boolean whole) {
+    host.disk().write(new Batch().put(placesKey, places));
+    host.disk()
+        .sync(
+            () -> {
+              saved = Trails.read(new In(places));
+              savedWhole |= whole;
+            });
+  }
+
+  private void noteLosses() {
+    logs.headMap(lostThrough, true).values().stream()
+        .filter(log -> log.suspended().isEmpty())
+        .forEach(log -> log.setSuspended(Optional.of(LOST)));
+  }
+
+  /** A program stays suspended, with its first reason, until it is resumed under another id. */
+  private void noteSuspensions() {
+    for (Suspended one : suspensions.complete(fleet.shards())) {
+      if (logs.get(one.program()) instanceof AnswerLog log && log.suspended().isEmpty()) {
+        log.setSuspended(Optional.of(one.reason() + resumable(one.program())));
+        whenSuspended.accept(one);
+      }
+    }
+  }
+
+  private String resumable(long id) {
+    return fleet.programs().values().stream()
+        .filter(program -> program.id() == id)
+        .map(program -> fleet.retention().resumable(program.since()))
+        .findFirst()
+        .orElse("");
+  }
+
+  private final class FromTwins implements Inbox.Receiver {
+    @Override
+    public boolean take(List<Item> items) {
+      if (items.stream()
+          .anyMatch(item -> item instanceof Item.Gap gap && gap.version() > fleet.version())) {
+        return false;
+      }
+
+      var closes = new Batch();
+      var answers = new TreeMap<Long, List<Item.Derived>>();
+      for (Item item : items) {
+        switch (item) {
+          case Item.Evidence close -> evidence.add(close, closes);
+          case Item.Gap _, Item.Shared _ -> {}
+          case Item.Derived answer ->
+              answers.computeIfAbsent(answer.program(), _ -> new ArrayList<>()).add(answer);
+        }
+      }
+      if (!answers.isEmpty() && answers.lastKey() > fleet.version()) {
+        return false;
+      }
+      if (!closes.edits().isEmpty()) {
+        host.disk().write(closes);
+      }
+      answers.forEach(
+          (program, ofProgram) ->
+              Optional.ofNullable(logs.get(program)).ifPresent(log -> log.add(ofProgram)));
+      clerk.keepUp();
+      return true;
+    }
+
+    @Override
+    public void sealed(int shard, String node, In statement) {
+      var twin = new TwinName(shard, node);
+      Report before = reports.getOrDefault(twin, Report.NOTHING);
+      Report report = Report.read(statement, before);
+      reports.put(twin, report);
+
+      report.since(
+          before,
+          (program, through) -> {
+            if (program > lostThrough && logs.get(program) instanceof AnswerLog log) {
+              log.progressed(shard, through);
+            }
+          });
+      if (suspensions.reported(shard, node, report.suspended())) {
+        noteSuspensions();
+      }
+      if (report.current()) {
+        currentAt[shard] = Math.max(currentAt[shard], report.version());
+      }
+    }
+
+    @Override
+    public void moved() {
+      placesMoved = true;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return true;
+    }
+  }
+}
