@@ -7,6 +7,7 @@ import dev.tallymark.engine.Runaway;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class Leash {
   /** Well under a millisecond, which is how long one program can keep another waiting. */
   private static final long SLICE = 8_000;
 
+  private static final int BYTES_PER_INPUT = 128;
   private static final long WORK_PER_INPUT = 50_000;
   private static final long WORK_PER_MILLI = 1_000;
   private static final long OUTPUT_PER_INPUT = 1_024;
@@ -133,6 +135,18 @@ public final class Leash {
       outputSinceRest += tuple.values().length + TUPLE_OVERHEAD_BYTES;
       sink.accept(send, tuple);
     };
+  }
+
+  /**
+   * How many inputs a fact or tuple counts as. A wide one counts as several, or else a scanner
+   * could have every program that passes its values on suspended.
+   */
+  public static long inputsIn(byte[] values) {
+    return 1 + values.length / BYTES_PER_INPUT;
+  }
+
+  public static long inputsIn(List<byte[]> facts) {
+    return facts.stream().mapToLong(Leash::inputsIn).sum();
   }
 
   /** The program has been given facts or tuples. */

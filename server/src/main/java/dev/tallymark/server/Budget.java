@@ -16,6 +16,10 @@ public final class Budget {
     return new Budget((long) (Runtime.getRuntime().maxMemory() * fraction));
   }
 
+  public long limit() {
+    return limit;
+  }
+
   public boolean hasRoomFor(long bytes) {
     return held.get() + bytes <= limit;
   }

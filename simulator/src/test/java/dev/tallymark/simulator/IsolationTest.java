@@ -66,6 +66,15 @@ class IsolationTest {
   }
 
   @Test
+  void factsWithTheLongestValuesThatADepotTakesSuspendNobody() {
+    Deployment program = fleet.deploy("missing", example("missing"));
+    String name = "x".repeat((64 << 10) - 2);
+    IntStream.range(0, 20).forEach(i -> fleet.scan(name + i, "d000", 1, "arrive"));
+    fleet.close(25 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", program).size()).isEqualTo(20);
+  }
+
+  @Test
   void aBackfillOfManyTimesTheQuotaIsNotSuspended() {
     String name =
         "a parcel with a name that is long enough to fill the quota several times over ".repeat(4);

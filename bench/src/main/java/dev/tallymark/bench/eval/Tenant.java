@@ -76,7 +76,7 @@ final class Tenant implements Sharing.Owner {
   }
 
   @Override
-  public void handed() {
+  public void handed(byte[] values) {
     handed++;
     awake = true;
   }

@@ -262,7 +262,7 @@ public final class FullSieve implements Sharing.Owner {
   }
 
   @Override
-  public void handed() {}
+  public void handed(byte[] values) {}
 
   @Override
   public void sifted(int tuples) {}

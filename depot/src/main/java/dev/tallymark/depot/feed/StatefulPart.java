@@ -325,7 +325,7 @@ final class StatefulPart {
       engine.advance(works.cut(marks));
     }
     if (entry instanceof Entry.Facts(int stream, _)) {
-      berth.leash().fed(facts.size());
+      berth.leash().fed(Leash.inputsIn(facts));
       facts.forEach(fact -> engine.fact(stream, fact));
     }
   }

@@ -74,7 +74,7 @@ final class StatelessPart {
     for (byte[] row : entry.rows()) {
       engine.fact(entry.stream(), row);
     }
-    leash.fed(entry.rows().size());
+    leash.fed(Leash.inputsIn(entry.rows()));
     long before = leash.work();
     Optional<Known> known = evaluate(engine);
     fuel.spend(leash.work() - before);

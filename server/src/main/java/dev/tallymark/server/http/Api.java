@@ -36,6 +36,9 @@ public final class Api {
   // Three of the largest bodies at once, and small ones beside them.
   private static final long BODY_BUDGET_BYTES = 3L * DepotCalls.MAX_FACTS_BYTES + (4 << 20);
 
+  // With a heap of 64 MiB that is one of the largest bodies at a time.
+  private static final double BODY_SHARE_OF_HEAP = 0.28;
+
   private Api() {}
 
   public static Routes depot(
@@ -178,7 +181,8 @@ public final class Api {
   }
 
   private static Bodies bodies() {
-    return new Bodies(new Budget(BODY_BUDGET_BYTES));
+    return new Bodies(
+        new Budget(Math.min(BODY_BUDGET_BYTES, Budget.ofHeap(BODY_SHARE_OF_HEAP).limit())));
   }
 
   private static <R> Consumer<Exchange> health(

@@ -1,10 +1,15 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -17,7 +22,14 @@ public final class Bodies {
   // What a request costs even with no body, so that their number is bounded too.
   private static final int REQUEST_BYTES = 2 << 10;
 
+  /** A body must bring this much in each period, so that nobody holds memory by trickling. */
+  private static final int LEAST_BYTES_PER_PERIOD = 16 << 10;
+
+  /** An analyst may hold one part in so many of the budget, which leaves room for the others. */
+  private static final int ANALYST_SHARES = 4;
+
   private final Budget budget;
+  private final Map<String, Long> heldByAnalyst = new HashMap<>();
 
   public Bodies(Budget budget) {
     this.budget = budget;
@@ -34,7 +46,9 @@ public final class Bodies {
   }
 
   /** Hands on each piece as it comes. The bytes count until the exchange is finished. */
-  void stream(Exchange exchange, int limit, Consumer<byte[]> piece, Runnable end) {
+  void stream(Exchange exchange, int usualLimit, Consumer<byte[]> piece, Runnable end) {
+    // On a very small heap the largest bodies would never fit, and 429 would say to try again.
+    int limit = (int) Math.min(usualLimit, budget.limit() - REQUEST_BYTES);
     if (!exchange.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
       throw new Problem(415, "Send the body as it is, with no Content-Encoding.");
     }
@@ -43,10 +57,33 @@ public final class Bodies {
     if (declared > limit) {
       throw tooLarge(limit);
     }
-    if (!budget.hasRoomFor(REQUEST_BYTES + declared)) {
+    requireRoom(exchange, REQUEST_BYTES + declared);
+    new Upload(exchange, limit, piece, end).start();
+  }
+
+  private void requireRoom(Exchange exchange, long bytes) {
+    long own =
+        analyst(exchange).map(name -> heldByAnalyst.getOrDefault(name, 0L) + bytes).orElse(0L);
+    if (!budget.hasRoomFor(bytes) || own > budget.limit() / ANALYST_SHARES) {
       throw Problem.overloaded();
     }
-    new Upload(exchange, limit, piece, end).start();
+  }
+
+  /** Negative bytes are given back. */
+  private void take(Exchange exchange, long bytes) {
+    budget.take(bytes);
+    analyst(exchange)
+        .ifPresent(
+            name ->
+                heldByAnalyst.merge(
+                    name, bytes, (was, more) -> was + more == 0 ? null : was + more));
+  }
+
+  private static Optional<String> analyst(Exchange exchange) {
+    return exchange
+        .caller()
+        .filter(_ -> exchange.bearer().grant() instanceof Grant.Analyst)
+        .map(Change.Caller::name);
   }
 
   static JsonNode parseObject(byte[] bytes) {
@@ -72,10 +109,10 @@ public final class Bodies {
   private final class Upload {
     private final Exchange exchange;
     private final int limit;
-    private final Consumer<byte[]> piece;
-    private final Runnable end;
+    private Consumer<byte[]> piece;
+    private Runnable end;
     private long received;
-    private long receivedAtLastLook = -1;
+    private long receivedAtLastLook;
 
     Upload(Exchange exchange, int limit, Consumer<byte[]> piece, Runnable end) {
       this.exchange = exchange;
@@ -86,14 +123,13 @@ public final class Bodies {
 
     void start() {
       HttpServerRequest request = exchange.request();
-      budget.take(REQUEST_BYTES);
+      take(exchange, REQUEST_BYTES);
       exchange.whenFinished(
           () -> {
-            budget.release(REQUEST_BYTES + received);
-            if (!request.isEnded()) {
-              // Lets go of what was gathered, while the rest is drained.
-              request.handler(null).endHandler(null);
-            }
+            take(exchange, -(REQUEST_BYTES + received));
+            // Lets go of what was gathered, while the rest is drained or the connection is idle.
+            piece = _ -> {};
+            end = () -> {};
           });
       exchange.every(STALL_MILLIS, this::look);
       request.handler(chunk -> exchange.step(() -> arrived(chunk)));
@@ -106,10 +142,8 @@ public final class Bodies {
       if (received + chunk.length() > limit) {
         throw tooLarge(limit);
       }
-      if (!budget.hasRoomFor(chunk.length())) {
-        throw Problem.overloaded();
-      }
-      budget.take(chunk.length());
+      requireRoom(exchange, chunk.length());
+      take(exchange, chunk.length());
       received += chunk.length();
       piece.accept(chunk.getBytes());
     }
@@ -120,8 +154,8 @@ public final class Bodies {
     }
 
     private void look() {
-      if (received == receivedAtLastLook && !exchange.request().isEnded()) {
-        throw new Problem(408, "The body stopped coming. Nothing was stored. Send it again.");
+      if (received - receivedAtLastLook < LEAST_BYTES_PER_PERIOD && !exchange.request().isEnded()) {
+        throw new Problem(408, "The body came too slowly. Nothing was stored. Send it again.");
       }
       receivedAtLastLook = received;
     }

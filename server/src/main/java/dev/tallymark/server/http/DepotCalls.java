@@ -3,11 +3,14 @@ package dev.tallymark.server.http;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -19,6 +22,12 @@ final class DepotCalls {
 
   private static final int MAX_CLOSE_BYTES = 64 << 10;
 
+  /** About what a fact takes while it is indexed and logged, however short its line was. */
+  private static final int HEAP_BYTES_PER_FACT = 320;
+
+  private static final double FACTS_SHARE_OF_HEAP = 0.7;
+
+  private final Budget factMemory = Budget.ofHeap(FACTS_SHARE_OF_HEAP);
   private final String depot;
   private final Schema schema;
   private final Supervisor<Depot> supervisor;
@@ -50,8 +59,29 @@ final class DepotCalls {
     bodies.stream(
         exchange,
         MAX_FACTS_BYTES,
-        facts::accept,
+        withinFactMemory(exchange, facts),
         () -> store(exchange, stream, facts, late.isPresent()));
+  }
+
+  /** Parses each piece of a body, and counts its facts until the exchange is finished. */
+  private Consumer<byte[]> withinFactMemory(Exchange exchange, FactLines facts) {
+    var taken = new AtomicLong();
+    exchange.whenFinished(() -> factMemory.release(taken.get()));
+    return piece -> {
+      facts.accept(piece);
+      long needed = (long) HEAP_BYTES_PER_FACT * facts.count();
+      factMemory.take(needed - taken.getAndSet(needed));
+      long most = factMemory.limit() / HEAP_BYTES_PER_FACT;
+      if (facts.count() > most) {
+        throw new Problem(
+            413,
+            "This node's heap has room for %d facts in one request. Nothing was stored. Send fewer at a time."
+                .formatted(most));
+      }
+      if (!factMemory.hasRoomFor(0)) {
+        throw Problem.overloaded();
+      }
+    };
   }
 
   private void store(Exchange exchange, int stream, FactLines facts, boolean keepLate) {

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.fleet.Bearer;
@@ -62,6 +63,7 @@ public final class Exchange {
 
   void admit(Identities.Identity known) {
     identity = known;
+    RequestGuard.admit(request().connection(), known.bearer().name());
   }
 
   /** Who is calling, once the gate has let them in. */
@@ -88,15 +90,17 @@ public final class Exchange {
   <T> void hold(Consumer<Consumer<T>> question, Consumer<T> then) {
     holds++;
     request().pause();
-    question.accept(
-        answer ->
-            loop.execute(
-                () -> {
-                  step(() -> then.accept(answer));
-                  if (--holds == 0) {
-                    request().resume();
-                  }
-                }));
+    // The answer may come long after the connection has gone, and must not keep its buffers alive.
+    var waiting = new AtomicReference<Consumer<T>>(answer -> loop.execute(() -> release(() -> then.accept(answer))));
+    whenFinished(() -> waiting.set(_ -> {}));
+    question.accept(answer -> waiting.get().accept(answer));
+  }
+
+  private void release(Runnable step) {
+    step(step);
+    if (--holds == 0) {
+      request().resume();
+    }
   }
 
   /** What the audit log should say of the call, beyond its path. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * held as text, and never keeps the node from its other work for longer than one piece takes.
  */
 final class FactLines {
+  /** Blanks around a fact do not count. */
+  static final int MAX_LINE_BYTES = 1 << 20;
+
   private final PlainFactParser plain;
   private final FactParser parser;
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
@@ -49,8 +52,36 @@ final class FactLines {
       start = at + 1;
     }
     if (firstProblem == null) {
-      partial.raw(piece, start, piece.length - start);
+      keep(piece, start);
     }
+  }
+
+  /** How many facts it holds so far. */
+  int count() {
+    return rows.size();
+  }
+
+  /** Keeps the start of a line that the next piece will go on with. */
+  private void keep(byte[] piece, int start) {
+    ByteBuffer text = trim(ByteBuffer.wrap(piece, start, piece.length - start));
+    if (partial.size() > MAX_LINE_BYTES) {
+      if (text.hasRemaining()) {
+        refuse(tooLong());
+      }
+    } else if (partial.size() > 0) {
+      partial.raw(piece, start, piece.length - start);
+    } else {
+      partial.raw(piece, text.position(), piece.length - text.position());
+    }
+  }
+
+  private Problem tooLong() {
+    return FactParser.malformed(line, "is longer than " + MAX_LINE_BYTES + " bytes");
+  }
+
+  private void refuse(Problem problem) {
+    firstProblem = problem;
+    rows.clear();
   }
 
   /** All the facts, or else it throws the first {@link Problem}. */
@@ -71,26 +102,32 @@ final class FactLines {
 
   private void endLine(ByteBuffer bytes) {
     try {
-      if (!isBlank(bytes)) {
+      if (trim(bytes).hasRemaining()) {
+        if (bytes.remaining() > MAX_LINE_BYTES) {
+          throw tooLong();
+        }
         byte[] row = plain.parse(bytes.array(), bytes.position(), bytes.limit());
         rows.add(row != null ? row : parser.parse(decode(bytes), line));
         lines.add(line);
       }
       line++;
     } catch (Problem problem) {
-      firstProblem = problem;
-      rows.clear();
+      refuse(problem);
     }
   }
 
-  private static boolean isBlank(ByteBuffer bytes) {
-    for (int at = bytes.position(); at < bytes.limit(); at++) {
-      byte next = bytes.get(at);
-      if (next != ' ' && next != '\t' && next != '\r') {
-        return false;
-      }
+  private static ByteBuffer trim(ByteBuffer bytes) {
+    while (bytes.hasRemaining() && isBlank(bytes.get(bytes.position()))) {
+      bytes.get();
     }
-    return true;
+    while (bytes.hasRemaining() && isBlank(bytes.get(bytes.limit() - 1))) {
+      bytes.limit(bytes.limit() - 1);
+    }
+    return bytes;
+  }
+
+  private static boolean isBlank(byte next) {
+    return next == ' ' || next == '\t' || next == '\r';
   }
 
   // Decoded here because Jackson lets overlong forms pass, and guesses at other encodings.

@@ -27,6 +27,9 @@ import tools.jackson.core.json.JsonFactory;
  * but never a value, nor Jackson's messages, which quote values: any of them may be private.
  */
 final class FactParser {
+  /** In UTF-8. A value is copied into every tuple, key and answer that it takes part in. */
+  static final int MAX_SYMBOL_BYTES = 64 << 10;
+
   private static final JsonFactory JSON = new JsonFactory();
   private static final Pattern NAME = Pattern.compile("\\w{1,64}");
 
@@ -158,6 +161,17 @@ final class FactParser {
         line, "has the wrong kind of value for `" + column.name() + "`, which takes " + wanted);
   }
 
+  private byte[] utf8(int position, int line) {
+    byte[] symbol = symbols[position].getBytes(UTF_8);
+    if (symbol.length > MAX_SYMBOL_BYTES) {
+      throw malformed(
+          line,
+          "has more than %d bytes in `%s`"
+              .formatted(MAX_SYMBOL_BYTES, columns.get(position).name()));
+    }
+    return symbol;
+  }
+
   private byte[] encode(int line) {
     row.clear();
     for (int i = 0; i < columns.size(); i++) {
@@ -165,7 +179,7 @@ final class FactParser {
         throw malformed(line, "lacks the column `" + columns.get(i).name() + "`");
       }
       if (columns.get(i).type() == Type.SYMBOL) {
-        Values.writeSymbol(row, symbols[i].getBytes(UTF_8));
+        Values.writeSymbol(row, utf8(i, line));
       } else {
         Values.writeNumber(row, numbers[i]);
       }

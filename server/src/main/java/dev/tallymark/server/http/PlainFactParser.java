@@ -71,7 +71,7 @@ final class PlainFactParser {
     Column.Role role = columns[column].role();
     if (type == Type.SYMBOL) {
       int start = string();
-      if (start < 0) {
+      if (start < 0 || at - 1 - start > FactParser.MAX_SYMBOL_BYTES) {
         return false;
       }
       symbols[column] = Arrays.copyOfRange(line, start, at - 1);

@@ -57,6 +57,7 @@ public final class Routes {
     tls.ifPresent(own -> own.secure(options));
     return loop.vertx()
         .createHttpServer(options)
+        .connectionHandler(RequestGuard::install)
         .requestHandler(router)
         .invalidRequestHandler(
             request -> malformed().header("Connection", "close").send(request.response()))

@@ -196,6 +196,9 @@ public final class Connection {
     state = State.OPEN;
     heard();
     frames.allow(MAX_FRAME_BYTES);
+    if (!dialed) {
+      board.admit(socket, peer);
+    }
     listener.opened(this);
   }
 

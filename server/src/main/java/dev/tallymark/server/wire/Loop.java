@@ -28,6 +28,11 @@ public final class Loop implements Executor {
 
   /** A Vert.x with this many threads to share among its loops, and as little else as can be. */
   public static Vertx threads(int count) {
+    return threads(count, Runtime.getRuntime().maxMemory());
+  }
+
+  /** Its servers take as many connections as suit a heap of this size. */
+  public static Vertx threads(int count, long heapBytes) {
     var options =
         new VertxOptions()
             .setEventLoopPoolSize(count)
@@ -39,7 +44,11 @@ public final class Loop implements Executor {
                 new FileSystemOptions()
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
-    return Vertx.vertx(options).exceptionHandler(Loop::uncaught);
+    return Vertx.builder()
+        .with(options)
+        .withTransport(new GuardedTransport(heapBytes))
+        .build()
+        .exceptionHandler(Loop::uncaught);
   }
 
   private static void uncaught(Throwable thrown) {

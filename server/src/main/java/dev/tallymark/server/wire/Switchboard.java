@@ -3,6 +3,7 @@ package dev.tallymark.server.wire;
 import dev.tallymark.node.Format;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Halt;
+import io.netty.channel.Channel;
 import io.vertx.core.Future;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetClient;
@@ -68,6 +69,12 @@ public final class Switchboard {
         .onComplete(
             socket -> connections.add(new Connection(this, socket, true, listener)),
             _ -> unreachable.run());
+  }
+
+  /** A connection that was accepted has proved whose it is, so strangers cannot push it out. */
+  void admit(NetSocket socket, String peer) {
+    Channel channel = ((NetSocketInternal) socket).channelHandlerContext().channel();
+    ConnectionGuard.of(channel).admit(channel, peer);
   }
 
   // Vert.x's own close waits for what is unsent, which a dead peer never takes.

@@ -37,7 +37,9 @@ import dev.tallymark.tally.view.View;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Writer;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,11 +61,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What real nodes cannot be made to do on demand: stall, flood, and lose their disks mid-call. */
 class ApiTest {
+  /** It has room for 16 connections of strangers, and 32 of known callers. */
+  private static final long SMALL_HEAP = 4 << 20;
+
   private static final Deployment PROGRAM = new Deployment(1, "p", "", 0);
   private static final byte[] ROW =
       Values.encode(List.of("d000", 1L, "x".repeat(1_000), 1L, -1L, 0.5));
 
-  private final Loop loop = new Loop(Loop.threads(1));
+  private final Loop loop = new Loop(Loop.threads(1, SMALL_HEAP));
   private final Tokens tokens = Tokens.create(List.of("d000"));
   private final List<Host> lives = new CopyOnWriteArrayList<>();
   private final List<Consumer<Depot.Reply>> appends = new CopyOnWriteArrayList<>();
@@ -249,14 +254,29 @@ class ApiTest {
   }
 
   private BufferedReader call(String line, String body) throws IOException {
+    return send(request(line, tokens.admin(), body.length()) + body);
+  }
+
+  private static String request(String line, String token, int length) {
+    return "%s HTTP/1.1\r\nHost: x\r\nAuthorization: bearer %s\r\nContent-Length: %s\r\n\r\n"
+        .formatted(line, token, length);
+  }
+
+  private BufferedReader send(String text) throws IOException {
     var socket = new Socket(address.host(), address.port());
     sockets.add(socket);
     socket.setSoTimeout(30_000);
-    String head =
-        "%s HTTP/1.1\r\nHost: x\r\nAuthorization: bearer %s\r\nContent-Length: %s\r\n\r\n"
-            .formatted(line, tokens.admin(), body.length());
-    socket.getOutputStream().write((head + body).getBytes(UTF_8));
+    socket.getOutputStream().write(text.getBytes(UTF_8));
     return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+  }
+
+  /** Reads to the end, and throws if the node keeps the connection open. */
+  private static void awaitHangUp(BufferedReader connection) throws IOException {
+    try {
+      connection.transferTo(Writer.nullWriter());
+    } catch (SocketException _) {
+      // A reset is one way to hang up.
+    }
   }
 
   private static String head(BufferedReader reply) {
@@ -307,6 +327,65 @@ class ApiTest {
     call("POST /v1/facts/reading", largest);
     until(() -> appends.size() == 4);
     assertThat(head(call("POST /v1/close", "{\"through\": 1}"))).contains("429", "Retry-After");
+  }
+
+  @Test
+  void strangersPushOutOnlyEachOther() throws Exception {
+    serveDepot();
+    BufferedReader scanner = call("POST /v1/facts/reading", FactLinesTest.GOOD);
+    until(() -> appends.size() == 1);
+    BufferedReader firstStranger = send("");
+    for (int i = 0; i < 100; i++) {
+      send(i % 2 == 0 ? "" : "GET /v1/health HTTP/1.1\r\nX: " + "a".repeat(10_000));
+    }
+    awaitHangUp(firstStranger);
+    appends.getFirst().accept(new Depot.Acked(1, List.of()));
+    assertThat(head(scanner)).contains("200 OK");
+    assertThat(head(call("GET /v1/me", ""))).contains("200 OK");
+  }
+
+  @Test
+  void aCallerWithManyConnectionsLosesTheirOwn() throws Exception {
+    serveDepot();
+    BufferedReader scanner = call("POST /v1/facts/reading", FactLinesTest.GOOD);
+    until(() -> appends.size() == 1);
+    var analysts = new ArrayList<BufferedReader>();
+    for (int i = 0; i < 100; i++) {
+      analysts.add(send(request("GET /v1/me", tokens.analyst(), 0)));
+      assertThat(head(analysts.getLast())).contains("200 OK");
+    }
+    awaitHangUp(analysts.getFirst());
+    appends.getFirst().accept(new Depot.Acked(1, List.of()));
+    assertThat(head(scanner)).contains("200 OK");
+  }
+
+  @Test
+  void requestsThatPileUpBehindAnotherOrHaveTooManyHeadersEndTheirConnection() throws Exception {
+    serveDepot();
+    String unanswered = request("POST /v1/facts/reading", tokens.admin(), 0);
+    awaitHangUp(send(unanswered.repeat(RequestGuard.MAX_UNANSWERED + 1)));
+    awaitHangUp(
+        send(
+            "GET /v1/health HTTP/1.1\r\n"
+                + "a:\r\n".repeat(RequestGuard.MAX_HEADERS * 10)
+                + "\r\n"));
+  }
+
+  @Test
+  void oneAnalystsBodiesLeaveRoomForTheAdmins() throws Exception {
+    serveTally();
+    int length = ProgramCalls.MAX_SOURCE_BYTES;
+    String trial = request("POST /v1/drafts/trial", tokens.analyst(), 4 * length);
+    for (int i = 0; i < 14; i++) {
+      assertThat(head(send(request("GET /v1/me", tokens.analyst(), 0)))).contains("200 OK");
+      sockets
+          .getLast()
+          .getOutputStream()
+          .write((trial + " ".repeat(4 * length - 1)).getBytes(UTF_8));
+    }
+    String whole = trial + " ".repeat(4 * length);
+    until(() -> head(send(whole)).contains("429"));
+    assertThat(head(call("POST /v1/drafts/trial", " ".repeat(4 * length)))).contains("400");
   }
 
   @Test

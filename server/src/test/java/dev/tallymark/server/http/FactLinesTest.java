@@ -165,4 +165,25 @@ class FactLinesTest {
   void anotherDepotsFactIsForbidden() {
     assertThat(refusal(GOOD + "\n" + with("depot", "\"d001\"")).status()).isEqualTo(403);
   }
+
+  @Test
+  void aSymbolIsBoundedInBytesOnBothWaysOfParsing() {
+    var stream =
+        new Relation("plain", READING.columns().subList(0, 3), new Relation.Stream(), Span.NOWHERE);
+    for (String letter : List.of("x", "é")) {
+      String longest = letter.repeat(FactParser.MAX_SYMBOL_BYTES / letter.getBytes(UTF_8).length);
+      String line = "{\"depot\":\"d000\",\"at\":5,\"who\":\"%s\"}\n";
+      var lines = new FactLines(stream, "d000");
+      lines.accept((line + line).formatted(longest, longest + "x").getBytes(UTF_8));
+      assertThat(catchThrowableOfType(Problem.class, lines::finish))
+          .hasMessageContainingAll("Line 1", "65536 bytes in `who`");
+    }
+  }
+
+  @Test
+  void aLineIsBoundedButTheBlanksAroundItAreNot() {
+    String blanks = " ".repeat(2 * FactLines.MAX_LINE_BYTES);
+    assertThat(parse(blanks + GOOD + blanks + "\n" + blanks)).hasSize(1);
+    assertThat(refusal(GOOD.replace("{", "{" + blanks))).hasMessageContaining("is longer than");
+  }
 }

@@ -174,7 +174,7 @@ final class Reader implements Engine {
 
   /** Every tuple reaches the engine by this, so that its keys are wanted. */
   void hand(Door door, Tuple tuple) {
-    owner.handed();
+    owner.handed(tuple.values());
 
     door.handed++;
     handed++;

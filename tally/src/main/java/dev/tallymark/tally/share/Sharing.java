@@ -28,7 +28,7 @@ public final class Sharing {
   /** The program that an engine belongs to. */
   public interface Owner {
     /** One of its engines has been given a tuple. */
-    void handed();
+    void handed(byte[] values);
 
     /** It has worked through so many tuples in a sieve, as if it had been given them. */
     void sifted(int tuples);

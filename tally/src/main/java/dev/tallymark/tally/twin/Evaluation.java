@@ -115,13 +115,13 @@ final class Evaluation implements Sharing.Owner {
   }
 
   @Override
-  public void handed() {
+  public void handed(byte[] values) {
     // It is awake for as long as it has a backlog.
     if (backlog++ == 0) {
       wake();
     }
     received++;
-    leash.fed(1);
+    leash.fed(Leash.inputsIn(values));
   }
 
   @Override

@@ -134,7 +134,7 @@ final class Chain implements Sharing.Owner {
   }
 
   @Override
-  public void handed() {
+  public void handed(byte[] values) {
     handed++;
     wake();
   }

@@ -1,0 +1,45 @@
+package dev.tallymark.server.wire;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.vertx.core.impl.transports.NioTransport;
+import io.vertx.core.net.TcpConfig;
+import io.vertx.core.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The usual sockets of Vert.x, with a {@link ConnectionGuard} on each that listens. Vert.x itself
+ * shows a connection only after its TLS handshake, which a stranger need never finish.
+ */
+final class GuardedTransport extends NioTransport implements Transport {
+  private final long heapBytes;
+
+  GuardedTransport(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  @Override
+  public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
+    super.configure(config, domainSocket, bootstrap);
+    bootstrap.handler(new ConnectionGuard(heapBytes));
+  }
+
+  @Override
+  public String name() {
+    return "guarded nio";
+  }
+
+  @Override
+  public boolean available() {
+    return true;
+  }
+
+  @Override
+  public @Nullable Throwable unavailabilityCause() {
+    return null;
+  }
+
+  @Override
+  public io.vertx.core.spi.transport.Transport implementation() {
+    return this;
+  }
+}
