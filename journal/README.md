@@ -70,6 +70,9 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The real host: one thread, and one way in](one-thread-and-one-way-in.md): real sockets and disks, with no second path of recovery.
 - [Connections between nodes](connections-between-nodes.md): bounded queues, and noticing a dead peer cheaply.
 - [TLS, and who may say what](tls-and-who-may-say-what.md): a proved name must also limit what is said.
+- [A token is checked where its call takes effect](a-token-is-checked-where-its-call-takes-effect.md): in the catalog too, and 503 while a node cannot tell.
+- [Connections are evicted, never turned away](connections-are-evicted-never-turned-away.md): budgets for strangers, bodies and wide values.
+- [The catalog bounds the retention's floor and each author](the-catalog-bounds-the-floor-and-each-author.md): what one depot or analyst cannot do to all.
 - [What a depot process costs](what-a-depot-process-costs.md): the memory and CPU of a nearly idle JVM.
 - [The console asks only when somebody looks](the-console-asks-only-when-somebody-looks.md): who is to blame for a wait, and what it costs to say.
 - [Metrics are read when asked for](metrics-are-read-when-asked-for.md): what a scrape costs, and why it has a role of its own.

@@ -11,9 +11,11 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Time;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,16 @@ class CallerLimitsTest {
     assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
     // Under a manual clock, traffic may be played years ahead.
     cluster.commit(new Change.Expire(NOW + 500 * WEEK, WEEK));
+  }
+
+  @Test
+  void underAWallClockTheFloorStaysBehindTheTimeOfDay() {
+    var cluster = new Cluster(5, new Genesis(Schema.EMPTY, Map.of(), OptionalLong.of(0), fleet));
+    cluster.world.setWallMillis(NOW);
+    cluster.commit(new Change.Retain(OptionalLong.of(WEEK), OptionalLong.empty()));
+    cluster.propose(cluster.depots.getFirst(), new Change.Expire(NOW, WEEK));
+    assertThat(cluster.newest().retention().expiredThrough()).isEqualTo(Time.NEVER);
+    cluster.commit(new Change.Expire(NOW - WEEK, WEEK));
   }
 
   @Test

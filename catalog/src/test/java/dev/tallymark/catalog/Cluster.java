@@ -28,8 +28,12 @@ final class Cluster {
   final NavigableMap<Long, Fleet> history = new TreeMap<>();
 
   Cluster(long seed, int tallyCount, int depotCount) {
+    this(seed, SmallFleet.genesis(Schema.EMPTY, depotCount, 1, tallyCount, 1));
+  }
+
+  Cluster(long seed, Genesis genesis) {
     world = new World(seed);
-    genesis = SmallFleet.genesis(Schema.EMPTY, depotCount, 1, tallyCount, 1);
+    this.genesis = genesis;
     history.put(0L, genesis.fleet());
     for (String name : genesis.fleet().tallies()) {
       tallies.add(world.start(name, host -> watched(Catalogs.member(host, genesis))));

@@ -47,6 +47,16 @@ class RosterTest {
   }
 
   @Test
+  void aDepotThatClosedInMicrosecondsDoesNotPassThatOnToANewcomer() {
+    var rig = new Rig(1, 2, 0, false).serving();
+    rig.close(rig.a, 1_800_000_000_000_000L);
+    rig.close(rig.machine("d001-a"), 70);
+    add(rig);
+    rig.serving(List.of(rig.machine(NEW + "-a")));
+    assertThat(rig.listed(NEW).joinedAt()).hasValue(70);
+  }
+
+  @Test
   void aDepotThatIsDownOrHasLeftIsPassedOver() {
     var rig = new Rig(1, 3, 0, false).serving();
     rig.a.crash();

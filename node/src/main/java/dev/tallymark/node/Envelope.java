@@ -11,8 +11,9 @@ public record Envelope(String from, String to, Topic topic, byte[] body) {
   private static final int VERSION = 1;
 
   public byte[] encode() {
-    var out = new Out().octet(VERSION).text(from).text(to).octet(topic.ordinal()).bytes(body);
-    byte[] frame = out.raw(new byte[Integer.BYTES]).toBytes();
+    // A body may be many megabytes, so it is copied only once.
+    var head = new Out().octet(VERSION).text(from).text(to).octet(topic.ordinal());
+    byte[] frame = head.natural(body.length).followedBy(body, Integer.BYTES);
     ByteBuffer.wrap(frame).putInt(frame.length - Integer.BYTES, checksum(frame));
     return frame;
   }

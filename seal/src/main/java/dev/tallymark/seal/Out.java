@@ -78,6 +78,14 @@ public final class Out {
     size = 0;
   }
 
+  /** What has been written, then a large value, then so many zeros, in one copy of the value. */
+  public byte[] followedBy(byte[] value, int zeros) {
+    byte[] all = Arrays.copyOf(bytes, size + value.length + zeros);
+    System.arraycopy(value, 0, all, size, value.length);
+    Arrays.fill(all, size + value.length, all.length, (byte) 0);
+    return all;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }

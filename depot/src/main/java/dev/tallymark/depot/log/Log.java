@@ -298,6 +298,7 @@ public final class Log {
         expiries.add(length);
       }
       newest = Math.max(newest, horizon);
+      recent.makeRoomFor(entry);
       byte[] encoded = encode(entry);
       digest = hasher.chain(digest, encoded);
       var stored = new Stored(digest, closed, horizon, newest, entry);

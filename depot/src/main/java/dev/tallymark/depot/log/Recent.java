@@ -1,5 +1,6 @@
 package dev.tallymark.depot.log;
 
+import dev.tallymark.depot.Entry;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ final class Recent {
 
   /** A big batch and the close before it are asked for in turn, so a few stay at any weight. */
   private static final int MIN_ENTRIES = 2;
+
+  private static final long LARGE_WEIGHT = Runtime.getRuntime().maxMemory() / 32;
 
   private final LinkedHashMap<Long, Stored> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long weight;
@@ -23,6 +26,13 @@ final class Recent {
     weight += Entries.weight(stored.entry());
     while (entries.size() > MAX_ENTRIES || (weight > MAX_WEIGHT && entries.size() > MIN_ENTRIES)) {
       remove(entries.firstEntry().getKey());
+    }
+  }
+
+  /** An entry is about to be written, which takes several times its weight in a small heap. */
+  void makeRoomFor(Entry entry) {
+    if (weight > MAX_WEIGHT && Entries.weight(entry) > LARGE_WEIGHT) {
+      clear();
     }
   }
 

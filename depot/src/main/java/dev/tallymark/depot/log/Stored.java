@@ -19,8 +19,7 @@ record Stored(long digest, long closed, long horizon, long newest, Entry entry) 
         .natural(position + 1 - closed)
         .signed(newest - horizon)
         .signed(horizon)
-        .raw(encodedEntry)
-        .toBytes();
+        .followedBy(encodedEntry, 0);
   }
 
   static Stored decode(long position, byte[] bytes) {

@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.fleet.Bearer;
@@ -15,6 +14,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,9 +91,11 @@ public final class Exchange {
     holds++;
     request().pause();
     // The answer may come long after the connection has gone, and must not keep its buffers alive.
-    var waiting = new AtomicReference<Consumer<T>>(answer -> loop.execute(() -> release(() -> then.accept(answer))));
+    var waiting =
+        new AtomicReference<Consumer<T>>(
+            answer -> loop.execute(() -> release(() -> then.accept(answer))));
     whenFinished(() -> waiting.set(_ -> {}));
-    question.accept(answer -> waiting.get().accept(answer));
+    question.accept(answer -> requireNonNull(waiting.get()).accept(answer));
   }
 
   private void release(Runnable step) {
