@@ -17,6 +17,8 @@ The table counts programs by the first kind of difference that was seen.
 | with the checks mended | 365 | 19 | 13 | 12 | 112 |
 | with pseudonyms | 1,908 of 3,000 | 0 | 0 | 0 | 0 |
 
+The generator has since gained rules of one fact. A mutant showed the need: in a stateful stage pseudonyms alone defeat the aggregate, so only a stateless one tests the checks.
+
 An index keeps the rows of a key in the order of their other columns, private ones too. A program may put a constant among private values, so the order of
 two answers said whether `pin < 5000`. That is a binary search, which finds a six-digit PIN with 20 guesses, and no bound on guesses would stop it.
 

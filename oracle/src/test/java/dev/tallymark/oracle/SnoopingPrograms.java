@@ -39,6 +39,17 @@ final class SnoopingPrograms {
   }
 
   String next() {
+    return random.nextInt(4) == 0 ? ofOneFact() : withHelpers();
+  }
+
+  /** A depot runs such a rule without state, and on the private values themselves. */
+  private String ofOneFact() {
+    String pin = random.nextBoolean() ? hostilePin() : pin();
+    String rule = "out(c, %s) :- GUESS pay(c, d, t, a, %s, %s).".formatted(number(), pin, holder());
+    return DECLARATIONS + guess(rule);
+  }
+
+  private String withHelpers() {
     var rules = new ArrayList<String>();
     rules.add("pins(d, %s, %s) :- %s.".formatted(pin(), pick("a", "t", "a + 1"), anchor()));
     rules.add("names(d, %s, %s) :- %s.".formatted(holder(), pick("a", "t"), anchor()));
@@ -99,21 +110,23 @@ final class SnoopingPrograms {
   }
 
   private String pin() {
-    return random.nextInt(10) > 0
-        ? pick("k", "k", "k", "k", "3", "7", "3 + 4")
-        : pick(
-            "min v : { v = g }",
-            "max v : { v = a }",
-            "sum v : { v = g }",
-            "count : { w = range(0, g) }",
-            "max q : { twin(g, q) }",
-            "min v : { v = max w : { w = g } }",
-            "count : { pay{shop: d, at: e}, e < t }",
-            "range(0, 6)",
-            "g",
-            "a",
-            "k + 0",
-            "min(g, 11)");
+    return random.nextInt(10) > 0 ? pick("k", "k", "k", "k", "3", "7", "3 + 4") : hostilePin();
+  }
+
+  private String hostilePin() {
+    return pick(
+        "min v : { v = g }",
+        "max v : { v = a }",
+        "sum v : { v = g }",
+        "count : { w = range(0, g) }",
+        "max q : { twin(g, q) }",
+        "min v : { v = max w : { w = g } }",
+        "count : { pay{shop: d, at: e}, e < t }",
+        "range(0, 6)",
+        "g",
+        "a",
+        "k + 0",
+        "min(g, 11)");
   }
 
   private String holder() {

@@ -65,7 +65,10 @@ class PseudonymizedStageTest {
 
   private List<Object> order(Engine.Setup setup, boolean pseudonyms, long pin) {
     answers.clear();
-    Engine engine = StageEngine.create(setup, sink, Pages.HEAP, pseudonyms);
+    Engine engine =
+        pseudonyms
+            ? Engines.create(setup, sink)
+            : StageEngine.create(setup, sink, Pages.HEAP, false);
     pay(engine, 1, pin);
     pay(engine, 2, 0);
     return List.copyOf(answers);
