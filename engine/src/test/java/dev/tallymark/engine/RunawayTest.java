@@ -3,6 +3,7 @@ package dev.tallymark.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -122,5 +123,40 @@ class RunawayTest {
     var rig = new Rig(".decl a(x: number)\n.output a\na(x) :- x = range(0, 1000)" + tests + ".");
     rig.finish(1000);
     assertThat(rig.engine.work()).isGreaterThan(100_000);
+  }
+
+  @Test
+  void aRestoreDoesNotComputeCostlyFixedRelationsAgain() throws IOException {
+    var rig =
+        new Rig(
+            HITS
+                + """
+                .decl watched(d: symbol)
+                watched(cat("d", to_string(x))) :- x = range(0, 3000000), x * x = 1.
+                hit(p) :- scan(p, _, t), !{ watched(d), scan(p, d, u), u <= t + 10 }.
+                """);
+    rig.scan("a", "d0", 1);
+    rig.scan("b", "d0", 1);
+    rig.finish(1000);
+    for (int i = 0; i < 2; i++) {
+      rig.restart();
+      assertThat(rig.engine.work()).isLessThan(1_000);
+    }
+    rig.scan("b", "d1", 2);
+    rig.finish(1000);
+    assertThat(rig.answers()).isEmpty();
+    rig.close(100);
+    rig.finish(1000);
+    assertThat(rig.answers()).containsExactly(List.of("a"));
+  }
+
+  @Test
+  void theQueriesOfALongRuleAreWeighed() {
+    String atoms =
+        IntStream.range(0, 60)
+            .mapToObj(i -> ", scan(p, _, " + i + ")")
+            .collect(Collectors.joining());
+    assertThat(new Rig(HITS + "hit(p) :- scan(p, _, _)" + atoms + ".").engine.stateBytes())
+        .isGreaterThan(1 << 20);
   }
 }

@@ -41,6 +41,8 @@ public final class Kennel {
   /** Of the heap, for input that waits its turn. It cannot spill, and is no program's doing. */
   private static final int QUEUE_PERCENT = 20;
 
+  private static final int DISPLACED_RATIO = 8;
+
   private final Quotas quotas;
   private final Watchdog watchdog;
   private final long maxQueued;
@@ -131,6 +133,17 @@ public final class Kennel {
     return isCrowded()
         && weights.get(leash) instanceof Weight weight
         && 2 * weight.all() * weights.size() >= bytes + onDisk;
+  }
+
+  /**
+   * Whether a new engine of this size may start. A program that is stopped frees its memory only at
+   * its next turn, and a node may start thousands before that. So when there is no room, a newcomer
+   * displaces only a program that is much larger.
+   */
+  synchronized boolean admits(long engineBytes) {
+    return bytes + engineBytes <= maxBytes
+        || weights.values().stream()
+            .anyMatch(weight -> weight.bytes > DISPLACED_RATIO * engineBytes);
   }
 
   /** {@code unexplained} is the part that the amount of its input does not account for. */

@@ -112,7 +112,15 @@ public final class Leash {
       return Optional.empty();
     }
     try {
-      return Optional.of(watchdog.watch(mark, 0, () -> Engines.create(setup, sink, room)));
+      Engine engine = watchdog.watch(mark, 0, () -> Engines.create(setup, sink, room));
+      if (!kennel.admits(engine.stateBytes())) {
+        stop(
+            "a node has no room for its rules and static relations, which take %d KiB; look for long rules, or remove other programs"
+                .formatted(engine.stateBytes() >> 10));
+        return Optional.empty();
+      }
+      weigh(stateBytes + engine.stateBytes());
+      return Optional.of(engine);
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return Optional.empty();

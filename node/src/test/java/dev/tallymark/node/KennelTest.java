@@ -77,6 +77,17 @@ class KennelTest {
         .containsExactly(false, false, true, false);
   }
 
+  @Test
+  void aFullNodeTurnsAwayALargeNewcomerAndMakesRoomForASmallOne() {
+    for (int i = 0; i < 19; i++) {
+      leash().weigh(5 * MIB);
+    }
+    assertThat(kennel.admits(5 * MIB)).isTrue();
+    leash().weigh(5 * MIB - 100);
+    assertThat(kennel.admits(5 * MIB)).isFalse();
+    assertThat(kennel.admits(MIB / 8)).isTrue();
+  }
+
   private Leash honest(long mebibytes) {
     return honest(kennel, mebibytes);
   }

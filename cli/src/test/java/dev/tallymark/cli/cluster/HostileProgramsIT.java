@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.oracle.hostile.HostilePrograms;
 import dev.tallymark.server.Json;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -65,6 +66,7 @@ class HostileProgramsIT {
       }
       for (Node node : cluster.nodes()) {
         assertThat(node.listens()).as(node.name() + " lives").isTrue();
+        assertThat(node.data().resolve("verdicts")).as("the last defence").doesNotExist();
       }
       assertThat(tally.get("/v1/programs/missing").is(200).json().has("suspended")).isFalse();
     }
@@ -90,6 +92,10 @@ class HostileProgramsIT {
       statuses.merge(status, 1, Integer::sum);
       if (status == 201) {
         deployed.add(path);
+        var _ =
+            tally
+                .http()
+                .sendAsync(tally.request(path + "/answers").build(), BodyHandlers.discarding());
         long from = now;
         Shell.eventually(
             "the program to meet a scan", () -> now > from + 2 * DAY || mainJob.isDone());

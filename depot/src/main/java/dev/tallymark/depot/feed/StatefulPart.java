@@ -46,11 +46,6 @@ final class StatefulPart {
    */
   private static final long MAX_SAVED_BYTES = 64 << 20;
 
-  /**
-   * The same goes for what follows from the static relations, which a restore works out at once.
-   */
-  private static final long MAX_SAVED_STATIC_WORK = 5_000_000;
-
   private static final long WORK_AN_ENTRY = 100;
   private static final long WORK_AN_ENGINE = 2_000;
   private static final long CLEAN = Long.MAX_VALUE;
@@ -83,8 +78,6 @@ final class StatefulPart {
   private @Nullable List<byte[]> offered;
 
   private boolean withinEntry;
-  private boolean started;
-  private boolean slowToRestore;
 
   private StatefulPart(Outline.Remainder remainder, Works works, Berth berth, Fitting fitting) {
     this.remainder = remainder;
@@ -244,7 +237,7 @@ final class StatefulPart {
     if (withinEntry) {
       return false;
     }
-    if (engine != null && !slowToRestore && engine.stateBytes() <= MAX_SAVED_BYTES) {
+    if (engine != null && engine.stateBytes() <= MAX_SAVED_BYTES) {
       byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
       checkpoint().write(List.of(out -> out.write(place), engine::save));
       fuel.spendOnBytes(engine.stateBytes());
@@ -338,8 +331,6 @@ final class StatefulPart {
     berth.weigh();
     holding = null;
     if (done) {
-      slowToRestore |= !started && leash.work() > MAX_SAVED_STATIC_WORK;
-      started = true;
       leash.rest();
       derivations.put(position++, requireNonNull(collector).take());
       withinEntry = false;
@@ -364,7 +355,6 @@ final class StatefulPart {
 
   private void take(Saved saved) {
     engine = saved.engine;
-    started = true;
     due = saved.engine.due();
     berth.leash().restored(saved.engine.stateBytes());
     derivations.keptBefore(saved.position);

@@ -25,6 +25,9 @@ public final class Machine {
 
   private static final long MEMO_BYTES = 128;
 
+  /** Compiled queries up to this size are part of what any program costs, and are not weighed. */
+  private static final long FREE_CODE_BYTES = 128 << 10;
+
   private record Memo(Map<WordsKey, ?> results, int width) {}
 
   private final List<Store> scratchSets = new ArrayList<>();
@@ -36,6 +39,7 @@ public final class Machine {
   private long fuel;
   private long granted;
   private long undefined;
+  private long codeBytes;
 
   public Machine(Pages pages) {
     this(pages, MAX_OVERDRAFT);
@@ -97,6 +101,11 @@ public final class Machine {
     }
   }
 
+  /** Notes the memory of a compiled query or an empty table. A short rule can need very much. */
+  public void countCode(long bytes) {
+    codeBytes += bytes;
+  }
+
   PatternCache patterns() {
     if (patterns == null) {
       patterns = new PatternCache(this);
@@ -133,7 +142,7 @@ public final class Machine {
     return set;
   }
 
-  /** About how much the symbols, the memos and the aggregates under way take. */
+  /** About how much the code, the symbols, the caches and the aggregates under way take. */
   public long bytes() {
     long bytes = symbols.bytes();
     for (Store set : scratchSets) {
@@ -147,7 +156,8 @@ public final class Machine {
   }
 
   private long cachedBytes() {
-    long bytes = patterns == null ? 0 : patterns.bytes();
+    long bytes =
+        Math.max(0, codeBytes - FREE_CODE_BYTES) + (patterns == null ? 0 : patterns.bytes());
     for (Memo memo : memos) {
       bytes += (MEMO_BYTES + (long) Long.BYTES * memo.width) * memo.results.size();
     }

@@ -37,6 +37,7 @@ public final class QueryBuilder {
   private static final int WHOLE_TUPLE = 1000;
   private static final int JOINED_COLUMN = 8;
   private static final int LIMIT = 3;
+  private static final int LEVEL_BYTES = 400;
 
   private final Sources sources;
   private final Scope scope;
@@ -124,6 +125,7 @@ public final class QueryBuilder {
     List<String> chosen = namesFrom(before);
     attachChecks();
     levels.add(level);
+    scope.machine().countCode(LEVEL_BYTES);
     if (literal instanceof Literal.Range range) {
       yields(range.value(), ((Sequence) level).result());
     } else if (literal instanceof Literal.Aggregate aggregate) {

@@ -15,6 +15,9 @@ import java.util.Map;
 
 /** Which variables are known, and in which registers. Terms compile to checks that fill more. */
 public final class Scope {
+  /** With its name, or the check that fills it. */
+  private static final int REGISTER_BYTES = 64;
+
   // Shared with inner scopes. The array is final once compiling is over.
   private static final class Frame {
     private long[] registers = new long[8];
@@ -74,6 +77,7 @@ public final class Scope {
 
   /** Registers are numbered from 0, in the order that they are asked for. */
   public int fresh() {
+    machine.countCode(REGISTER_BYTES);
     if (frame.used == frame.registers.length) {
       frame.registers = Arrays.copyOf(frame.registers, 2 * frame.used);
     }

@@ -37,6 +37,9 @@ final class Circuit implements QueryBuilder.Sources {
   // Names no relation: the candidates of the step that is being wired.
   private static final String PENDING = "";
 
+  /** About what an empty table takes, with its indexes and waits. */
+  private static final int HOLDER_BYTES = 1_500;
+
   private record Seed(String head, Trigger trigger) {}
 
   final Machine machine;
@@ -48,10 +51,13 @@ final class Circuit implements QueryBuilder.Sources {
   final List<Decider> deciders = new ArrayList<>();
   final List<Expiry> expiries = new ArrayList<>();
 
-  /** All the state, and the part of it that does not follow from the static relations. */
+  /**
+   * All the state, the part that does not follow from the static relations, and the part that does.
+   */
   final List<Holder> holders = new ArrayList<>();
 
   final List<Holder> changing = new ArrayList<>();
+  final List<Holder> fixed = new ArrayList<>();
 
   /** How many tasks at the start of the agenda compute fixed relations. */
   final int fixedTasks;
@@ -217,7 +223,7 @@ final class Circuit implements QueryBuilder.Sources {
     return expiry;
   }
 
-  private void schedule(Predicate<String> seeded, int stratum, boolean fixed) {
+  private void schedule(Predicate<String> seeded, int stratum, boolean ofFixed) {
     for (Seed seed : seeds) {
       if (seeded.test(seed.head)) {
         agenda.wake(agenda.add(() -> seed.trigger.fire(Rows.NONE)));
@@ -225,12 +231,12 @@ final class Circuit implements QueryBuilder.Sources {
     }
     tables.forEach(
         (name, live) -> {
-          if (isFixed(name) == fixed && shape.stratum(name) == stratum) {
+          if (isFixed(name) == ofFixed && shape.stratum(name) == stratum) {
             live.schedule();
           }
         });
     List<Decision> here = decisionsByStratum.get(stratum);
-    if (!fixed && here != null) {
+    if (!ofFixed && here != null) {
       deciders.add(new Decider(machine, agenda, cuts, here));
       agenda.add(deciders.getLast());
     }
@@ -238,9 +244,8 @@ final class Circuit implements QueryBuilder.Sources {
 
   private void hold(String relation, Holder holder) {
     holders.add(holder);
-    if (!isFixed(relation)) {
-      changing.add(holder);
-    }
+    (isFixed(relation) ? fixed : changing).add(holder);
+    machine.countCode(HOLDER_BYTES);
   }
 
   private static List<Literal> concat(List<Literal> first, List<Literal> second) {

@@ -22,6 +22,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,11 @@ public final class StageEngine implements Engine {
   private static final int BATCH = 256;
   private static final int INPUT_BYTES = 48;
   private static final int SENT_BYTES_PER_FUEL = 64;
+
+  /** Beyond this, and so much for each static row, fixed relations are saved with the others. */
+  private static final long MAX_RECOMPUTED_WORK = 1_000_000;
+
+  private static final long RECOMPUTED_WORK_PER_STATIC_ROW = 8;
 
   private sealed interface Input {}
 
@@ -72,6 +78,9 @@ public final class StageEngine implements Engine {
   private long inboxBytes;
   private Phase phase = Phase.TICK;
   private boolean muted;
+  private long staticRows;
+  private boolean fixedAreComputed;
+  private boolean savesFixed;
   private @Nullable Collector collector;
   private @Nullable Cut finished;
 
@@ -117,9 +126,14 @@ public final class StageEngine implements Engine {
 
   public static Engine restore(Setup setup, Sink sink, Pages pages, InputStream saved)
       throws IOException {
+    var in = new PushbackInputStream(saved);
+    boolean hasFixed = FixedFirstSaving.takeMarker(in);
+    Setup loaded =
+        hasFixed ? new Setup(setup.schema(), setup.stage(), Map.of(), setup.since()) : setup;
     var engine =
-        new StageEngine(setup, sink, new Machine(pages), true, Snapshot.readHasPseudonyms(saved));
-    engine.restore(saved);
+        new StageEngine(loaded, sink, new Machine(pages), true, Snapshot.readHasPseudonyms(in));
+    engine.restoreFixed(in, hasFixed);
+    engine.restore(in);
     return engine;
   }
 
@@ -159,6 +173,7 @@ public final class StageEngine implements Engine {
 
   private void load(LiveTable table, List<byte[]> tuples) {
     var port = new Port(table, codec);
+    staticRows += tuples.size();
     tuples.forEach(values -> port.tuple(values, Time.NEVER, Need.NOTHING));
   }
 
@@ -196,6 +211,9 @@ public final class StageEngine implements Engine {
   @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
+    if (!fixedAreComputed && !computeFixed()) {
+      return false;
+    }
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
       // What is ready in a pause must be decided under the cut that made it so.
       if (inbox.isEmpty() && (!rivalIsDue || cuts.paused)) {
@@ -212,6 +230,13 @@ public final class StageEngine implements Engine {
       }
     }
     return false;
+  }
+
+  private boolean computeFixed() {
+    fixedAreComputed = circuit.agenda.drain(circuit.fixedTasks);
+    savesFixed =
+        machine.spent() > MAX_RECOMPUTED_WORK + RECOMPUTED_WORK_PER_STATIC_ROW * staticRows;
+    return fixedAreComputed;
   }
 
   private void setPaused(boolean paused) {
@@ -404,17 +429,33 @@ public final class StageEngine implements Engine {
         cut.write(header);
       }
     }
-    return new Snapshot(header, circuit.changing, codec, pseudonymized != null);
+    var changing = new Snapshot(header, circuit.changing, codec, pseudonymized != null);
+    return savesFixed
+        ? new FixedFirstSaving(
+            new Snapshot(new Out(), circuit.fixed, codec, pseudonymized != null), changing)
+        : changing;
   }
 
-  // The fixed relations are computed again. They have been sent, and have fed the others already.
-  private void restore(InputStream saved) throws IOException {
-    muted = true;
+  // They have been sent, and have fed the others already.
+  private void restoreFixed(InputStream saved, boolean areSaved) throws IOException {
     // They came to an end before, or there would be no checkpoint.
     machine.refuel(Long.MAX_VALUE / 2);
-    circuit.agenda.drain(circuit.fixedTasks);
+    if (areSaved) {
+      Snapshot.read(saved, circuit.fixed, codec);
+      if (Snapshot.readHasPseudonyms(saved) != (pseudonymized != null)) {
+        throw new IOException("the saved engine is damaged");
+      }
+      fixedAreComputed = true;
+      savesFixed = true;
+    } else {
+      muted = true;
+      computeFixed();
+      muted = false;
+    }
     circuit.agenda.cancelAll();
-    muted = false;
+  }
+
+  private void restore(InputStream saved) throws IOException {
     In header = Snapshot.read(saved, circuit.changing, codec);
     machine.setUndefined(header.natural());
     tickers.forEach(ticker -> ticker.resumeAt(header.signed()));

@@ -151,6 +151,16 @@ final class Attacks {
           onLongText("match", "match(\"((1*){30}){20}\", $s)"),
           onLongText("a long pattern", "match($s, p)"),
           onLongText("long rows", "$i = range(0, 1000000), cat(to_string($i), $s) = p"),
+          new Attack(
+              "answers of 2^n control characters, n =",
+              24,
+              n ->
+                  new Fragment(
+                      "t > 0",
+                      ".decl $s(s: symbol)\n.decl $r(s: symbol, p: symbol, i: number)\n.output $r\n"
+                          + "$s(\"\\t\"). $s(cat(s, s)) :- $s(s), strlen(s) < 2 ^ %d.\n"
+                              .formatted(n)
+                          + "$r(s, p, i) :- $s(s), scan{parcel: p}, i = range(0, 1000).")),
           pattern("nested repetitions", 1_000, "((a{#})\\\\Q\\\\E{#})(?s){#}"),
           pattern("optional letters", 1_000, "((a?){#}){4}"),
           pattern("folded ranges", 99_999, "(?i)[a-\\\\x{#}]"),

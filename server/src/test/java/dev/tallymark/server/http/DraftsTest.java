@@ -113,14 +113,14 @@ class DraftsTest {
 
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void thirtyThresholdsComeToAnEnd() {
+  void thirtyThresholdsCompile() {
     String counts =
         IntStream.rangeClosed(1, 30)
             .mapToObj(i -> ", count : { scan{parcel: p, at: u}, u > " + i + " } >= strlen(p)")
             .collect(Collectors.joining());
     String source = ".decl out(p: symbol) .output out out(p) :- scan{parcel: p}" + counts + ".";
     assertThat(drafts.analysis(source, () -> {}).get("diagnostics").findValuesAsString("code"))
-        .isSubsetOf("too-large");
+        .isEmpty();
   }
 
   @Test
