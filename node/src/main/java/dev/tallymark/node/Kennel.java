@@ -141,7 +141,7 @@ public final class Kennel {
    * displaces only a program that is much larger.
    */
   synchronized boolean admits(long engineBytes) {
-    return bytes + engineBytes <= maxBytes
+    return bytesWithHigher() + engineBytes <= maxBytes
         || weights.values().stream()
             .anyMatch(weight -> weight.bytes > DISPLACED_RATIO * engineBytes);
   }

@@ -25,8 +25,8 @@ import java.util.stream.Collectors;
  * So the queries are built once here, where the steps can be counted.
  */
 public final class StartupCost {
-  /** For all the stages of one program. It is about a tenth of a second of one core. */
-  private static final long STEPS = 5_000_000;
+  /** For all the stages of one program. It is some tenths of a second of one core. */
+  private static final long STEPS = 16_000_000;
 
   /** Each fact at each depot may be tried against each extract, before any quota applies. */
   private static final int MAX_EXTRACTS = 500;

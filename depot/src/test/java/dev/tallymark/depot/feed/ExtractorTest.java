@@ -14,6 +14,8 @@ import dev.tallymark.language.core.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExtractorTest {
@@ -54,6 +56,33 @@ class ExtractorTest {
     show("a", "b");
     assertThat(lens("out(a) :- s(a, _, _, t), x = range(0, 1000), x * x = t.").apply(100))
         .isFalse();
+  }
+
+  @Test
+  void constantsOutliveTheSymbolsOfTheFacts() {
+    Extractor.Lens lens = lens("out(b) :- s(a, b, _, _), a = \"" + KNOWN + "!\".");
+    for (int i = 1; i <= 20_000; i++) {
+      show(i % 10_000 == 0 ? KNOWN + "!" : "another long name, " + i + ".", "b" + i);
+      assertThat(lens.apply(100)).isTrue();
+    }
+    assertThat(sent).containsExactly("b10000", "b20000");
+  }
+
+  @Test
+  void aLensFailsBeforeItMakesALongSymbol() {
+    show("a".repeat(60_000), "b");
+    assertThat(lens("out(b) :- s(a, b, _, _), strlen(cat(a, a, a, a)) > 1.").apply(100)).isFalse();
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void aLensThatWouldBeSlowToMakeFails() {
+    show(KNOWN, "b");
+    String atoms =
+        IntStream.range(0, 300)
+            .mapToObj(i -> ", known(x#), x# != b".replace("#", "" + i))
+            .collect(Collectors.joining());
+    assertThat(lens("out(b) :- s(_, b, _, _)" + atoms + ".").apply(100_000)).isFalse();
   }
 
   private void show(String a, String b) {

@@ -7,11 +7,14 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds the comparisons that limit an unknown variable by what is known. */
 final class Limits {
@@ -35,6 +38,7 @@ final class Limits {
 
   private final Scope scope;
   private final List<Test> tests = new ArrayList<>();
+  private final Map<String, List<Test>> testsByVariable = new HashMap<>();
   private final Map<Variable, List<Term>> definitions = new HashMap<>();
 
   /** It holds for as long as the scope learns no new variable. */
@@ -48,6 +52,12 @@ final class Limits {
         note(right, operator.turned(), left);
       }
     }
+    for (Test test : tests) {
+      var names = new HashSet<String>();
+      collectUnknowns(test.unknown, names);
+      names.forEach(
+          name -> testsByVariable.computeIfAbsent(name, _ -> new ArrayList<>()).add(test));
+    }
   }
 
   private void note(Term term, Operator operator, Term other) {
@@ -59,10 +69,23 @@ final class Limits {
     }
   }
 
+  /** The variables that a test of this term might limit. */
+  private void collectUnknowns(Term term, Set<String> names) {
+    var open = new ArrayDeque<>(List.of(term));
+    while (!open.isEmpty()) {
+      switch (open.remove()) {
+        case Term.Call call -> open.addAll(call.arguments());
+        case Variable variable when !scope.knows(variable) && names.add(variable.name()) ->
+            open.addAll(definitions.getOrDefault(variable, List.of()));
+        default -> {}
+      }
+    }
+  }
+
   List<Found> on(Term argument) {
     var found = new ArrayList<Found>();
     if (argument instanceof Variable column && isSigned(column) && !scope.knows(column)) {
-      for (Test test : tests) {
+      for (Test test : testsByVariable.getOrDefault(column.name(), List.of())) {
         side(column, test.unknown, DEEPEST_DEFINITION)
             .ifPresent(
                 side -> found.add(new Found(side.shape, test.operator, side.operand, test.value)));

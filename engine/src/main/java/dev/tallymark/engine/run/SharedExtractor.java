@@ -19,6 +19,7 @@ import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,16 +48,18 @@ public final class SharedExtractor implements Extractor {
   /** Enough to compile a pattern of the usual size. A longer step is for an engine with a quota. */
   private static final long OVERDRAFT = 4_000;
 
-  /**
-   * Nothing weighs the copies of static relations that lenses hold, so there is a limit on them.
-   */
-  private static final long MAX_STATIC_BYTES = 128 << 20;
+  /** Nothing weighs the lenses' queries and copies of static relations, so they have a limit. */
+  private static final long MAX_LENS_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** A lens is made again after each failure, so only one that is quick to make is worth it. */
+  private static final long MAX_STEPS_TO_MAKE = 200_000;
+
+  private static final int BYTES_PER_STEP = 2;
   private static final int STATIC_ROW_OVERHEAD_BYTES = 48;
 
   private final Schema schema;
   private final Machine machine = new Machine(Pages.HEAP, OVERDRAFT);
-  private long staticBytes;
+  private long lensBytes;
   private final Codec codec = new Codec(machine.symbols());
   private final Out out = new Out();
   private final List<Slot> slots;
@@ -165,15 +169,21 @@ public final class SharedExtractor implements Extractor {
               .flatMap(List::stream)
               .mapToLong(row -> row.length + STATIC_ROW_OVERHEAD_BYTES)
               .sum();
-      if (staticBytes + bytes > MAX_STATIC_BYTES) {
+      if (lensBytes + bytes > MAX_LENS_BYTES) {
         return;
       }
       try {
-        lens = isFlat(stage) ? new Flat(stage, statics, sink) : new Whole(stage, statics, sink);
-        heldBytes = bytes;
-        staticBytes += bytes;
+        var budget = new CompileBudget(MAX_STEPS_TO_MAKE, () -> {});
+        Supplier<Lens> make =
+            () -> isFlat(stage) ? new Flat(stage, statics, sink) : new Whole(stage, statics, sink);
+        lens = budget.attempt(make).orElse(null);
+        heldBytes = lens == null ? 0 : bytes + BYTES_PER_STEP * budget.spent();
+        lensBytes += heldBytes;
       } catch (RuntimeException | StackOverflowError _) {
         // Its readers will meet the same failure in their own engines, which report it.
+      }
+      if (lens == null) {
+        var _ = machine.symbols().releaseConstants();
       }
     }
 
@@ -191,7 +201,7 @@ public final class SharedExtractor implements Extractor {
       if (lens != null) {
         lens.close();
         lens = null;
-        staticBytes -= heldBytes;
+        lensBytes -= heldBytes;
       }
     }
   }

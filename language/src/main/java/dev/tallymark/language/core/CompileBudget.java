@@ -2,6 +2,7 @@ package dev.tallymark.language.core;
 
 import dev.tallymark.language.text.Limits;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
  *
  * <p>Passes do not count for themselves. The records of a program charge whoever makes or reads
  * them, in proportion to the list or the text involved, so a new pass is bounded from the start.
- * Outside {@link #limit} nothing is counted.
+ * Outside {@link #attempt} nothing is counted.
  */
 public final class CompileBudget {
   /**
@@ -56,17 +57,24 @@ public final class CompileBudget {
 
   /** What the passes make of the source, or a refusal if they use up what is left. */
   public <T> Result<T> limit(Source source, Supplier<Result<T>> passes) {
+    return attempt(passes).orElseGet(() -> Result.refused(List.of(tooComplex(source))));
+  }
+
+  /** Empty if the work uses up what is left. */
+  public <T> Optional<T> attempt(Supplier<T> work) {
     try {
-      return run(passes);
+      return Optional.of(run(work));
     } catch (Exhausted _) {
-      var start = new Span(source, 0, 0);
-      return Result.refused(
-          List.of(
-              Diagnostic.error("too-large", "this program is too complex to plan", start, "")
-                  .help(
-                      "split its longest rules, move aggregates and negations into relations of"
-                          + " their own, or make several programs of it")));
+      return Optional.empty();
     }
+  }
+
+  private static Diagnostic tooComplex(Source source) {
+    return Diagnostic.error(
+            "too-large", "this program is too complex to plan", new Span(source, 0, 0), "")
+        .help(
+            "split its longest rules, move aggregates and negations into relations of"
+                + " their own, or make several programs of it");
   }
 
   private <T> T run(Supplier<T> passes) {
