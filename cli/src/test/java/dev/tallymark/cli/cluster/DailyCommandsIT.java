@@ -52,7 +52,7 @@ class DailyCommandsIT {
                   .filter(line -> line.startsWith("missing ")))
           .singleElement()
           .asString()
-          .contains("parcel=Lost\uFFFD[2J", "last_seen=1970-01-01T01:00:00Z");
+          .contains("parcel=\"Lost\\u001B[2J\"", "last_seen=1970-01-01T01:00:00Z");
       reportLateRows();
       verify(cluster);
 
