@@ -19,11 +19,7 @@ import dev.tallymark.server.http.Examiner;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -41,18 +37,8 @@ public final class CompilingExaminer implements Examiner {
   private static final int THREADS = 2;
   private static final int MAX_WAITING = 1_024;
 
-  // Well below a node's own, so that what fits here fits there.
-  private static final long STACK_BYTES = 2 << 20;
-
   private final Genesis genesis;
-  private final Executor threads =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(MAX_WAITING),
-          Thread.ofPlatform().name("compile-", 0).daemon().stackSize(STACK_BYTES).factory());
+  private final FairExecutor threads = new FairExecutor("compile", THREADS, MAX_WAITING);
 
   CompilingExaminer(Genesis genesis) {
     this.genesis = genesis;
@@ -60,9 +46,13 @@ public final class CompilingExaminer implements Examiner {
 
   @Override
   public void examine(
-      Source source, StartPoint startPoint, BooleanSupplier abandoned, Consumer<Verdict> done) {
+      String caller,
+      Source source,
+      StartPoint startPoint,
+      BooleanSupplier abandoned,
+      Consumer<Verdict> done) {
     try {
-      threads.execute(() -> done.accept(verdict(source, startPoint, abandoned)));
+      threads.execute(caller, () -> done.accept(verdict(source, startPoint, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }

@@ -3,14 +3,11 @@ package dev.tallymark.server.http;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.CompileGuard;
+import dev.tallymark.server.FairExecutor;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -20,12 +17,11 @@ import java.util.function.Function;
  */
 final class DraftCalls {
   private static final int MAX_TRIAL_BYTES = 1 << 20;
-  private static final long STACK_BYTES = 2 << 20;
 
   private final Drafts drafts;
   private final Bodies bodies;
-  private final Executor analyses = thread("analyses", 32);
-  private final Executor trials = thread("trials", 4);
+  private final FairExecutor analyses = new FairExecutor("analyses", 1, 32);
+  private final FairExecutor trials = new FairExecutor("trials", 1, 4);
 
   DraftCalls(Genesis genesis, Bodies bodies) {
     drafts = new Drafts(genesis);
@@ -50,13 +46,14 @@ final class DraftCalls {
         bytes -> run(exchange, trials, poll -> drafts.trial(Bodies.parseObject(bytes), poll)));
   }
 
-  private static void run(Exchange exchange, Executor thread, Function<Runnable, String> json) {
+  private static void run(Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {
     // An editor drops a request as soon as there is a newer text.
     var dropped = new AtomicBoolean();
     exchange.whenFinished(() -> dropped.set(true));
     Promise<Buffer> reply = Promise.promise();
     try {
       thread.execute(
+          exchange.bearer().name(),
           () -> {
             try {
               var guard = new CompileGuard(dropped::get);
@@ -72,15 +69,5 @@ final class DraftCalls {
       throw Problem.overloaded();
     }
     exchange.reply("application/json", reply.future());
-  }
-
-  private static Executor thread(String name, int maxWaiting) {
-    return new ThreadPoolExecutor(
-        1,
-        1,
-        0,
-        TimeUnit.SECONDS,
-        new ArrayBlockingQueue<>(maxWaiting),
-        Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).factory());
   }
 }

@@ -24,5 +24,9 @@ public interface Examiner {
 
   /** Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned. */
   void examine(
-      Source source, StartPoint startPoint, BooleanSupplier abandoned, Consumer<Verdict> done);
+      String caller,
+      Source source,
+      StartPoint startPoint,
+      BooleanSupplier abandoned,
+      Consumer<Verdict> done);
 }

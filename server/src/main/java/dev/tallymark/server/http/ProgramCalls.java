@@ -287,6 +287,7 @@ final class ProgramCalls {
     var abandoned = new AtomicBoolean();
     exchange.whenFinished(() -> abandoned.set(true));
     examiner.examine(
+        exchange.bearer().name(),
         new Source(name + ".dl", source),
         startPoint,
         abandoned::get,

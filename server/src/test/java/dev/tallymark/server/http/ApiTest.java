@@ -243,7 +243,7 @@ class ApiTest {
 
   private void serveTally() throws Exception {
     Examiner lenient =
-        (_, startPoint, _, done) ->
+        (_, _, startPoint, _, done) ->
             done.accept(
                 new Examiner.Accepted(
                     Json.object(),
