@@ -102,6 +102,9 @@ figures were measured and which options were only reasoned about. An entry descr
 - [`substr` counts bytes, and keeps characters whole](substr-counts-bytes-and-keeps-characters-whole.md): no symbol is ill-formed.
 - [A time literal is typed by its place](time-literals-are-typed-by-their-place.md): and a constant with no value is an error.
 - [A depot's engine runs on pseudonyms](a-depot-runs-on-pseudonyms.md): the order of answers gave private values away; and a program may make 64 guesses.
+- [Compiling is bounded by counting reads](compiling-is-bounded-by-counting-reads.md): steps and not time, with no work for each pass.
+- [A step pays before it runs](a-step-pays-before-it-runs.md): and a pattern is sized before it is compiled.
+- [A program is blamed while its node still lives](a-program-is-blamed-while-the-node-lives.md): never for a death.
 - [Against Flink](against-flink.md): the same job on Flink and Kafka.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.
