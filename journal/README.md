@@ -105,6 +105,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Compiling is bounded by counting reads](compiling-is-bounded-by-counting-reads.md): steps and not time, with no work for each pass.
 - [A step pays before it runs](a-step-pays-before-it-runs.md): and a pattern is sized before it is compiled.
 - [A program is blamed while its node still lives](a-program-is-blamed-while-the-node-lives.md): never for a death.
+- [The benchmark runs in real time](the-benchmark-runs-in-real-time.md): on a loaded history, with a sample checked, and the old design's figures on it.
 - [Against Flink](against-flink.md): the same job on Flink and Kafka.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.
