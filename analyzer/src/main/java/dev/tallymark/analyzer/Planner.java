@@ -4,7 +4,9 @@ import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.privacy.LeakCheck;
 import dev.tallymark.analyzer.privacy.Privacy;
 import dev.tallymark.analyzer.rewrite.AlignWindows;
@@ -18,6 +20,7 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
+import dev.tallymark.analyzer.rewrite.SplitMeans;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.rewrite.StreamThresholds;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
@@ -28,6 +31,7 @@ import dev.tallymark.language.core.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns an analyzed program into a plan, by a row of rewrites and then placement. */
 public final class Planner {
@@ -41,7 +45,8 @@ public final class Planner {
             .map(rule -> new Clause(rule, rule, analysis.strata().order(rule)))
             .map(UnifyEqualVariables::apply)
             .toList();
-    Draft plain = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
+    Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
+    Draft plain = SplitMeans.apply(aligned, names);
     // One process has no depots to work for it, but it refuses what a fleet would refuse.
     return Result.of(PartialAggregates.apply(plain, analysis, names), files(program, layout))
         .then(draft -> Privacy.enforce(draft, analysis.needs(), names))
@@ -71,11 +76,26 @@ public final class Planner {
     List<Stage> stages = Placement.stages(DropUnused.apply(steps, answers), answers, layout, names);
     List<Relation> held =
         stages.stream().flatMap(stage -> stage.tables().stream()).map(Table::relation).toList();
+    // A need may name a stream that no step reads, as beneath `count : { ... } >= 0`.
+    List<String> awaited =
+        stages.stream()
+            .flatMap(stage -> stage.strata().stream())
+            .flatMap(List::stream)
+            .flatMap(
+                step ->
+                    step instanceof Step.Decide decide ? decide.need().stream() : Stream.empty())
+            .flatMap(
+                wait ->
+                    wait instanceof Wait.Close close ? Stream.of(close.stream()) : Stream.empty())
+            .toList();
     return new Plan(
         program.schema(),
         stages,
         program.outputs().stream().map(program::relation).toList(),
-        program.schema().streams().stream().filter(held::contains).map(Relation::name).toList(),
+        program.schema().streams().stream()
+            .filter(stream -> held.contains(stream) || awaited.contains(stream.name()))
+            .map(Relation::name)
+            .toList(),
         held.stream().anyMatch(relation -> relation.kind() instanceof Relation.Tick));
   }
 

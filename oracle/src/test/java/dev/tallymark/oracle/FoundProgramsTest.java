@@ -54,6 +54,17 @@ class FoundProgramsTest {
                 s = "SIGNER-y".
       """;
 
+  /** The count is never made, so the plan forgot that answers wait for its stream. */
+  private static final String NEGATION_OF_A_THRESHOLD_THAT_ALWAYS_HOLDS =
+      """
+      .decl seen(parcel: symbol, at: time)
+      .output seen
+      seen(p, t) :- pack{item: p, at: t}, count : { move{at: u}, u <= t } >= 0.
+      .decl out(parcel: symbol, at: time)
+      .output out
+      out(p, t) :- pack{container: p, at: t}, !{ seen(p, u), u < t }.
+      """;
+
   @ParameterizedTest(name = "program {index}")
   @ValueSource(
       strings = {
@@ -61,7 +72,8 @@ class FoundProgramsTest {
         SUM_AT_A_DEPOT_THAT_IS_NAMED_TWICE,
         WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE,
         STATE_READ_AT_A_MAXIMUM_WITH_ITS_WITNESS,
-        PRIVATE_FILTER_ON_AN_ATOM_THAT_WAITS_FOR_A_COUNT
+        PRIVATE_FILTER_ON_AN_ATOM_THAT_WAITS_FOR_A_COUNT,
+        NEGATION_OF_A_THRESHOLD_THAT_ALWAYS_HOLDS
       })
   void keepsEveryPromiseInEveryLayout(String program) {
     for (long seed = 0; seed < 12; seed++) {

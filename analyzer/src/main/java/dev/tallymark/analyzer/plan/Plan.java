@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param stages in a fleet, the first runs at every depot and the others on every shard, and each
  *     sends only to later ones. In one process there is just one.
- * @param streams the names of the streams that it reads
+ * @param streams the names of the streams that it reads or waits for
  * @param ticks whether it reads a tick
  */
 public record Plan(

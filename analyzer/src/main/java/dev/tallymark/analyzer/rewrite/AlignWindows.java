@@ -2,6 +2,8 @@ package dev.tallymark.analyzer.rewrite;
 
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * Turns {@code w <= t, t < w + 1h} into {@code w = bucket(t, 1h)} where {@code w} is known to be a
  * whole hour. A fact then names its window by itself, so the window can be a key, and a depot can
- * work on it without knowing the ticks.
+ * work on it without knowing the ticks. An aggregate over several periods is divided into panes of
+ * one period in the same way.
  */
 public final class AlignWindows {
   private final Namespace names;
@@ -54,7 +57,11 @@ public final class AlignWindows {
   }
 
   private Point align(Point point, Map<Variable, Long> periods) {
-    Point aligned = Points.with(point, align(point.body(), periods));
+    var body = new ArrayList<>(align(point.body(), periods));
+    if (point instanceof Literal.Aggregate) {
+      periods.forEach((start, period) -> divideIntoPanes(start, period, point, body));
+    }
+    Point aligned = Points.with(point, body);
     if (!aligned.equals(point)) {
       written.put(aligned, point);
     }
@@ -95,6 +102,39 @@ public final class AlignWindows {
     }
   }
 
+  /** Where a row's time is only held against whole periods, its pane can be held against them. */
+  private void divideIntoPanes(Variable start, long period, Point point, List<Literal> body) {
+    for (Variable time :
+        Variables.of(body.stream().filter(Literal.Atom.class::isInstance).toList())) {
+      List<Literal> limits =
+          body.stream().filter(l -> Variables.of(l).containsAll(List.of(time, start))).toList();
+      if (time.type() == Type.TIME
+          && !point.outer().contains(time)
+          && limits.size() == 2
+          && limits.stream().allMatch(limit -> isAtAWholePeriod(limit, time, start, period))) {
+        Variable pane = names.fresh("pane", Type.TIME);
+        Term length = new Term.Numeric(period, Type.NUMBER);
+        body.removeAll(limits);
+        body.add(
+            Literals.equal(pane, new Term.Call(Functor.BUCKET, List.of(time, length), Type.TIME)));
+        body.addAll(Substitution.of(Map.of(time, pane)).body(limits));
+      }
+    }
+  }
+
+  /** Whether it says {@code time >= start + n * period}, or the opposite. */
+  private static boolean isAtAWholePeriod(
+      Literal limit, Variable time, Variable start, long period) {
+    if (!(limit instanceof Comparison(_, var left, var right, _))
+        || !List.of(left, right).contains(time)
+        || !(slack(limit).orElse(null) instanceof Linear slack)) {
+      return false;
+    }
+    Map<Linear.Unit, Long> elapsed = Linear.of(time).minus(Linear.of(start)).parts();
+    return (slack.parts().equals(elapsed) && slack.constant() % period == 0)
+        || (slack.times(-1).parts().equals(elapsed) && (slack.constant() + 1) % period == 0);
+  }
+
   private static boolean isPlain(Literal literal) {
     return literal instanceof Comparison(_, Variable _, Variable _, _);
   }
@@ -122,6 +162,11 @@ public final class AlignWindows {
 
   private static Linear slack(Term low, Term high, boolean strictly) {
     Linear gap = Linear.of(new Term.Numeric(strictly ? 1 : 0, Type.NUMBER));
-    return Linear.of(high).minus(Linear.of(low)).minus(gap);
+    try {
+      return Linear.of(high).minus(Linear.of(low)).minus(gap);
+    } catch (ArithmeticException tooLarge) {
+      // This is the slack of no window.
+      return Linear.of(low);
+    }
   }
 }

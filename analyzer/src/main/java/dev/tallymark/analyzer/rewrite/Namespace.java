@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Directive;
@@ -16,6 +17,7 @@ import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,6 +119,13 @@ public final class Namespace {
   /** A variable that no rule has yet. */
   public Variable fresh(String hint, Type type) {
     return new Variable(hint + "^" + ++variables, type);
+  }
+
+  /** Replaces every variable but these by a fresh one. */
+  public Substitution apart(Collection<Variable> kept) {
+    var images = new HashMap<Variable, Variable>();
+    return Substitution.by(
+        v -> kept.contains(v) ? v : images.computeIfAbsent(v, _ -> fresh(v.name(), v.type())));
   }
 
   private String columnName(Variable variable, List<Literal> body) {

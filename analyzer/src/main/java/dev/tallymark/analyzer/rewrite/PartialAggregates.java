@@ -2,17 +2,20 @@ package dev.tallymark.analyzer.rewrite;
 
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.ir.Literals;
-import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,11 +26,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Has each depot count or sum its own facts, and the shard add up the depots' results (I5). A
- * partial result is sent once its window is closed at its depot, and is keyed by that depot. It is
+ * Has each depot fold its own facts, and the shard fold the depots' results (I5). A partial result
+ * is sent once its window is closed at its depot, and is keyed by that depot. A count or a sum is
  * exact only if what is counted includes the owner: else a parcel seen at two depots counts twice.
+ * A minimum or a maximum always is.
  */
 public final class PartialAggregates {
+  private final Draft draft;
   private final Analysis analysis;
   private final Namespace names;
   private final Homes homes;
@@ -35,6 +40,7 @@ public final class PartialAggregates {
   private final Map<Point, Point> written;
 
   private PartialAggregates(Draft draft, Analysis analysis, Namespace names) {
+    this.draft = draft;
     this.analysis = analysis;
     this.names = names;
     this.homes = draft.homes(analysis.needs(), names);
@@ -53,9 +59,10 @@ public final class PartialAggregates {
     for (Literal literal : clause.rule().body()) {
       if (!local
           && literal instanceof Aggregate aggregate
-          && addsUp(aggregate)
-          && !StreamThresholds.streams(aggregate, clause, analysis)) {
-        body.add(owner(aggregate).map(owner -> split(clause, aggregate, owner)).orElse(aggregate));
+          && aggregate.fold() != Literal.Fold.MEAN
+          && !StreamThresholds.streams(aggregate, clause, analysis)
+          && !(isExtreme(aggregate) && savesNothing(aggregate, clause))) {
+        body.add(split(clause, aggregate).orElse(aggregate));
       } else {
         body.add(literal);
       }
@@ -63,57 +70,101 @@ public final class PartialAggregates {
     clauses.add(clause.part(clause.rule().head(), body));
   }
 
-  /** A float sum does not: its parts would each be rounded. */
-  private static boolean addsUp(Aggregate aggregate) {
-    return aggregate.fold() == Literal.Fold.COUNT
-        || (aggregate.fold() == Literal.Fold.SUM
-            && aggregate.result().type() != Type.FLOAT
-            && aggregate.target().orElseThrow() instanceof Variable);
+  private static boolean isExtreme(Aggregate aggregate) {
+    return aggregate.fold() == Literal.Fold.MIN || aggregate.fold() == Literal.Fold.MAX;
   }
 
-  /** The term for the depot that has a binding, if each depot can work out its share alone. */
-  private Optional<Term> owner(Aggregate aggregate) {
-    var alone = new Schedule(aggregate.body());
-    alone.takeAll(_ -> true);
-    if (!alone.rest().isEmpty()
-        || !alone.bound().containsAll(aggregate.outer())
-        || !homes.local(aggregate.body())
-        || !Literals.points(aggregate.body()).stream().allMatch(homes.feeds()::fixed)) {
+  /** Where the rule looks for the rows at which the extreme is reached, they all travel anyway. */
+  private static boolean savesNothing(Aggregate extreme, Clause clause) {
+    List<Literal> body = clause.rule().body();
+    Set<Variable> ofRows = Variables.of(body.stream().filter(Atom.class::isInstance).toList());
+    return body.stream()
+        .anyMatch(
+            literal ->
+                literal instanceof Comparison(var operator, var left, var right, _)
+                    && operator == Operator.EQUAL
+                    && right.equals(extreme.result())
+                    && !Collections.disjoint(Variables.of(left), ofRows));
+  }
+
+  private Optional<Aggregate> split(Clause clause, Aggregate asked) {
+    Aggregate whole =
+        isExtreme(asked) && homes.owners(asked.body()).isEmpty() ? unfolded(asked) : asked;
+    if (!(Groups.of(whole).orElse(null) instanceof Groups groups)
+        || !homes.local(groups.members())
+        || !Literals.points(whole.body()).stream().allMatch(homes.feeds()::fixed)
+        || analysis.needs().need(draft.asWritten(asked)).size() != 1) {
       return Optional.empty();
     }
-    Set<Variable> identity = new HashSet<>(aggregate.over());
-    identity.addAll(aggregate.outer());
-    return homes.owners(aggregate.body()).stream()
-        .filter(owner -> identity.containsAll(Variables.of(owner)))
-        .filter(owner -> arrivesInTime(aggregate, owner))
-        .findFirst();
+    var identity = new HashSet<>(whole.over());
+    identity.addAll(whole.outer());
+    Optional<Aggregate> total =
+        homes.owners(groups.members()).stream()
+            .filter(owner -> isExtreme(whole) || identity.containsAll(Variables.of(owner)))
+            .filter(owner -> arrivesInTime(groups, owner))
+            .findFirst()
+            .map(owner -> split(clause, whole, groups, owner));
+    total.ifPresent(point -> written.put(point, asked));
+    return total;
+  }
+
+  /**
+   * Replaces a relation that does not say which depot derived a tuple by its one rule, which does.
+   * Repeats may result, which a minimum or a maximum does not notice.
+   */
+  private Aggregate unfolded(Aggregate extreme) {
+    var body = new ArrayList<Literal>();
+    for (Literal literal : extreme.body()) {
+      if (literal instanceof Atom atom
+          && selection(atom.relation()).orElse(null) instanceof Rule rule) {
+        Rule copy = names.apart(List.of()).apply(rule);
+        body.addAll(copy.body());
+        for (int i = 0; i < atom.arguments().size(); i++) {
+          body.add(Literals.equal(atom.arguments().get(i), copy.head().arguments().get(i)));
+        }
+      } else {
+        body.add(literal);
+      }
+    }
+    return (Aggregate) Points.with(extreme, body);
+  }
+
+  /** The relation's only rule, if that reads nothing that changes but streams. */
+  private Optional<Rule> selection(String relation) {
+    List<Rule> rules = homes.feeds().dependencies().rules(relation);
+    return rules.size() == 1
+            && homes.local(relation)
+            && rules.getFirst().body().stream()
+                .allMatch(
+                    l ->
+                        homes.feeds().fixed(l)
+                            || (l instanceof Atom atom && names.isStream(atom.relation())))
+        ? Optional.of(rules.getFirst())
+        : Optional.empty();
   }
 
   /**
    * Whether the whole's need covers that of every share. It does if both are one wait, because a
    * depot that has a share is among those waited for. With several it may be in only one of them.
    */
-  private boolean arrivesInTime(Aggregate whole, Term owner) {
-    List<Wait> share = analysis.needs().settle(whole.body(), group(whole, owner));
-    return analysis.needs().need(written.getOrDefault(whole, whole)).size() == 1
-        && share.size() == 1
+  private boolean arrivesInTime(Groups groups, Term owner) {
+    List<Wait> share = analysis.needs().settle(groups.members(), group(groups, owner));
+    return share.size() == 1
         && share.getFirst() instanceof Wait.Close(_, Wait.One(var depot), var through)
         && depot.equals(owner)
         && !through.isEmpty();
   }
 
-  private Aggregate split(Clause clause, Aggregate whole, Term owner) {
-    Set<Variable> group = group(whole, owner);
+  private Aggregate split(Clause clause, Aggregate whole, Groups groups, Term owner) {
+    Set<Variable> group = group(groups, owner);
+    // The parts of a float sum must not be rounded, so they travel spelled out in full.
+    boolean spelled = whole.fold() == Literal.Fold.SUM && whole.result().type() == Type.FLOAT;
     Variable share =
-        names.fresh(whole.fold().name().toLowerCase(Locale.ROOT), whole.result().type());
-    var apart = new HashMap<Variable, Variable>();
-    for (Variable variable : Variables.deep(whole.body())) {
-      if (!group.contains(variable)) {
-        apart.put(variable, names.fresh(variable.name(), variable.type()));
-      }
-    }
+        names.fresh(
+            whole.fold().name().toLowerCase(Locale.ROOT),
+            spelled ? Type.SYMBOL : whole.result().type());
     // A depot has a share in the groups for which it has a binding.
-    var body = new ArrayList<>(Substitution.of(apart).body(whole.body()));
+    var body = new ArrayList<>(names.apart(group).body(groups.members()));
     body.add(
         new Aggregate(
             share,
@@ -121,29 +172,27 @@ public final class PartialAggregates {
             whole.target(),
             whole.over().stream().filter(variable -> !group.contains(variable)).toList(),
             List.copyOf(group),
-            whole.body(),
+            groups.members(),
             whole.span()));
     var row = new ArrayList<>(group);
     row.add(share);
     Atom shares = names.declare(clause.name("share"), row, body, clause.span());
     clauses.add(clause.part(shares, body));
-
     row.removeAll(whole.outer());
-    var total =
-        new Aggregate(
-            whole.result(),
-            Literal.Fold.SUM,
-            Optional.of(share),
-            List.copyOf(row),
-            whole.outer(),
-            List.of(new Atom(shares.relation(), shares.arguments(), whole.span())),
-            whole.span());
-    written.put(total, whole);
-    return total;
+    var chosen = new ArrayList<>(groups.choice());
+    chosen.addFirst(new Atom(shares.relation(), shares.arguments(), whole.span()));
+    return new Aggregate(
+        whole.result(),
+        isExtreme(whole) ? whole.fold() : Literal.Fold.SUM,
+        Optional.of(share),
+        List.copyOf(row),
+        whole.outer(),
+        List.copyOf(chosen),
+        whole.span());
   }
 
-  private static Set<Variable> group(Aggregate aggregate, Term owner) {
-    var group = new LinkedHashSet<>(aggregate.outer());
+  private static Set<Variable> group(Groups groups, Term owner) {
+    var group = new LinkedHashSet<>(groups.key());
     group.addAll(Variables.of(owner));
     return group;
   }

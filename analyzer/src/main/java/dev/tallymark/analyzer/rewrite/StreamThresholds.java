@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.rewrite;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Threshold;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.language.core.Literal;
@@ -87,6 +88,7 @@ public final class StreamThresholds {
       return;
     }
     Atom rank = rank(clause, aggregate);
+    written.addAll(impliedByAMember(clause, aggregate));
     var arguments = new ArrayList<>(rank.arguments());
     arguments.set(arguments.size() - 1, number(least.getAsLong()));
     replace(clause, written, List.of(new Atom(rank.relation(), arguments, rank.span())));
@@ -116,6 +118,37 @@ public final class StreamThresholds {
             counted,
             count.outer().isEmpty() ? List.of(zero) : List.of(context(clause, count), zero)));
     replace(clause, List.of(count), List.of(counted));
+  }
+
+  /**
+   * The atoms that only say that the count's group exists, as {@code late(_, r)} does beside {@code
+   * count : late(_, r) >= 20}. Joining with them would keep every member to the end of its window.
+   */
+  private static List<Literal> impliedByAMember(Clause clause, Aggregate count) {
+    var implied = new ArrayList<Literal>();
+    for (Literal literal : clause.rule().body()) {
+      if (literal instanceof Atom atom) {
+        var rest = new ArrayList<>(clause.rule().body());
+        rest.remove(atom);
+        rest.add(clause.rule().head());
+        Set<Variable> shared = Variables.of(rest);
+        clause.order().ifPresent(order -> shared.addAll(Variables.of(order)));
+        if (count.body().stream()
+            .anyMatch(l -> l instanceof Atom member && matches(atom, member, shared))) {
+          implied.add(atom);
+        }
+      }
+    }
+    return implied;
+  }
+
+  /** Whether the atom becomes the member once its own variables are given values. */
+  private static boolean matches(Atom atom, Atom member, Set<Variable> shared) {
+    return atom.relation().equals(member.relation())
+        && Substitution.by(
+                v -> shared.contains(v) ? v : member.arguments().get(atom.arguments().indexOf(v)))
+            .terms(atom.arguments())
+            .equals(member.arguments());
   }
 
   /** The least count that passes, if every limit is a constant. */

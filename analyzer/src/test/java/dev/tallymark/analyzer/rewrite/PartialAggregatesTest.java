@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.plan.Plan;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PartialAggregatesTest {
@@ -31,9 +32,35 @@ class PartialAggregatesTest {
   }
 
   @Test
-  void sumsOfWholeNumbersAddUpButMeansDoNot() {
+  void everyFoldIsSplit() {
     assertThat(splits("9 = sum t : { scan{at: t}, bucket(t, 1h) = w }")).isTrue();
-    assertThat(splits("9.0 = mean t : { scan{at: t}, bucket(t, 1h) = w }")).isFalse();
+    for (String fold :
+        List.of("9.0 = mean t", "9.0 = sum to_float(t)", "9 = min t", "9 = max t - 1")) {
+      assertThat(splits(fold + " : { scan{at: t}, bucket(t, 1h) = w }")).as(fold).isTrue();
+    }
+  }
+
+  @Test
+  void aMaximumIsSplitThroughARelationThatNamesNoDepot() {
+    String program =
+        """
+        .decl late(route: symbol, hour: time, by: number)
+        late(r, bucket(t, 1h), t - x) :- scan{route: r, at: t, due: x}.
+        .decl r(route: symbol, hour: time, by: number) .output r
+        r(x, w, m) :- late(x, w, _), m = max b : late(x, w, b).
+        """;
+    assertThat(Plans.sends(Plans.plan(program, Plans.SHARDED), 0))
+        .hasSize(2)
+        .anyMatch(send -> send.startsWith("r/share"))
+        .noneMatch(send -> send.startsWith("late"));
+  }
+
+  @Test
+  void aSlidingWindowIsAddedUpFromPanes() {
+    assertThat(Plans.sends(plan("9 > count : { scan{at: t}, w <= t, t < w + 2h }"), 0))
+        .singleElement()
+        .asString()
+        .startsWith("r/share(pane, depot, count)");
   }
 
   @Test
@@ -44,7 +71,7 @@ class PartialAggregatesTest {
 
   @Test
   void aWindowThatADepotCannotFindIsNotSplit() {
-    assertThat(splits("9 > count : { scan{at: t}, w <= t, t < w + 2h }")).isFalse();
+    assertThat(splits("9 > count : { scan{at: t}, w <= t, t <= w + 2h }")).isFalse();
   }
 
   @Test

@@ -44,7 +44,7 @@ class ProjectInputsTest {
 
   @Test
   void whatIsAveragedStaysDistinctButWhatIsMaximizedNeedNot() {
-    String rule = "r(p) :- region(p, _), %s : { dispatch{parcel: p, at: t}, t < 9 }.";
+    String rule = "r(p) :- region(p, n), %s : { dispatch{parcel: p, at: t}, t < strlen(n) }.";
     assertThat(leaving(rule.formatted("3.0 = mean t")))
         .singleElement()
         .asString()

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Plans;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StreamThresholdsTest {
@@ -59,5 +61,22 @@ class StreamThresholdsTest {
     assertThat(steps("r(d) :- region(d, _), count : { seen(_, d, t), t < 9 } < 2."))
         .anyMatch(step -> step.startsWith("decide"))
         .noneMatch(step -> step.startsWith("rank"));
+  }
+
+  @Test
+  void anAtomThatOnlyFindsTheGroupIsLeftToTheRank() {
+    assertThat(steps("r(d) :- seen(_, d, _), count : { seen(_, d, _) } > 2."))
+        .contains("join r(d) :- r/reached(d, 3).");
+    assertThat(steps("r(d) :- seen(p, d, 7), count : { seen(_, d, _) } > 2."))
+        .contains("join r(d) :- seen(p, d, 7), r/reached(d, 3).");
+  }
+
+  @Test
+  void thirtyCountsDoNotDoubleTheRuleThirtyTimes() {
+    String counts =
+        IntStream.range(0, 30)
+            .mapToObj("count : { seen(_, d, %d) } >= k"::formatted)
+            .collect(Collectors.joining(", "));
+    assertThat(steps("r(d) :- region(d, n), k = strlen(n), " + counts + ".")).hasSizeLessThan(400);
   }
 }

@@ -4,11 +4,13 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Type;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import java.util.function.LongBinaryOperator;
 
 /** One aggregate's fold. Floats are summed exactly and rounded once, so order does not show. */
-final class Accumulator {
+public final class Accumulator {
+  private final Machine machine;
   private final Literal.Fold fold;
   private final Type type;
   private final boolean exact;
@@ -19,11 +21,28 @@ final class Accumulator {
   private double infiniteSum;
 
   Accumulator(Machine machine, Literal.Fold fold, Type type) {
+    this.machine = machine;
     this.fold = fold;
     this.type = type;
-    exact = fold == Literal.Fold.MEAN || (fold == Literal.Fold.SUM && type == Type.FLOAT);
-    combine =
-        ignoresRepeats() ? Comparisons.extreme(machine, type, fold == Literal.Fold.MAX) : Long::sum;
+    exact =
+        fold == Literal.Fold.MEAN
+            || (fold == Literal.Fold.SUM && (type == Type.FLOAT || type == Type.SYMBOL));
+    combine = combiner(machine, fold, type);
+  }
+
+  /**
+   * Folds two values into one, rounding a float sum. A minimum or maximum passes over NaN, as
+   * Soufflé's do: if NaN won, it could undo a threshold.
+   */
+  public static LongBinaryOperator combiner(Machine machine, Literal.Fold fold, Type type) {
+    if (fold != Literal.Fold.MIN && fold != Literal.Fold.MAX) {
+      return type == Type.FLOAT ? (a, b) -> Values.bits(real(a) + real(b)) : Long::sum;
+    }
+    LongBinaryOperator extreme = Comparisons.extreme(machine, type, fold == Literal.Fold.MAX);
+    return type != Type.FLOAT
+        ? extreme
+        : (a, b) ->
+            Double.isNaN(real(a)) ? b : Double.isNaN(real(b)) ? a : extreme.applyAsLong(a, b);
   }
 
   boolean ignoresRepeats() {
@@ -38,17 +57,17 @@ final class Accumulator {
   }
 
   void add(long term) {
-    if (exact) {
+    if (type == Type.SYMBOL) {
+      addPartialSum(machine.symbols().text(term));
+    } else if (exact) {
       double real = Numbers.toDouble(term, type);
       if (Double.isFinite(real)) {
         finiteSum = finiteSum.add(new BigDecimal(real));
       } else {
         infiniteSum += real;
       }
-    } else if (count == 0 || isNaN(value)) {
-      value = term;
-    } else if (!isNaN(term)) {
-      value = combine.applyAsLong(value, term);
+    } else {
+      value = count == 0 ? term : combine.applyAsLong(value, term);
     }
     count++;
   }
@@ -56,7 +75,9 @@ final class Accumulator {
   OptionalLong result(Type resultType) {
     return switch (fold) {
       case COUNT -> OptionalLong.of(resultType == Type.FLOAT ? Values.bits((double) count) : count);
-      case SUM -> OptionalLong.of(exact ? Values.bits(sum()) : value);
+      case SUM ->
+          OptionalLong.of(
+              resultType == Type.SYMBOL ? partialSum() : exact ? Values.bits(sum()) : value);
       case MIN, MAX -> count == 0 ? OptionalLong.empty() : OptionalLong.of(value);
       case MEAN ->
           count == 0
@@ -69,10 +90,23 @@ final class Accumulator {
     return infiniteSum == 0 ? finiteSum.doubleValue() : infiniteSum;
   }
 
-  /**
-   * A minimum or maximum passes over NaN, as Soufflé's do. If NaN won, it could undo a threshold.
-   */
-  private boolean isNaN(long word) {
-    return type == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(word));
+  /** Adds what {@link #partialSum} wrote. */
+  private void addPartialSum(String text) {
+    if (Character.isDigit(text.charAt(text.length() - 1))) {
+      finiteSum = finiteSum.add(new BigDecimal(text));
+    } else {
+      infiniteSum += Double.parseDouble(text);
+    }
+  }
+
+  /** The sum so far, unrounded, in the one spelling that every order of its terms gives. */
+  private long partialSum() {
+    String text =
+        infiniteSum == 0 ? finiteSum.stripTrailingZeros().toString() : Double.toString(infiniteSum);
+    return machine.symbols().intern(text.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private static double real(long bits) {
+    return Double.longBitsToDouble(bits);
   }
 }

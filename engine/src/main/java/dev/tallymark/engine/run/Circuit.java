@@ -14,12 +14,17 @@ import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Aggregate;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +71,11 @@ final class Circuit implements QueryBuilder.Sources {
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Integer, List<Decision>> decisionsByStratum = new HashMap<>();
   private final Map<String, List<Decision>> decisionsByCandidate = new HashMap<>();
+  private final Map<String, Store> runningTotals = new HashMap<>();
+
+  /** The tables whose rows a running aggregate must see once only. */
+  private final Set<String> counted = new HashSet<>();
+
   private Store pending = new Store(List.of());
 
   Circuit(Schema schema, Stage stage, Machine machine) {
@@ -109,12 +119,15 @@ final class Circuit implements QueryBuilder.Sources {
 
   @Override
   public Store store(String relation) {
-    return relation.equals(PENDING) ? pending : table(relation).store();
+    Store internal = relation.equals(PENDING) ? pending : runningTotals.get(relation);
+    return internal != null ? internal : table(relation).store();
   }
 
   @Override
   public boolean isFixed(String relation) {
-    return !relation.equals(PENDING) && shape.isFixed(relation);
+    return !relation.equals(PENDING)
+        && !runningTotals.containsKey(relation)
+        && shape.isFixed(relation);
   }
 
   private void wire(Step.Join join) {
@@ -128,12 +141,24 @@ final class Circuit implements QueryBuilder.Sources {
     String name = rank.head().relation();
     LiveTable head = table(name);
     var ranking =
-        new Ranking(head, machine.pages(), groups -> expiry(groups, head.table(), List.of()));
+        new Ranking(
+            head,
+            shape.ordinalsRead(name),
+            machine.pages(),
+            groups -> expiry(groups, head.table(), List.of()));
     hold(name, ranking);
     var results = new ArrayList<>(rank.head().arguments());
     results.removeLast();
     results.addAll(rank.members().arguments());
     react(name, List.of(rank.members()), results, ranking::count);
+    int[] group =
+        rank.head().arguments().stream()
+            .limit(rank.head().arguments().size() - 1L)
+            .mapToInt(rank.members().arguments()::indexOf)
+            .toArray();
+    if (ranking.stops() && shape.hasOneUse(rank.members().relation())) {
+      table(rank.members().relation()).ignoreIf(member -> ranking.isFull(member, group));
+    }
   }
 
   private void wire(Step.Decide step) {
@@ -144,7 +169,8 @@ final class Circuit implements QueryBuilder.Sources {
     var candidate = new Atom(PENDING, columns, step.candidate().span());
     // A candidate that no witness has cancelled has passed its point already.
     boolean atOnce = step.cancelsAtOnce();
-    List<Literal> test = atOnce ? List.of(candidate) : List.of(candidate, step.point());
+    List<Literal> test =
+        atOnce ? List.of(candidate) : List.of(candidate, folded(head, step.point()));
     var decision =
         new Decision(
             machine,
@@ -168,6 +194,38 @@ final class Circuit implements QueryBuilder.Sources {
     } else {
       react(head, List.of(step.candidate()), columns, decision::arrive);
     }
+  }
+
+  /** The point, or an equal one over totals that are folded as its rows come. */
+  private Literal folded(String head, Point point) {
+    if (!(point instanceof Aggregate aggregate)
+        || !(RunningAggregate.source(aggregate).orElse(null) instanceof Atom atom)) {
+      return point;
+    }
+    Table source = table(atom.relation()).table();
+    List<Variable> group =
+        aggregate.outer().stream().map(v -> source.row().get(atom.arguments().indexOf(v))).toList();
+    var others = new HashSet<>(source.row());
+    group.forEach(others::remove);
+    // A group is spent when any row that it could have is.
+    List<Wait> spent =
+        source.spent().stream().map(wait -> RunningAggregate.without(others, wait)).toList();
+    if (source.relation().kind() instanceof Relation.Stream
+        || isFixed(atom.relation())
+        || spent.isEmpty()
+        || spent.stream().anyMatch(wait -> wait.through().isEmpty())) {
+      return point;
+    }
+    var running =
+        new RunningAggregate(machine, aggregate, totals -> expiry(totals, group, spent, List.of()));
+    hold(head, running);
+    react(head, aggregate.body(), running.inputs(), running::add);
+    if (!RunningAggregate.ignoresRepeats(aggregate)) {
+      counted.add(atom.relation());
+    }
+    String name = "running totals " + runningTotals.size();
+    runningTotals.put(name, running.store());
+    return running.reading(name);
   }
 
   /** Acts on each binding of the body: as its atoms grow, or once at the start if none can. */
@@ -202,7 +260,7 @@ final class Circuit implements QueryBuilder.Sources {
     tables.forEach(
         (name, live) -> {
           boolean probed = live.store().isProbed();
-          if (!isFixed(name) && (probed || sets.contains(name))) {
+          if (!isFixed(name) && (probed || sets.contains(name) || counted.contains(name))) {
             Invariant.check(!stateless, "a stateless stage looks nothing up but fixed relations");
             // Where no query looks, a tuple is held only to tell its repeats.
             List<Wait> spent = probed ? live.table().spent() : List.of();
@@ -213,10 +271,14 @@ final class Circuit implements QueryBuilder.Sources {
   }
 
   private @Nullable Expiry expiry(Store store, Table table, List<Wait> spent) {
-    if (isFixed(table.relation().name())) {
-      return null;
-    }
-    Expiry expiry = Expiry.of(context, cuts, store, table.row(), table.complete(), spent);
+    return isFixed(table.relation().name())
+        ? null
+        : expiry(store, table.row(), table.complete(), spent);
+  }
+
+  private @Nullable Expiry expiry(
+      Store store, List<Variable> row, List<Wait> complete, List<Wait> spent) {
+    Expiry expiry = Expiry.of(context, cuts, store, row, complete, spent);
     if (expiry != null) {
       expiries.add(expiry);
     }

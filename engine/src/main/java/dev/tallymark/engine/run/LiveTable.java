@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class LiveTable implements Agenda.Task, Holder {
   private Trigger[] triggers = {};
   private @Nullable IntConsumer sender;
   private @Nullable Expiry expiry;
+  private @Nullable Predicate<long[]> ignored;
   private boolean kept;
   private int task;
   private int row = NONE;
@@ -82,7 +84,15 @@ final class LiveTable implements Agenda.Task, Holder {
     store.makeSet();
   }
 
+  /** Turns away the tuples that can no longer change anything, so that they are not kept. */
+  void ignoreIf(Predicate<long[]> useless) {
+    ignored = useless;
+  }
+
   void add(long[] tuple, long stamp, Need need) {
+    if (ignored != null && ignored.test(tuple)) {
+      return;
+    }
     if (isIdle()) {
       agenda.wake(task);
     }

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -102,9 +103,35 @@ final class Shape {
     return sets;
   }
 
+  /**
+   * The values of a rank's last column that the stage looks for, in rising order. It is empty if
+   * any value may be of use.
+   */
+  long[] ordinalsRead(String relation) {
+    List<Term> ordinals = reads(relation).map(atom -> atom.arguments().getLast()).toList();
+    return isSent(relation) || !ordinals.stream().allMatch(Term.Numeric.class::isInstance)
+        ? new long[0]
+        : ordinals.stream().mapToLong(term -> ((Term.Numeric) term).bits()).sorted().toArray();
+  }
+
+  /** Whether one atom of one step is all that becomes of the relation's tuples. */
+  boolean hasOneUse(String relation) {
+    return !isFixed(relation) && !isSent(relation) && reads(relation).count() == 1;
+  }
+
+  private Stream<Atom> reads(String relation) {
+    return steps.stream()
+        .flatMap(step -> atoms(body(step)))
+        .filter(atom -> atom.relation().equals(relation));
+  }
+
+  private boolean isSent(String relation) {
+    return stage.sends().stream().anyMatch(send -> send.relation().equals(relation));
+  }
+
   /** The columns of a stream that make a difference here. */
   boolean[] usedColumns(Relation stream) {
-    boolean sent = stage.sends().stream().anyMatch(send -> send.relation().equals(stream.name()));
+    boolean sent = isSent(stream.name());
     boolean[] used = new boolean[stream.columns().size()];
     for (int column = 0; column < used.length; column++) {
       Column.Role role = stream.columns().get(column).role();

@@ -87,6 +87,9 @@ public sealed interface Literal {
    * Binds {@code result}, which nothing else binds, to the fold of {@code target} over the distinct
    * bindings of {@code over}. The body's other variables only have to exist.
    *
+   * <p>The planner splits a float sum into parts that must not be rounded. Such a part is a sum
+   * whose result is a symbol that spells its exact value, and a sum of such symbols adds them up.
+   *
    * @param target empty for {@code count}
    */
   record Aggregate(

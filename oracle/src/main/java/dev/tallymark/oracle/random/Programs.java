@@ -20,6 +20,9 @@ final class Programs {
   }
 
   String text() {
+    if (chance.extreme(50)) {
+      return new SinglePoints(chance).text();
+    }
     for (int layers = chance.between(0, 3); layers > 0; layers--) {
       if (chance.percent(20)) {
         state();
