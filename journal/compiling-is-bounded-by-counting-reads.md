@@ -24,5 +24,7 @@ Two JVMs counted the same steps for each of 76 hostile programs, with a heap of 
 - Accessors alone missed `equals` and `hashCode`, which read fields. That was the wide `max`. `Term.Call` now charges for both.
 - A record pattern wraps what an accessor throws in a `MatchException`, so some refusals came out as failures of the compiler.
 - The first budget for starting, 5 million, refused thirty thresholds. Choosing a body's order took the fourth power of its length. It now takes the third.
+- A start point adds work, so the fleet's fuzzer met a program whose draft passed and whose deployment did not. A program near the limits is now
+  judged as its draft is, and then has three times the budget for its start point.
 
 A count can still miss work. So a compilation also ends after 30 s of its thread's processor time, as a defect and not as a verdict.

@@ -2,7 +2,10 @@ package dev.tallymark.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.hostile.HostilePrograms;
+import dev.tallymark.server.CompilingExaminer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +75,20 @@ class HostileProgramsTest {
       // A generator whose programs were all refused would pass anything.
       assertThat(outcomes).contains("too-large", "finished", "unfinished");
     }
+  }
+
+  /** It takes nine tenths of the budget as a draft, and more than all of it with a start point. */
+  @Test
+  void aStartPointDoesNotUndoTheVerdictOnADraft() {
+    var source = new Source("large.dl", HostilePrograms.draw(5100).source());
+    assertThat(examine(source, StartPoint.hidingBefore(1_000)))
+        .isEqualTo(examine(source, StartPoint.BEGINNING));
+  }
+
+  private static boolean examine(Source source, StartPoint startPoint) {
+    return CompilingExaminer.compile(Stage.GENESIS, source, startPoint, () -> {})
+        .value()
+        .isPresent();
   }
 
   private static boolean isBounded(ProgramCosts costs) {

@@ -37,6 +37,11 @@ public final class CompilingExaminer implements Examiner {
   private static final int THREADS = 2;
   private static final int MAX_WAITING = 1_024;
 
+  // Shares of the budgets for planning and for starting.
+  private static final int SMALL_PERCENT = 10;
+  private static final int DRAFT_PERCENT = 100;
+  private static final int STARTED_PERCENT = 300;
+
   private final Genesis genesis;
   private final FairExecutor threads = new FairExecutor("compile", THREADS, MAX_WAITING);
 
@@ -76,8 +81,7 @@ public final class CompilingExaminer implements Examiner {
   public static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
     try {
-      return new CompileBudget(CompileBudget.STEPS, poll)
-          .limit(source, () -> accept(genesis, source, startPoint, poll));
+      return acceptAsItsDraft(genesis, source, startPoint, poll);
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -91,8 +95,37 @@ public final class CompilingExaminer implements Examiner {
     }
   }
 
-  private static Result<Accepted> accept(
+  /**
+   * A start point makes a program costlier to plan, but must not undo the verdict on its draft,
+   * which has none. So a program that is anywhere near the limits is judged as a draft first.
+   */
+  private static Result<Accepted> acceptAsItsDraft(
       Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
+    if (startPoint.equals(StartPoint.BEGINNING)) {
+      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, poll);
+    }
+    Result<Accepted> small = acceptWithin(SMALL_PERCENT, genesis, source, startPoint, poll);
+    if (small.diagnostics().stream().noneMatch(found -> found.code().equals("too-large"))) {
+      return small;
+    }
+    Result<Accepted> draft =
+        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, poll);
+    return draft.value().isEmpty()
+        ? draft
+        : acceptWithin(STARTED_PERCENT, genesis, source, startPoint, poll);
+  }
+
+  private static Result<Accepted> acceptWithin(
+      int percent, Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
+    var startup =
+        new StartupCost(
+            genesis, source, new CompileBudget(StartupCost.STEPS / 100 * percent, poll));
+    return new CompileBudget(CompileBudget.STEPS / 100 * percent, poll)
+        .limit(source, () -> accept(genesis, source, startPoint, startup));
+  }
+
+  private static Result<Accepted> accept(
+      Genesis genesis, Source source, StartPoint startPoint, StartupCost startup) {
     Result<Program> checked = Language.check(genesis.schema(), source);
     List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
     if (!inputs.isEmpty()) {
@@ -107,7 +140,7 @@ public final class CompilingExaminer implements Examiner {
                       (ObjectNode) Json.tree(both.explanation()),
                       FindExtracts.in(both.plan()),
                       both.lookBack());
-              return new StartupCost(genesis, source, poll)
+              return startup
                   .check(both.plan(), accepted.outline())
                   .then(_ -> Result.of(accepted, List.of()));
             });

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  */
 public final class StartupCost {
   /** For all the stages of one program. It is some tenths of a second of one core. */
-  private static final long STEPS = 16_000_000;
+  public static final long STEPS = 16_000_000;
 
   /** Each fact at each depot may be tried against each extract, before any quota applies. */
   private static final int MAX_EXTRACTS = 500;
@@ -38,13 +38,12 @@ public final class StartupCost {
 
   private final Genesis genesis;
   private final Source source;
-  private final Runnable poll;
+  private final CompileBudget budget;
 
-  /** {@code poll} is as for a {@link CompileBudget}. */
-  public StartupCost(Genesis genesis, Source source, Runnable poll) {
+  public StartupCost(Genesis genesis, Source source, CompileBudget budget) {
     this.genesis = genesis;
     this.source = source;
-    this.poll = poll;
+    this.budget = budget;
   }
 
   /** For a plan that is laid out for a fleet. */
@@ -73,13 +72,12 @@ public final class StartupCost {
           "this program reads its static relations too many times",
           "join with a large static relation in fewer rules");
     }
-    return new CompileBudget(STEPS, poll)
-        .limit(
-            source,
-            () -> {
-              stages.forEach(this::rehearse);
-              return Result.of(plan, List.of());
-            });
+    return budget.limit(
+        source,
+        () -> {
+          stages.forEach(this::rehearse);
+          return Result.of(plan, List.of());
+        });
   }
 
   private long staticRowsRead(Stage stage) {

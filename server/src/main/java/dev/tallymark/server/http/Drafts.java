@@ -102,7 +102,9 @@ final class Drafts {
                         .limit(
                             source,
                             () -> Compiler.compile(schema, source, new Layout.OneProcess())))
-            .then(new StartupCost(genesis, source, poll)::check);
+            .then(
+                new StartupCost(genesis, source, new CompileBudget(StartupCost.STEPS, poll))
+                    ::check);
     return plan.value()
         .orElseThrow(
             () ->
