@@ -3,6 +3,7 @@ package dev.tallymark.language.core;
 import dev.tallymark.language.text.Limits;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 
 /**
@@ -80,9 +81,14 @@ public final class CompileBudget {
   private <T> T run(Supplier<T> passes) {
     try {
       return ScopedValue.where(CURRENT, this).call(passes::get);
-    } catch (MatchException e) {
-      // A record pattern wraps whatever an accessor throws.
-      throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
+    } catch (RuntimeException e) {
+      // Record patterns and reflection wrap whatever an accessor throws.
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof Exhausted || cause instanceof CancellationException) {
+          throw (RuntimeException) cause;
+        }
+      }
+      throw e;
     }
   }
 
