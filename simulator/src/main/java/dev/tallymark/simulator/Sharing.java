@@ -20,6 +20,7 @@ final class Sharing {
   private long toSeveral;
   private long toDifferentSinces;
   private long alone;
+  private long backfills;
 
   Sharing(Cluster cluster) {
     this.cluster = cluster;
@@ -29,6 +30,7 @@ final class Sharing {
   void report(Map<String, Long> seen) {
     seen.put("tuples shared by several programs", toSeveral);
     seen.put("tuples shared across a since", toDifferentSinces);
+    seen.put("messages of backfills", backfills);
     seen.put("tuples of an extract sent to one program", alone);
   }
 
@@ -37,7 +39,9 @@ final class Sharing {
       return;
     }
     var in = new In(message.body());
-    if (Route.read(in).from() == Route.DEPOT && Forward.read(in) instanceof Forward.Data data) {
+    Route route = Route.read(in);
+    if (route.from() == Route.DEPOT && Forward.read(in) instanceof Forward.Data data) {
+      backfills += route.isBackfill() ? 1 : 0;
       Item.readAll(Squeeze.unpack(data.body())).forEach(this::count);
     }
   }

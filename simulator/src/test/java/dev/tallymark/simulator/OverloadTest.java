@@ -23,10 +23,10 @@ class OverloadTest {
   private static final List<Edit> SLOW =
       List.of(
           new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
-          new Edit("tally/twin/Lanes", "QUICK_WORK_A_TURN = 24_000;", "QUICK_WORK_A_TURN = 1_200;"),
+          new Edit(
+              "tally/twin/RunQueue", "QUICK_WORK_A_TURN = 24_000;", "QUICK_WORK_A_TURN = 1_200;"),
           new Edit("tally/twin/Twin", "atRest ? cutDue : now()", "atRest ? cutDue : now() + 5"),
-          new Edit("tally/twin/Triage", "MAX_BACKLOG = 100_000;", "MAX_BACKLOG = 100;"),
-          new Edit("tally/twin/Triage", "MAX_TOTAL = 1_000_000;", "MAX_TOTAL = 1_000;"));
+          new Edit("tally/twin/DepotIntake", "MAX_BACKLOG = 100_000;", "MAX_BACKLOG = 1_000;"));
 
   @Test
   void itSlowsThePackAsAWholeAndRecovers() throws Exception {
@@ -36,7 +36,7 @@ class OverloadTest {
   @Test
   void holdingEveryProgramThatIsBehindIsNoticed() throws Exception {
     var edits = new ArrayList<>(SLOW);
-    edits.add(new Edit("tally/twin/Triage", "if (load.apart ||", "if (true ||"));
+    edits.add(new Edit("tally/twin/ProgramBudgets", "> WORK_BETWEEN_RESTS", "> 0"));
     assertThat(new MutatedSystem(edits, List.of(SCENE)).test(SCENE).orElseThrow())
         .contains("programs held");
   }

@@ -34,6 +34,16 @@ public record Meters(
           : OptionalLong.of((long) ((double) left / done * millis));
     }
 
+    /** With what is left at other depots. */
+    public Backfill plus(Backfill other) {
+      return new Backfill(
+          depots + other.depots,
+          Math.min(through, other.through),
+          done + other.done,
+          left + other.left,
+          Math.max(millis, other.millis));
+    }
+
     /** Every shard reads the same logs, and the one with the most left sets the time. */
     Backfill slower(Backfill other) {
       return other.left > left ? other : this;

@@ -207,7 +207,7 @@ public final class TallyNode implements Tally {
     if (route.to() == Route.ANSWERS) {
       answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
     } else {
-      threadOf(route.receiver()).hand(twin -> twin.receive(route.from(), from, Forward.read(in)));
+      threadOf(route.receiver()).hand(twin -> twin.receive(route, from, Forward.read(in)));
     }
   }
 

@@ -96,6 +96,22 @@ class AccessIT {
   }
 
   @Test
+  void onlyTheAdminMovesAProgramIntoOrOutOfTheCriticalLane() throws Exception {
+    Node cleo = admin.as(issue("cleo", "\"analyst\"").get("token").asString());
+    String path = "/v1/programs/cleos";
+    cleo.call("PUT", path + "?priority=critical", program("missing")).is(403);
+    cleo.call("PUT", path + "?priority=urgent", program("missing")).is(400);
+    cleo.call("PUT", path + "?priority=background", program("missing")).is(201);
+    cleo.call("PUT", path + "?priority=normal", program("missing")).is(409);
+    cleo.call("PUT", path + "/priority", "{\"priority\": \"critical\"}").is(403);
+    admin.call("PUT", path + "/priority", "{\"priority\": \"critical\"}").is(200);
+    cleo.call("PUT", path + "/priority", "{\"priority\": \"normal\"}").is(403);
+    assertThat(cleo.call("PUT", path, program("missing")).is(200).json().get("priority").asString())
+        .isEqualTo("critical");
+    cleo.call("DELETE", path, "").is(204);
+  }
+
+  @Test
   void anAnalystChangesOnlyTheirOwnPrograms() throws Exception {
     Node ann = admin.as(issue("ann", "\"analyst\"").get("token").asString());
     Node bob = admin.as(issue("bob", "\"analyst\"").get("token").asString());

@@ -88,7 +88,8 @@ final class Forger implements AutoCloseable {
     } else if (reply instanceof Reply.Open open) {
       var marks = Collections.nCopies(STREAMS, new Mark(through, 0));
       var coverage = new Coverage(new Reach(1_000, 1, marks, through, List.of()), new TreeMap<>());
-      var claim = new DepotClaim(coverage, 0, true, List.of(), List.of(), List.of(), List.of());
+      var claim =
+          new DepotClaim(coverage, 0, true, false, List.of(), List.of(), List.of(), List.of());
       say(new Forward.Seal(new FlowName(open.receiverHalf(), HALF), 1, 0, claim.encode()));
       seals.incrementAndGet();
     }

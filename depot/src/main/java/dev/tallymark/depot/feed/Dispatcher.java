@@ -239,7 +239,7 @@ final class Dispatcher {
           }
         }
         savings.closed();
-        works.leisure().closed(works.now());
+
         closeBeforeLast = lastClose;
         lastClose = passed;
         holding = null;

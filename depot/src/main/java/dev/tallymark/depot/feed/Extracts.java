@@ -1,5 +1,7 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.engine.Extractor;
@@ -26,9 +28,17 @@ final class Extracts {
   /** An extractor keeps the constants of every lens that it ever made. */
   private static final int REMOVALS_AN_EXTRACTOR = 10_000;
 
+  private static final int SELECTIONS_KEPT = 32;
+
   private final Works works;
   private final Map<Form, SharedExtract> byForm = new LinkedHashMap<>();
-  private final GuardIndex<SharedExtract> index;
+  private final Selection all;
+
+  /**
+   * The selections that were last asked for. Twins that ask for the same one share its harvests.
+   */
+  private final LinkedHashMap<Set<SharedExtract>, Selection> selections = new LinkedHashMap<>();
+
   private final Set<SharedExtract> withUndefined = new LinkedHashSet<>();
   private final List<SharedExtract> matched = new ArrayList<>();
   private final Consumer<SharedExtract> match = matched::add;
@@ -38,7 +48,7 @@ final class Extracts {
 
   Extracts(Works works) {
     this.works = works;
-    index = new GuardIndex<>(works.streams());
+    all = new Selection(works.streams(), List.of());
     extractor = Extractor.create(works.genesis().schema());
   }
 
@@ -52,7 +62,7 @@ final class Extracts {
       }
       extract = new SharedExtract(works, form, guard);
       byForm.put(form, extract);
-      index.add(guard, extract);
+      all.add(extract);
     }
     extract.add(reader);
     generation++;
@@ -63,7 +73,7 @@ final class Extracts {
     extract.remove(reader);
     if (extract.readers().isEmpty()) {
       byForm.remove(extract.form());
-      index.remove(extract.guard(), extract);
+      all.remove(extract);
       withUndefined.remove(extract);
       extract.close();
       if (++removals % REMOVALS_AN_EXTRACTOR == 0) {
@@ -71,6 +81,20 @@ final class Extracts {
         extractor = Extractor.create(works.genesis().schema());
       }
     }
+  }
+
+  Selection all() {
+    return all;
+  }
+
+  Selection select(Set<SharedExtract> some) {
+    if (!selections.containsKey(some)) {
+      selections.put(Set.copyOf(some), new Selection(works.streams(), some));
+      if (selections.size() > SELECTIONS_KEPT) {
+        selections.pollFirstEntry();
+      }
+    }
+    return requireNonNull(selections.get(some));
   }
 
   /** Changes whenever an extract gains a reader. */
@@ -83,25 +107,25 @@ final class Extracts {
   }
 
   /**
-   * The harvest of an entry, of one extract or of all. It may be begun or finished by another twin,
-   * and {@code begun} is the one that this twin was last given.
+   * The harvest of an entry, for some extracts or for all. It may be begun or finished by another
+   * twin, and {@code begun} is the one that this twin was last given.
    */
-  Harvest harvest(long position, @Nullable SharedExtract only, @Nullable Harvest begun) {
+  Harvest harvest(long position, Selection selection, @Nullable Harvest begun) {
     if (begun != null && begun.isFor(position, generation)) {
       return begun;
     }
-    if (works.unclaimed().claim(only == null ? this : only, position) instanceof Harvest kept
+    if (works.unclaimed().claim(selection, position) instanceof Harvest kept
         && kept.isFor(position, generation)) {
       return kept;
     }
     var harvest = new Harvest(position, generation, works.shards());
-    works.unclaimed().keep(only == null ? this : only, position, harvest, 0);
+    works.unclaimed().keep(selection, position, harvest, 0);
     return harvest;
   }
 
   /** Goes on with a harvest, and says whether it is complete. */
   boolean gather(
-      Harvest harvest, long position, Entry.Facts entry, @Nullable SharedExtract only, Fuel fuel) {
+      Harvest harvest, long position, Entry.Facts entry, Selection selection, Fuel fuel) {
     List<byte[]> facts = entry.rows();
     if (harvest.gathered() == facts.size()) {
       return true;
@@ -114,11 +138,7 @@ final class Extracts {
             .toArray();
     do {
       byte[] fact = facts.get(harvest.gathered());
-      if (only == null) {
-        index.find(entry.stream(), fact, match);
-      } else if (only.guard().passes(entry.stream(), fact)) {
-        matched.add(only);
-      }
+      selection.find(entry.stream(), fact, match);
       long before = extractor.work();
       if (!matched.isEmpty()) {
         extractor.show(entry.stream(), fact);
@@ -144,7 +164,7 @@ final class Extracts {
         }
       }
     }
-    works.unclaimed().reweigh(only == null ? this : only, position, harvest, harvest.bytes());
+    works.unclaimed().reweigh(selection, position, harvest, harvest.bytes());
     return complete;
   }
 }

@@ -19,7 +19,6 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.TwinName;
-import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,6 +48,7 @@ final class Feed {
   private final Kennel kennel;
   private final CommittedLog log;
   private final Alarm turn;
+  private final BackfillFlows backfills;
   private final Genesis genesis;
   private final Map<TwinName, Outlink> links = new LinkedHashMap<>();
 
@@ -97,6 +97,7 @@ final class Feed {
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
+    backfills = new BackfillFlows(host, lane, this::openBackfill);
     this.genesis = genesis;
 
     catalog.watch(_ -> turn.within(0));
@@ -114,10 +115,12 @@ final class Feed {
       links.values().forEach(Outlink::stop);
       links.clear();
       readers.clear();
+      backfills.stopAll();
       dropParts();
     } else if (parts != null && log.start() != start) {
       start = log.start();
       List.copyOf(links.keySet()).forEach(this::restart);
+      backfills.restartAll();
       if (!parts.outlastExpiry()) {
         dropParts();
       }
@@ -142,8 +145,14 @@ final class Feed {
     }
   }
 
-  void receive(TwinName twin, Reply reply) {
-    if (log.leads() && links.get(twin) instanceof Outlink link) {
+  void receive(String from, Route route, Reply reply) {
+    var twin = new TwinName(route.to(), from);
+    if (!log.leads() || !(links.get(twin) instanceof Outlink link)) {
+      return;
+    }
+    if (route.isBackfill()) {
+      backfills.receive(twin, route.cohort(), reply);
+    } else {
       link.receive(reply);
     }
   }
@@ -164,6 +173,7 @@ final class Feed {
           (twin, link) -> {
             if (orders.get(twin) instanceof Order order && clashes(twin, order)) {
               link.restart();
+              backfills.restartAll();
             }
           });
     }
@@ -173,23 +183,23 @@ final class Feed {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::restart);
-    fillLinks();
+    if (fillLinks() || backfills.fill()) {
+      turn.within(0);
+    }
   }
 
-  /**
-   * In turn, since every twin may be catching up at once and scanners must not wait for them all.
-   */
-  private void fillLinks() {
+  /** In turn, since every twin may be catching up at once. Says whether some are still to come. */
+  private boolean fillLinks() {
     List<Outlink> all = List.copyOf(links.values());
     long until = host.clock().steadyMillis() + FILL_MILLIS;
     for (int left = all.size(); left > 0; left--) {
       nextLink = (nextLink + 1) % all.size();
       all.get(nextLink).fill();
       if (left > 1 && host.clock().steadyMillis() > until) {
-        turn.within(0);
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   private Parts parts() {
@@ -200,9 +210,42 @@ final class Feed {
               Works.of(host, genesis, depot, lane, log, links::size),
               kennel,
               () -> turn.within(0),
-              program -> readers.values().forEach(reader -> reader.lose(program)));
+              this::lose);
     }
     return parts;
+  }
+
+  private void lose(long program) {
+    readers.values().forEach(reader -> reader.lose(program));
+    backfills.lose(program);
+  }
+
+  private Optional<BackfillReader> openBackfill(TwinName twin, Order order) {
+    if (!parts().isReady() || !mayServe(twin, order)) {
+      return Optional.empty();
+    }
+    Admission admission = Admission.of(order, log, parts());
+    return admission.servable()
+        ? Optional.of(
+            new BackfillReader(
+                log, parts(), twin.shard(), order.having(admission.have()), turn::within))
+        : Optional.empty();
+  }
+
+  private boolean mayServe(TwinName twin, Order order) {
+    Optional<LogPoint> lacking = order.points().filter(point -> !isOfThisLog(point)).findFirst();
+    if (lacking.isPresent()) {
+      log.contradictedBy(lacking.get());
+      return false;
+    }
+    return !clashes(twin, order);
+  }
+
+  private boolean isOfThisLog(LogPoint point) {
+    return point.position() == 0
+        || point.position() < log.start()
+        || (point.position() <= log.length()
+            && log.prefix(point.position()).digest() == point.digest());
   }
 
   private void followTwins(Fleet fleet) {
@@ -237,48 +280,6 @@ final class Feed {
     return program.isPresent();
   }
 
-  /** Lets a reader that is late, and whose sibling is not, go on only at the depot's leisure. */
-  private final class Spare implements Outlink.Cursor {
-    private final TwinName twin;
-    private final LogReader reader;
-    private Leisure.@Nullable Outset outset;
-
-    Spare(TwinName twin, LogReader reader) {
-      this.twin = twin;
-      this.reader = reader;
-    }
-
-    @Override
-    public void fill(Outflow flow, long now) {
-      if (!reader.isLate() || !hasLiveSibling()) {
-        outset = null;
-        reader.fill(flow, now);
-        return;
-      }
-      if (outset == null) {
-        outset = new Leisure.Outset(reader.position(), log.length());
-      }
-      Leisure leisure = parts().leisure();
-      long wait = leisure.waitMillis(now, outset.isOnTime(reader.position(), log.length()));
-      if (wait > 0) {
-        turn.within(wait);
-      } else {
-        reader.fill(flow, now);
-        leisure.worked(now, host.clock().steadyMillis());
-      }
-    }
-
-    private boolean hasLiveSibling() {
-      return readers.entrySet().stream()
-          .anyMatch(
-              other ->
-                  other.getKey().shard() == twin.shard()
-                      && !other.getValue().isLate()
-                      && links.get(other.getKey()) instanceof Outlink link
-                      && !link.isUnheard());
-    }
-  }
-
   private final class Source implements Outlink.Sender {
     private final TwinName twin;
 
@@ -290,12 +291,7 @@ final class Feed {
     public Optional<Outlink.Cursor> open(byte[] have) {
       Order order = Order.decode(have, lastOrdered);
       lastOrdered = ProgramSet.of(order.programs());
-      Optional<LogPoint> lacking = order.points().filter(point -> !isOfThisLog(point)).findFirst();
-      if (lacking.isPresent()) {
-        log.contradictedBy(lacking.get());
-        return Optional.empty();
-      }
-      if (clashes(twin, order)) {
+      if (!mayServe(twin, order)) {
         return Optional.empty();
       }
       orders.put(twin, order);
@@ -308,7 +304,7 @@ final class Feed {
       var reader =
           new LogReader(log, parts(), twin.shard(), order.having(admission.have()), turn::within);
       readers.put(twin, reader);
-      return Optional.of(new Spare(twin, reader));
+      return Optional.of(reader);
     }
 
     @Override
@@ -321,13 +317,6 @@ final class Feed {
     @Override
     public long rank() {
       return catalog.current().sites().get(depot) instanceof Site site ? site.epoch() : 0;
-    }
-
-    private boolean isOfThisLog(LogPoint point) {
-      return point.position() == 0
-          || point.position() < log.start()
-          || (point.position() <= log.length()
-              && log.prefix(point.position()).digest() == point.digest());
     }
   }
 }

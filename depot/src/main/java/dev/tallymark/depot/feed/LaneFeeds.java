@@ -12,7 +12,6 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Route;
-import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
 import java.util.EnumMap;
@@ -44,7 +43,7 @@ public final class LaneFeeds {
   private void receive(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    of(route.lane()).receive(new TwinName(route.to(), from), Reply.read(in));
+    of(route.lane()).receive(from, route, Reply.read(in));
   }
 
   private Feed of(Lane lane) {

@@ -14,22 +14,21 @@ import dev.tallymark.node.link.Packer;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One twin's place in the log. The pack is sent each extract's tuples once. A program that is
  * behind, or that the depot cannot run, stays at its own position, is sent its own tuples and is
- * sealed only that far; the others go on without it.
+ * sealed only that far; the others go on without it. One that is far behind is left to a {@link
+ * BackfillReader}.
  */
 final class LogReader implements Outlink.Cursor {
-  /** About two milliseconds. An ack waits for up to three turns. */
+  /** About two milliseconds. */
   private static final long LIVE_WORK_A_TURN = 16_000;
 
   /** Old entries get less, for every twin may be catching up at once. */
@@ -37,13 +36,13 @@ final class LogReader implements Outlink.Cursor {
 
   private static final long WORK_A_STEP = 10;
 
-  /** Programs further than this behind the log are a backfill, which gives way to the others. */
+  /** Programs further than this behind the log are far behind. */
   private static final int BACKFILL_ENTRIES = 64;
 
   /** A hub writes many times that between two closes, and is live if it is within two. */
   private static final int BUSIEST = 32;
 
-  /** So many that start together share their tuples, rather than each start at its own since. */
+  /** So many that start together in an idle lane become the pack, however far behind they are. */
   private static final int CROWD = 32;
 
   private final CommittedLog log;
@@ -57,8 +56,10 @@ final class LogReader implements Outlink.Cursor {
   private @Nullable Harvest begun;
   private Pace pace = Pace.FREE;
   private byte[] terms = Pace.FREE.encode();
-  private @Nullable Ration ration;
-  private long sentBytes;
+
+  /** Entries before this one are old. It never goes back, since strays stay stuck behind it. */
+  private long recent = Long.MIN_VALUE;
+
   private boolean mustered;
   private long starts;
   private Fuel fuel;
@@ -81,16 +82,6 @@ final class LogReader implements Outlink.Cursor {
     pack.expel(program);
   }
 
-  long position() {
-    return pack.position();
-  }
-
-  /** Whether most of its programs are more than two closes behind. */
-  boolean isLate() {
-    long close = dispatcher.closeBeforeLast();
-    return close != Long.MAX_VALUE && pack.position() < close;
-  }
-
   @Override
   public void fill(Outflow flow, long now) {
     if (!parts.isReady()) {
@@ -105,10 +96,7 @@ final class LogReader implements Outlink.Cursor {
       starts = parts.starts();
       pack.stir();
     }
-    if (ration == null) {
-      ration = new Ration(flow.name().receiverHalf(), now);
-    }
-    ration.follow(pace, now);
+    recent = Math.max(recent, recentNow());
     if (!mustered) {
       muster();
     }
@@ -116,7 +104,7 @@ final class LogReader implements Outlink.Cursor {
         new Packer(
             body -> {
               fuel.spendOnBytes(body.length);
-              sentBytes += body.length;
+
               flow.send(Squeeze.pack(body), now);
             });
     movePack(flow, packer);
@@ -127,13 +115,12 @@ final class LogReader implements Outlink.Cursor {
         placeNewcomers();
         more |= !fuel.isLeft();
       }
-      boolean waiting = moveStrays(flow, packer, ration);
+      moveStrays(flow, packer);
       more |= !fuel.isLeft();
-      // A stray that cannot move now might become the pack, and be expelled again, without end.
-      more |= !waiting && regroup(0);
+      more |= regroup(0, recent);
     }
     packer.flush();
-    sealer.look(flow, now, recent(), ration);
+    sealer.look(flow, now, recent);
     if (more) {
       again.accept(0);
     }
@@ -142,17 +129,19 @@ final class LogReader implements Outlink.Cursor {
   private void muster() {
     mustered = true;
     parts.absent(pack.programs()).forEach(pack::expel);
-    regroup(CROWD);
+    if (pack.size() == 0) {
+      regroup(CROWD, 0);
+    }
     if (pack.size() > 0 && isBackfill(pack.position())) {
       pack.moveTo(Math.max(pack.position(), Math.min(parts.first(), dispatcher.passed())));
     }
   }
 
   /** The largest group is the pack, so that the most is shared and the fewest are exceptions. */
-  private boolean regroup(int least) {
+  private boolean regroup(int least, long from) {
     long most = Math.max(least, pack.size());
     Long where = null;
-    for (var group : pack.strays().entrySet()) {
+    for (var group : pack.strays().tailMap(from, true).entrySet()) {
       boolean hopeful = group.getValue().size() > most && !pack.isStuck(group.getKey());
       long fit = hopeful ? countFit(group.getValue(), least) : 0;
       if (fit > most) {
@@ -181,7 +170,7 @@ final class LogReader implements Outlink.Cursor {
       if (position >= dispatcher.passed()
           || pack.size() == 0
           || !fuel.isLeft()
-          || !hasRoom(flow, position)
+          || !flow.hasRoom()
           || !stepPack(position, packer)) {
         return;
       }
@@ -193,8 +182,7 @@ final class LogReader implements Outlink.Cursor {
   private boolean stepPack(long position, Packer packer) {
     Entry entry = read(position);
     if (terms.length > 0) {
-      Stream.of(pace.held(), pace.stops().keySet(), pace.limits().keySet())
-          .flatMap(Collection::stream)
+      pace.stops().keySet().stream()
           .filter(program -> pack.has(program) && !allows(program, position))
           .forEach(pack::expel);
     }
@@ -221,9 +209,9 @@ final class LogReader implements Outlink.Cursor {
   }
 
   private boolean share(long position, Entry.Facts facts, Packer packer) {
-    Harvest harvest = parts.extracts().harvest(position, null, begun);
+    Harvest harvest = parts.extracts().harvest(position, parts.extracts().all(), begun);
     begun = harvest;
-    if (!parts.extracts().gather(harvest, position, facts, null, fuel)) {
+    if (!parts.extracts().gather(harvest, position, facts, parts.extracts().all(), fuel)) {
       return false;
     }
     begun = null;
@@ -250,52 +238,33 @@ final class LogReader implements Outlink.Cursor {
     return false;
   }
 
-  /**
-   * The foremost first, so that a long backfill does not hold up one that is nearly live. Says
-   * whether the backfills wait for their ration.
-   */
-  private boolean moveStrays(Outflow flow, Packer packer, Ration ration) {
+  /** The foremost first, so that none holds up one that is nearer the end. */
+  private void moveStrays(Outflow flow, Packer packer) {
     NavigableMap<Long, List<Stray>> strays = pack.strays();
     long end = dispatcher.passed();
     fuel = parts.fuel(LIVE_WORK_A_TURN);
-    boolean old = false;
-    long sentBefore = sentBytes;
     Long position = strays.lowerKey(end);
     while (position != null && fuel.isLeft()) {
       long at = position;
-      if (!old && isBackfill(at)) {
-        old = true;
-        refuel(at);
-        packer.flush();
-        sentBefore = sentBytes;
-      }
-      boolean rationed = old && ration.waitMillis() > 0;
       if (at == pack.position()) {
         pack.admit(stray -> stray.placed && isFit(stray));
       }
       long[] furthest = {at};
-      if (!pack.isStuck(at) && hasRoom(flow, at)) {
+      if (!pack.isStuck(at) && flow.hasRoom()) {
         pack.visit(
             at,
             stray -> {
-              if (fuel.isLeft() && flow.hasRoom() && !(rationed && stray.placed)) {
+              if (fuel.isLeft() && flow.hasRoom()) {
                 stepStray(stray, packer);
                 furthest[0] = Math.max(furthest[0], stray.position);
               }
             });
-        pack.stickIfAll(at, this::isBarred);
+        boolean allTried = fuel.isLeft() && flow.hasRoom();
+        pack.stickIfAll(at, stray -> isBarred(stray) || (allTried && isBackfill(at)));
       }
       position = strays.lowerKey(furthest[0] > at ? Math.min(furthest[0] + 1, end) : at);
     }
-    if (old) {
-      packer.flush();
-      ration.spend(sentBytes - sentBefore);
-      if (ration.waitMillis() > 0) {
-        again.accept(ration.waitMillis());
-      }
-    }
     pack.admit(stray -> stray.placed && isFit(stray));
-    return old && ration.waitMillis() > 0;
   }
 
   private void stepStray(Stray stray, Packer packer) {
@@ -311,6 +280,9 @@ final class LogReader implements Outlink.Cursor {
       return;
     }
     if (trail.hasAll(program, position) && leap(stray, program)) {
+      return;
+    }
+    if (isBackfill(position)) {
       return;
     }
     Entry entry = read(position);
@@ -383,9 +355,9 @@ final class LogReader implements Outlink.Cursor {
       stray.begun = null;
       return true;
     }
-    Harvest harvest = parts.extracts().harvest(stray.position, read.extract, stray.begun);
+    Harvest harvest = parts.extracts().harvest(stray.position, read.extract.alone(), stray.begun);
     stray.begun = harvest;
-    if (!parts.extracts().gather(harvest, stray.position, facts, read.extract, fuel)) {
+    if (!parts.extracts().gather(harvest, stray.position, facts, read.extract.alone(), fuel)) {
       return false;
     }
     if (!harvest.heavy().isEmpty()) {
@@ -426,22 +398,7 @@ final class LogReader implements Outlink.Cursor {
   }
 
   private boolean allows(long program, long position) {
-    if (terms.length == 0) {
-      return true;
-    }
-    Long limit = pace.limits().get(program);
-    Long stop = pace.stops().get(program);
-    return !pace.held().contains(program)
-        && (stop == null || log.prefix(position).horizon() < stop)
-        && (limit == null || !isBackfill(position) || log.prefix(position).horizon() < limit);
-  }
-
-  /** A backfill leaves room for those that are ahead of it. */
-  private boolean hasRoom(Outflow flow, long position) {
-    boolean foremost =
-        (pack.size() == 0 || pack.position() <= position)
-            && pack.strays().higherKey(position) == null;
-    return isBackfill(position) && !foremost ? flow.hasRoomToSpare() : flow.hasRoom();
+    return terms.length == 0 || pace.allows(program, log.prefix(position).horizon());
   }
 
   private Entry read(long position) {
@@ -458,10 +415,10 @@ final class LogReader implements Outlink.Cursor {
   }
 
   private boolean isBackfill(long position) {
-    return position < recent();
+    return position < recent;
   }
 
-  private long recent() {
+  private long recentNow() {
     return Math.clamp(
         dispatcher.closeBeforeLast(),
         log.length() - (long) BUSIEST * BACKFILL_ENTRIES,

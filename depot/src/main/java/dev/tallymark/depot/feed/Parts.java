@@ -97,10 +97,6 @@ final class Parts {
     return starts;
   }
 
-  Leisure leisure() {
-    return works.leisure();
-  }
-
   Extracts extracts() {
     return extracts;
   }

@@ -66,17 +66,16 @@ final class Sealer {
   }
 
   /** Seals if there is news. Programs before {@code recent} are far behind. */
-  void look(Outflow flow, long now, long recent, Ration ration) {
+  void look(Outflow flow, long now, long recent) {
     if (!pressing && now < lookDue) {
       again.accept(lookDue - now);
       return;
     }
     pressing = false;
-    List<Long> backfilling = awaitedBefore(recent).sorted().toList();
-    lookDue =
-        now
-            + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI
-            + (backfilling.isEmpty() ? 0 : ration.sealMillis());
+    List<Long> backfilling =
+        straysBefore(recent).filter(id -> parts.running(id) != null).sorted().toList();
+    boolean late = pack.size() > 0 && pack.position() < recent;
+    lookDue = now + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI;
     boolean current =
         (sealed != null && sealed.current()) || awaitedBefore(log.length()).findAny().isEmpty();
     List<Suspended> suspended =
@@ -86,12 +85,20 @@ final class Sealer {
         || straysAreDue(now)
         || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
         || (current && !sealed.current())
+        || late != sealed.late()
         || !backfilling.equals(sealed.backfilling())
         || !suspended.equals(sealed.suspended())
         || holdsOtherwise(sealed, now)) {
       sealed =
           new DepotClaim(
-              coverage(), log.length(), current, backfilling, holding(), suspended, undefined());
+              coverage(),
+              log.length(),
+              current,
+              late,
+              backfilling,
+              holding(),
+              suspended,
+              undefined());
       sealedAt = now;
       moved = false;
       passedPromise = false;
@@ -135,11 +142,14 @@ final class Sealer {
         .toList();
   }
 
+  private Stream<Long> straysBefore(long position) {
+    return pack.strays().headMap(position).values().stream()
+        .flatMap(List::stream)
+        .map(stray -> stray.program);
+  }
+
   private Stream<Long> awaitedBefore(long position) {
-    Stream<Long> strays =
-        pack.strays().headMap(position).values().stream()
-            .flatMap(List::stream)
-            .map(stray -> stray.program);
+    Stream<Long> strays = straysBefore(position);
     return (pack.position() < position ? Stream.concat(pack.members(), strays) : strays)
         .filter(id -> parts.running(id) instanceof Program program && program.isAwaited());
   }

@@ -35,6 +35,7 @@ final class SharedExtract {
   // These are made when a fact first passes the guard, and for most extracts none does.
   private Extractor.@Nullable Lens lens;
   private @Nullable Send send;
+  private @Nullable Selection alone;
   private @Nullable Repeats repeats;
 
   private Harvest.@Nullable Sheaf sheaf;
@@ -55,6 +56,14 @@ final class SharedExtract {
 
   Guard guard() {
     return guard;
+  }
+
+  /** The selection of this extract and no other. */
+  Selection alone() {
+    if (alone == null) {
+      alone = new Selection(works.streams(), List.of(this));
+    }
+    return alone;
   }
 
   List<Program> readers() {

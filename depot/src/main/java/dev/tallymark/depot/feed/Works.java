@@ -24,8 +24,7 @@ record Works(
     CommittedLog log,
     Statics statics,
     Unclaimed unclaimed,
-    Repeats.Room room,
-    Leisure leisure) {
+    Repeats.Room room) {
   static Works of(
       Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
     return new Works(
@@ -36,8 +35,7 @@ record Works(
         log,
         new Statics(genesis.statics()),
         new Unclaimed(twins),
-        new Repeats.Room(),
-        new Leisure());
+        new Repeats.Room());
   }
 
   /** Starts every key of the lane. */

@@ -21,7 +21,9 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.Mark;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LogReaderTest {
@@ -42,6 +45,7 @@ class LogReaderTest {
   private static final Genesis GENESIS = SmallFleet.genesis(SCHEMA, 1, 0, 1, 1);
   private static final FlowName FLOW = new FlowName(1, 2);
   private static final int CLOSES = 200;
+  private static final int NEAR = 20;
   private static final String SEEN = ".decl seen(at: time) .output seen seen(t) :- s{at: t}.";
   private static final String LATER = SEEN.replace("seen(t)", "seen(t + 1h)");
 
@@ -49,11 +53,11 @@ class LogReaderTest {
   private final Outflow flow = new Outflow(FLOW, wire::add);
   private long now;
   private final Parts parts = parts();
-  private LogReader reader = reader(1L, 2L);
+  private Outlink.Cursor reader = reader(1L, 2L);
 
   @Test
   void aProgramThatIsHeldStaysBehindAndTheOthersAreSealed() {
-    DepotClaim claim = fill(new Pace(List.of(2L), new TreeMap<>()));
+    DepotClaim claim = fill(stop(2, Pace.HELD));
     assertThat(claim.coverage().of(1).horizon()).isEqualTo(CLOSES);
     assertThat(claim.coverage().of(2).position()).isZero();
     assertThat(claim.backfilling()).containsExactly(2L);
@@ -64,25 +68,15 @@ class LogReaderTest {
   }
 
   @Test
-  void aBackfillStopsAtItsLimit() {
-    DepotClaim claim = fill(new Pace(List.of(), new TreeMap<>(Map.of(2L, 50L))));
+  void aProgramStopsAtTheCloseThatTheTwinNames() {
+    DepotClaim claim = fill(stop(2, 50));
     assertThat(claim.coverage().of(1).horizon()).isEqualTo(CLOSES);
     assertThat(claim.coverage().of(2).horizon()).isEqualTo(50);
   }
 
   @Test
-  void aLimitDoesNotHoldBackAProgramThatIsNearlyLive() {
-    assertThat(
-            fill(new Pace(List.of(), new TreeMap<>(Map.of(2L, CLOSES - 5L))))
-                .coverage()
-                .of(2)
-                .horizon())
-        .isEqualTo(CLOSES);
-  }
-
-  @Test
   void aStrayIsNotSentAgainWhatThePackHasHad() {
-    fill(new Pace(List.of(2L), new TreeMap<>()));
+    fill(stop(2, Pace.HELD));
     assertThat(fill(Pace.FREE).coverage().of(2).horizon()).isEqualTo(CLOSES);
     assertThat(privateTuples()).isZero();
   }
@@ -91,26 +85,70 @@ class LogReaderTest {
   void aStrayIsSentWhatNobodyInThePackReads() {
     parts.follow(fleet(SEEN, SEEN, LATER));
     reader = reader(1L, 3L);
-    fill(new Pace(List.of(3L), new TreeMap<>()));
+    fill(stop(3, CLOSES - NEAR));
     assertThat(fill(Pace.FREE).coverage().of(3).horizon()).isEqualTo(CLOSES);
-    assertThat(privateTuples()).isEqualTo(CLOSES);
+    assertThat(privateTuples()).isEqualTo(NEAR);
   }
 
   @Test
   void aProgramThatTheDepotHearsOfLateIsSentItsOwnTuples() {
-    reader = reader(1L, 3L);
-    assertThat(fill(Pace.FREE).coverage().of(3).position()).isZero();
+    var have = new Coverage(Sealer.reach(new Ticking(), 2 * (CLOSES - NEAR)), new TreeMap<>());
+    reader =
+        new LogReader(
+            new Ticking(), parts, 0, new Order(List.of(1L, 3L), Reigns.NONE, have), _ -> {});
+    assertThat(fill(Pace.FREE).coverage().of(3).horizon()).isEqualTo(CLOSES - NEAR);
     parts.follow(fleet(SEEN, SEEN, LATER));
     assertThat(fill(Pace.FREE).coverage().of(3).horizon()).isEqualTo(CLOSES);
-    assertThat(privateTuples()).isEqualTo(CLOSES);
+    assertThat(privateTuples()).isEqualTo(NEAR);
+  }
+
+  @Test
+  void aStrayThatIsFarBehindIsLeftToABackfill() {
+    parts.follow(fleet(SEEN, SEEN, LATER));
+    reader = reader(1L, 3L);
+    fill(stop(3, Pace.HELD));
+    DepotClaim claim = fill(Pace.FREE);
+    assertThat(claim.coverage().of(3).position()).isZero();
+    assertThat(claim.backfilling()).containsExactly(3L);
+    assertThat(privateTuples()).isZero();
+  }
+
+  @Test
+  void aBackfillSendsEachExtractOnceAndPicksProgramsUpWhereTheyAre() {
+    parts.follow(fleet(SEEN, SEEN, LATER));
+    fill(Pace.FREE);
+    wire.clear();
+    var have = Coverage.nothing();
+    have.exceptions().put(3L, Sealer.reach(new Ticking(), 2 * (CLOSES - 50)));
+    reader =
+        new BackfillReader(
+            new Ticking(),
+            parts,
+            0,
+            new Order(List.of(1L, 2L, 3L, 9L), Reigns.NONE, have),
+            _ -> {});
+
+    DepotClaim claim = fill(Pace.FREE);
+    assertThat(claim.current()).isTrue();
+    assertThat(claim.coverage().usual().horizon()).isEqualTo(CLOSES);
+    assertThat(claim.coverage().exceptions())
+        .as("the program that is unknown here")
+        .isEqualTo(Map.of(9L, Reach.START));
+    assertThat(items()).hasSize(CLOSES + 50).allMatch(Item.Shared.class::isInstance);
+  }
+
+  private static Pace stop(long program, long close) {
+    return new Pace(new TreeMap<>(Map.of(program, close)));
   }
 
   private long privateTuples() {
+    return items().filter(Item.Derived.class::isInstance).count();
+  }
+
+  private Stream<Item> items() {
     return wire.stream()
         .filter(Forward.Data.class::isInstance)
-        .flatMap(data -> Item.readAll(Squeeze.unpack(((Forward.Data) data).body())).stream())
-        .filter(Item.Derived.class::isInstance)
-        .count();
+        .flatMap(data -> Item.readAll(Squeeze.unpack(((Forward.Data) data).body())).stream());
   }
 
   private LogReader reader(Long... programs) {

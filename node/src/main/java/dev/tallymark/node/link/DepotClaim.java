@@ -7,9 +7,11 @@ import java.util.List;
 /**
  * What a depot's seal claims.
  *
- * @param length of its log, which tells how much of a backfill is left. It is sent only with one.
+ * @param length of its log, which tells how much of a backfill is left. It is sent only with one,
+ *     or if it is late.
  * @param current whether every program that the depot can run has reached the end of its log
- * @param backfilling the programs that it runs and that are far behind the end of its log
+ * @param late whether the programs at the usual place are far behind the end of its log
+ * @param backfilling the others that it runs and that are far behind. This flow does not move them.
  * @param holding what candidates that are pending at the depot itself wait for
  * @param suspended why the depot has stopped evaluating some programs
  * @param undefined how often a functor had no value, for the few programs where one had none
@@ -18,6 +20,7 @@ public record DepotClaim(
     Coverage coverage,
     long length,
     boolean current,
+    boolean late,
     List<Long> backfilling,
     List<Holding> holding,
     List<Suspended> suspended,
@@ -25,6 +28,11 @@ public record DepotClaim(
   public record Undefined(long program, long count) {}
 
   public record Holding(long program, int stream, long needed) {}
+
+  /** Of a backfill flow, which says only how far it has come and whether that is the end. */
+  public static DepotClaim ofBackfill(Coverage coverage, boolean ended) {
+    return new DepotClaim(coverage, 0, ended, false, List.of(), List.of(), List.of(), List.of());
+  }
 
   /** Refuses a claim that does not fit a schema of so many streams. */
   public DepotClaim ofStreams(int streams) {
@@ -44,8 +52,11 @@ public record DepotClaim(
   public byte[] encode() {
     var out = new Out();
     coverage.write(out);
-    out.natural(backfilling.isEmpty() ? 0 : length);
-    out.flag(current).list(backfilling, (program, o) -> o.natural(program)).natural(holding.size());
+    out.natural(backfilling.isEmpty() && !late ? 0 : length);
+    out.flag(current)
+        .flag(late)
+        .list(backfilling, (program, o) -> o.natural(program))
+        .natural(holding.size());
     // Many programs wait for the end of the same window.
     long previous = 0;
     for (Holding one : holding) {
@@ -67,6 +78,7 @@ public record DepotClaim(
     return new DepotClaim(
         Coverage.read(in),
         in.natural(),
+        in.flag(),
         in.flag(),
         in.list(In::natural),
         readHolding(in),

@@ -65,8 +65,13 @@ public final class Inlink implements Link {
     alarm.within(0);
   }
 
-  public void receive(String from, Forward message) {
+  /** A message of the sender's has arrived, though it may have to wait before it is received. */
+  public void heard() {
     heardAt = host.clock().steadyMillis();
+  }
+
+  public void receive(String from, Forward message) {
+    heard();
     switch (message) {
       case Forward.Hello hello -> greeted(from, hello.rank());
       case Forward.Inquiry(long question) ->
@@ -78,6 +83,11 @@ public final class Inlink implements Link {
       }
       case Forward.InFlow inFlow -> receive(from, inFlow);
     }
+  }
+
+  /** Whether a sender has accepted the opening. */
+  public boolean isOpen() {
+    return flow != null;
   }
 
   /** Tells the sender that the receiver has room again. */

@@ -4,13 +4,28 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
-/** Which part of the sending node talks to which part of the receiving one, in one lane. */
-public record Route(Lane lane, int from, int to) {
+/**
+ * Which part of the sending node talks to which part of the receiving one, in one lane.
+ *
+ * @param cohort for a depot's flow that backfills some programs, the number that the twin gave them
+ */
+public record Route(Lane lane, int from, int to, long cohort) {
+  /** As {@code cohort}: the standing flow between the two parts. */
+  public static final long LIVE = 0;
+
   /** As {@code from}: a depot, rather than a shard. */
   public static final int DEPOT = -1;
 
   /** As {@code to}: a tally node's answers, rather than a shard. */
   public static final int ANSWERS = -1;
+
+  public Route(Lane lane, int from, int to) {
+    this(lane, from, to, LIVE);
+  }
+
+  public boolean isBackfill() {
+    return cohort != LIVE;
+  }
 
   public LaneShard sender() {
     return new LaneShard(lane, from);
@@ -22,10 +37,10 @@ public record Route(Lane lane, int from, int to) {
 
   /** Starts a message on this route. */
   public Out start() {
-    return lane.write(new Out()).signed(from).signed(to);
+    return lane.write(new Out()).signed(from).signed(to).natural(cohort);
   }
 
   public static Route read(In in) {
-    return new Route(Lane.read(in), (int) in.signed(), (int) in.signed());
+    return new Route(Lane.read(in), (int) in.signed(), (int) in.signed(), in.natural());
   }
 }

@@ -57,7 +57,8 @@ final class Evaluations {
   private final Map<Long, Meters> lastMeters = new HashMap<>();
 
   /** Those that may have something to do. A turn visits no others. */
-  private final Lanes awake = new Lanes();
+  private final RunQueue awake =
+      new RunQueue(id -> requireNonNull(running.get(id)).program().author());
 
   private final Sleepers sleepers = new Sleepers();
 
@@ -343,7 +344,7 @@ final class Evaluations {
     changed |= evaluation.hasFinishedMore();
     evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
     long work = evaluation.leash().work() - before;
-    workSinceStated += work + Lanes.VISIT_WORK;
+    workSinceStated += work + RunQueue.VISIT_WORK;
     return work;
   }
 

@@ -32,8 +32,8 @@ import dev.tallymark.tally.view.TwinView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -50,6 +50,12 @@ final class Frontier {
     void take(List<Item> items);
 
     void moved();
+
+    /** The depot's flow has left programs behind that only a backfill can move. */
+    void stranded(String depot);
+
+    /** Whether the depot has credit. */
+    boolean hasRoom(String depot);
 
     /** Whether depots may drop facts on the word of this twin (I8). */
     boolean mayVouch();
@@ -69,7 +75,7 @@ final class Frontier {
   private final Receiver receiver;
   private final TreeMap<String, Source> sources = new TreeMap<>();
   private final Map<String, Source> byNode = new HashMap<>();
-  private final Backfills backfills = new Backfills();
+
   private final Remarks remarks = new Remarks();
   private final Terms terms = new Terms();
   private final FurthestPoints furthest;
@@ -138,6 +144,70 @@ final class Frontier {
     }
   }
 
+  /** Notes that a node has been heard, and returns the depot that it speaks for. */
+  Optional<String> heardFrom(String node) {
+    if (isDormant() || !(byNode.get(node) instanceof Source source)) {
+      return Optional.empty();
+    }
+    source.link().heard();
+    return Optional.of(source.depot);
+  }
+
+  List<String> speakers(String depot) {
+    return fleet.sites().get(depot) instanceof Site site ? site.nodes() : List.of();
+  }
+
+  DepotClaim decode(byte[] claim) {
+    return DepotClaim.decode(claim).ofStreams(streams);
+  }
+
+  /** Not to be changed. */
+  Coverage coverage(String depot) {
+    return source(depot).coverage;
+  }
+
+  /** How to open a flow from the depot for some of the programs. */
+  Order order(String depot, ProgramSet some) {
+    Coverage all = coverage(depot);
+    var have = new Coverage(all.usual(), new TreeMap<>());
+    List<Long> running = some.stream().filter(programs::has).toList();
+    running.forEach(program -> have.exceptions().put(program, all.of(program)));
+    return new Order(running, reigns, have, furthest.of(depot));
+  }
+
+  List<Long> stranded(String depot) {
+    return source(depot).lag.stranded();
+  }
+
+  /** The latest close taken from the depot, if its flow is far behind its log. */
+  OptionalLong horizonIfLate(String depot) {
+    Source source = source(depot);
+    return source.lag.isLate()
+        ? OptionalLong.of(source.coverage.usual().horizon())
+        : OptionalLong.empty();
+  }
+
+  /** The programs have been given all that a backfill's seal claims for them. */
+  void backfilled(String depot, List<Long> some, Coverage claimed) {
+    Source source = source(depot);
+    some.stream()
+        .filter(programs::has)
+        .forEach(program -> source.lag.backfilled(program, claimed.of(program), source.coverage));
+    source.covered(claimed);
+  }
+
+  /** Tells the depot that it has credit again. */
+  void resume(String depot) {
+    if (!isDormant()) {
+      source(depot).link().resume();
+    }
+  }
+
+  /** Has the depot's live flow go on from where the programs are now. */
+  void reopen(String depot) {
+    source(depot).reorder(List.of());
+  }
+
   /** The cuts under which the twin has all that the depots derive for each program. */
   Mostly<Cut> cuts() {
     if (cuts == null || cutsAreOld) {
@@ -175,7 +245,7 @@ final class Frontier {
 
   /** The depots whose news the twin has had from this one. */
   List<String> joinedVia(String depot) {
-    Coverage coverage = requireNonNull(sources.get(depot)).coverage;
+    Coverage coverage = coverage(depot);
     return Stream.concat(Stream.of(coverage.usual()), coverage.exceptions().values().stream())
         .flatMap(reach -> reach.joined().stream())
         .distinct()
@@ -199,15 +269,18 @@ final class Frontier {
                     source.current
                         || source.link().silentMillis() > PATIENCE_MILLIS
                         || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
-                        || (!backfills.at(source.depot).isEmpty()
-                            && backfills.at(source.depot).stream().allMatch(excused::test)));
+                        || source.lag.isExcused(programs, source.coverage, excused));
   }
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
   Meters meters(long program) {
     long undefined = place.shard() == 0 ? remarks.undefinedResults(program) : 0;
-    return new Meters(
-        0, 0, 0, 0, undefined, backfills.meters(program, host.clock().steadyMillis()));
+    long now = host.clock().steadyMillis();
+    Meters.Backfill backfill =
+        sources.values().stream()
+            .map(source -> source.lag.meters(program, source.coverage, now))
+            .reduce(Meters.Backfill.NONE, Meters.Backfill::plus);
+    return new Meters(0, 0, 0, 0, undefined, backfill);
   }
 
   SortedMap<String, List<Long>> refusals() {
@@ -219,7 +292,7 @@ final class Frontier {
   }
 
   long position(String depot, long program) {
-    return requireNonNull(sources.get(depot)).coverage.of(program).position();
+    return coverage(depot).of(program).position();
   }
 
   /** Whether every depot has sealed since the twin started, but for those that have left. */
@@ -238,25 +311,10 @@ final class Frontier {
                     source.depot,
                     source.coverage,
                     programs.size(),
-                    backfills.at(source.depot).size(),
+                    source.lag.count(source.coverage, programs.size()),
                     source.link().silentMillis(),
                     now))
         .toList();
-  }
-
-  boolean isBackfilling() {
-    return !backfills.programs().isEmpty();
-  }
-
-  Set<Long> backfilling() {
-    return backfills.programs();
-  }
-
-  /** The earliest close among the depots that are heard, and are far behind for this program. */
-  OptionalLong slowestBackfill(long program) {
-    return backfills.slowest(
-        program,
-        depot -> requireNonNull(sources.get(depot)).link().silentMillis() <= PATIENCE_MILLIS);
   }
 
   /** The earliest close among all depots, heard or not. */
@@ -296,6 +354,10 @@ final class Frontier {
     }
   }
 
+  private Source source(String depot) {
+    return requireNonNull(sources.get(depot));
+  }
+
   private Source enrol(String depot) {
     return sources.computeIfAbsent(
         depot,
@@ -314,6 +376,7 @@ final class Frontier {
   private final class Source implements Inlink.Receiver {
     final String depot;
     final Stillness stillness = new Stillness(streams, host.clock().steadyMillis());
+    final DepotLag lag = new DepotLag();
     Coverage coverage = Coverage.nothing();
     Saved saved = Saved.NOTHING;
     boolean current;
@@ -349,6 +412,7 @@ final class Frontier {
       coverage.exceptions().keySet().retainAll(programs);
       added.forEach(program -> coverage.exceptions().put(program, Reach.START));
       current &= added.isEmpty();
+      lag.reopened();
       if (link != null) {
         link.reopen();
       }
@@ -373,7 +437,7 @@ final class Frontier {
 
     @Override
     public List<String> speakers() {
-      return fleet.sites().get(depot) instanceof Site site ? site.nodes() : List.of();
+      return Frontier.this.speakers(depot);
     }
 
     @Override
@@ -384,17 +448,25 @@ final class Frontier {
 
     @Override
     public void sealed(byte[] bytes) {
-      DepotClaim claim = DepotClaim.decode(bytes).ofStreams(streams);
-      Invariant.check(
-          claim.coverage().follows(coverage, programs.size()), "a depot's seals never go back");
-      coverage = claim.coverage();
+      DepotClaim claim = decode(bytes);
+      Coverage claimed = lag.claimed(claim, host.clock().steadyMillis());
+      Invariant.check(claimed.follows(coverage, programs.size()), "a depot's seals never go back");
+      coverage = claimed;
       heard = true;
       furthest.heard(depot, coverage.usual().point());
       refusals.remove(depot);
       current |= claim.current();
-      backfills.claimed(depot, claim, host.clock().steadyMillis());
+
       stillness.heard(coverage.usual(), host.clock().steadyMillis());
       remarks.claimed(depot, claim);
+      if (!lag.stranded().isEmpty()) {
+        receiver.stranded(depot);
+      }
+      covered(coverage);
+    }
+
+    /** A seal of the live flow or of a backfill has taken effect. */
+    void covered(Coverage coverage) {
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
       int known = sources.size();
       coverage.usual().joined().forEach(Frontier.this::enrol);
@@ -408,12 +480,12 @@ final class Frontier {
 
     @Override
     public boolean hasRoom() {
-      return terms.hasRoom();
+      return receiver.hasRoom(depot);
     }
 
     @Override
     public byte[] terms() {
-      return terms.tell(link(), backfills.at(depot).isEmpty() ? 0 : backfills.bytesAMilli(depot));
+      return terms.tell(link());
     }
   }
 }

@@ -11,35 +11,22 @@ final class Terms {
   private final Set<Inlink> restrained = new LinkedHashSet<>();
   private Pace pace = Pace.FREE;
   private byte[] encoded = Pace.FREE.encode();
-  private boolean room = true;
 
   /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
-  void set(Pace newer, boolean hasRoom) {
-    if (!newer.equals(pace) || hasRoom != room) {
+  void set(Pace newer) {
+    if (!newer.equals(pace)) {
       pace = newer;
       encoded = pace.encode();
-      room = hasRoom;
-      if (room) {
-        List.copyOf(restrained).forEach(Inlink::resume);
-      }
+      List.copyOf(restrained).forEach(Inlink::resume);
     }
   }
 
-  boolean restrain() {
-    return encoded.length > 0 || !room;
-  }
-
-  boolean hasRoom() {
-    return room;
-  }
-
-  /** {@code bytesAMilli} is 0 for a depot that has no backfill. */
-  byte[] tell(Inlink link, long bytesAMilli) {
-    if (restrain()) {
+  byte[] tell(Inlink link) {
+    if (encoded.length > 0) {
       restrained.add(link);
     } else {
       restrained.remove(link);
     }
-    return bytesAMilli == 0 ? encoded : pace.at(bytesAMilli).encode();
+    return encoded;
   }
 }

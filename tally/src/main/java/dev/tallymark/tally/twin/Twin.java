@@ -55,9 +55,6 @@ public final class Twin {
   /** A twin with no programs repeats itself to its peers only at one heartbeat in so many. */
   private static final int DORMANT_BEATS = 10;
 
-  /** A change of pace is a message to every depot that waits. */
-  private static final long PACE_MILLIS = 20;
-
   /** Tuples that the engines have yet to work through, beyond which other shards get no credit. */
   private static final long MAX_BACKLOG = 2_000_000;
 
@@ -80,10 +77,10 @@ public final class Twin {
   private final Lacks lacks;
   private final Alarm turn;
   private final Alarm heartbeat;
-  private final Pacer pacer;
+  private final ProgramBudgets budgets;
+  private final BackfillScheduler backfills;
+  private final DepotIntake intake;
   private final Chores chores;
-  private final Kennel kennel;
-  private final Alarm pacing;
 
   // Engines send into this, so that a failing disk is never taken for a failing program.
   private final List<Runnable> leaving = new ArrayList<>();
@@ -95,7 +92,7 @@ public final class Twin {
   private long cutDue;
   private long beats;
   private boolean caughtUp;
-  private boolean hasEverCaughtUp;
+
   private boolean congested;
 
   public Twin(
@@ -117,9 +114,7 @@ public final class Twin {
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
     frontier = new Frontier(host, place, genesis, new FromDepots());
-    pacer = new Pacer(frontier, kennel.maxQueuedBytes() / fleet.shards().size());
-    this.kennel = kennel;
-    pacing = new Alarm(host.clock(), this::pace);
+
     inbox = new Inbox(host, place, new FromShards());
     evaluations =
         new Evaluations(
@@ -128,6 +123,14 @@ public final class Twin {
             host.clock(),
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
+    budgets = new ProgramBudgets(evaluations, frontier, kennel);
+    backfills =
+        new BackfillScheduler(
+            new BackfillCohort.Context(
+                host, place, frontier, evaluations, budgets, plans, this::takeFromDepot),
+            turn);
+    long room = kennel.maxQueuedBytes() / fleet.shards().size();
+    intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     chores = new Chores(evaluations, host.clock(), turn);
     checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     Optional<Checkpoints.Restored> restored = checkpoints.restore();
@@ -153,15 +156,13 @@ public final class Twin {
     moved();
   }
 
-  public void receive(int sender, String from, Forward message) {
-    if (sender == Route.DEPOT) {
-      pacer.receive(from, message);
-      // A flood of messages would keep the alarm waiting.
-      if (!evaluations.areAtRest() && now() > pacer.lookedAt() + PACE_MILLIS) {
-        pace();
-      }
+  public void receive(Route route, String from, Forward message) {
+    if (route.from() != Route.DEPOT) {
+      inbox.receive(route.from(), from, message);
+    } else if (route.isBackfill()) {
+      backfills.receive(route.cohort(), from, message);
     } else {
-      inbox.receive(sender, from, message);
+      intake.receive(from, message);
     }
   }
 
@@ -208,7 +209,7 @@ public final class Twin {
     evaluations.stop();
     turn.stop();
     heartbeat.stop();
-    pacing.stop();
+    intake.stop();
     checkpoints.stop();
     frontier.stop();
     inbox.listenTo(List.of());
@@ -235,7 +236,8 @@ public final class Twin {
   }
 
   private void turn() {
-    admit();
+    boolean admitted = intake.admit();
+    boolean wasAtRest = evaluations.areAtRest();
     if (sealsMoved && now() >= cutDue) {
       sealsMoved = false;
       long start = now();
@@ -261,8 +263,9 @@ public final class Twin {
       congested = false;
       inbox.resume();
     }
-    if (!atRest || frontier.isBackfilling() || frontier.terms().restrain() || kennel.isCrowded()) {
-      pacing.within(PACE_MILLIS);
+    // Programs that have come to rest may have made room for a message that waits.
+    if (intake.endTurn() || admitted || (atRest && !wasAtRest && intake.hasWaiting())) {
+      turn.within(0);
     }
     if (!atRest && !more) {
       turn.within(sealsMoved ? CUT_MILLIS : CROWDED_MILLIS);
@@ -287,9 +290,9 @@ public final class Twin {
             && evaluations.areSettled()
             && frontier.refusals().isEmpty()
             && frontier.isCurrent(
-                program -> evaluations.strains(program) || pacer.waitsForMemory(program));
+                program -> evaluations.strains(program) || budgets.waitsForMemory(program));
     caughtUp |= catchesUp;
-    hasEverCaughtUp |= catchesUp;
+
     if (evaluations.haveChanged(busy) || catchesUp) {
       restate();
     }
@@ -309,10 +312,7 @@ public final class Twin {
 
   private void reorder() {
     ProgramSet running = evaluations.ids();
-    for (long program : programs.without(running)) {
-      notary.forget(program);
-      pacer.forget(program);
-    }
+    programs.without(running).forEach(notary::forget);
     caughtUp &= running.without(programs).isEmpty();
     statements.follow(evaluations.all());
     neighbours.follow(statements.staged(), statements.deepest());
@@ -366,15 +366,8 @@ public final class Twin {
     turn.by(cutDue);
   }
 
-  private void pace() {
-    pacer.pace(evaluations, kennel.isCrowded(), !hasEverCaughtUp, now());
-    admit();
-  }
-
-  private void admit() {
-    if (pacer.admit()) {
-      turn.within(0);
-    }
+  private void takeFromDepot(List<Item> items) {
+    Invariant.check(take(items), "a depot sends only for programs that were ordered");
   }
 
   private long now() {
@@ -419,7 +412,17 @@ public final class Twin {
   private final class FromDepots implements Frontier.Receiver {
     @Override
     public void take(List<Item> items) {
-      Invariant.check(Twin.this.take(items), "a depot sends only for programs that were ordered");
+      takeFromDepot(items);
+    }
+
+    @Override
+    public void stranded(String depot) {
+      backfills.reported(depot);
+    }
+
+    @Override
+    public boolean hasRoom(String depot) {
+      return intake.grantsCredit(depot);
     }
 
     @Override

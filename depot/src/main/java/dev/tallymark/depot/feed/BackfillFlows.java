@@ -1,0 +1,122 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.TwinName;
+import dev.tallymark.seal.flow.Reply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flows on which one lane of a depot backfills its twins' cohorts. A twin starts one by opening
+ * it, and ends it by falling silent.
+ */
+final class BackfillFlows {
+  /** A twin that wants the flow answers a greeting every two seconds. */
+  private static final long LEASE_MILLIS = 10_000;
+
+  private static final long FILL_MILLIS = 1;
+
+  private record Name(TwinName twin, long cohort) {}
+
+  private final class Flow implements Outlink.Sender {
+    final Name name;
+    final Outlink link;
+    @Nullable BackfillReader reader;
+    long heardAt;
+
+    Flow(Name name) {
+      this.name = name;
+      var route = new Route(lane, Route.DEPOT, name.twin.shard(), name.cohort);
+      link = new Outlink(host, name.twin.node(), route, this);
+    }
+
+    @Override
+    public Optional<Outlink.Cursor> open(byte[] have) {
+      Optional<BackfillReader> opened = open.apply(name.twin, Order.decode(have));
+      // A link goes on serving its old flow if it refuses a new one.
+      reader = opened.orElse(reader);
+      return opened.map(Outlink.Cursor.class::cast);
+    }
+
+    @Override
+    public long rank() {
+      return 0;
+    }
+  }
+
+  private final Host host;
+  private final Lane lane;
+  private final BiFunction<TwinName, Order, Optional<BackfillReader>> open;
+  private final Alarm expiry;
+  private final LinkedHashMap<Name, Flow> flows = new LinkedHashMap<>();
+
+  /** {@code open} judges a twin's order, and is empty if that cannot be served. */
+  BackfillFlows(Host host, Lane lane, BiFunction<TwinName, Order, Optional<BackfillReader>> open) {
+    this.host = host;
+    this.lane = lane;
+    this.open = open;
+    expiry = new Alarm(host.clock(), this::expire);
+  }
+
+  void receive(TwinName twin, long cohort, Reply reply) {
+    var name = new Name(twin, cohort);
+    if (reply instanceof Reply.Open) {
+      flows.computeIfAbsent(name, Flow::new);
+      expiry.within(LEASE_MILLIS);
+    }
+    if (flows.get(name) instanceof Flow flow) {
+      flow.heardAt = host.clock().steadyMillis();
+      flow.link.receive(reply);
+    }
+  }
+
+  /** Gives the flows time in turn, and says whether some are still to have theirs. */
+  boolean fill() {
+    long until = host.clock().steadyMillis() + FILL_MILLIS;
+    for (int left = flows.size(); left > 0; left--) {
+      Flow first = flows.firstEntry().getValue();
+      flows.putLast(first.name, first);
+      first.link.fill();
+      if (left > 1 && host.clock().steadyMillis() > until) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void lose(long program) {
+    flows
+        .values()
+        .forEach(flow -> Optional.ofNullable(flow.reader).ifPresent(one -> one.lose(program)));
+  }
+
+  /** The twins will open them again, and their orders will be judged anew. */
+  void restartAll() {
+    flows.values().forEach(flow -> flow.link.restart());
+  }
+
+  void stopAll() {
+    flows.values().forEach(flow -> flow.link.stop());
+    flows.clear();
+  }
+
+  private void expire() {
+    long now = host.clock().steadyMillis();
+    for (Flow flow : List.copyOf(flows.values())) {
+      if (now - flow.heardAt >= LEASE_MILLIS) {
+        flows.remove(flow.name);
+        flow.link.stop();
+      } else {
+        expiry.by(flow.heardAt + LEASE_MILLIS);
+      }
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package dev.tallymark.depot.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.Outlink;
+import dev.tallymark.node.link.Packer;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.flow.Outflow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over the log for a cohort: the programs of one twin that are far behind. It starts where
+ * the last of them is, picks the others up on its way, and ends at the end of the log. Each entry
+ * is read once, and each extract is sent once, however many members have it.
+ *
+ * <p>The flow has a window of its own, so the pass goes exactly as fast as the twin takes it.
+ */
+final class BackfillReader implements Outlink.Cursor {
+  /** About a millisecond, which is how long it can keep the lane's live readers waiting. */
+  private static final long WORK_A_TURN = 10_000;
+
+  /** A seal that follows no data only shows progress, so it can wait this long. */
+  private static final long QUIET_SEAL_MILLIS = 100;
+
+  private static final class Member {
+    final Program program;
+
+    /** The twin has all that it derives from the entries before this one. */
+    final long from;
+
+    /**
+     * Its stateful part has been evaluated up to this entry, and has nothing more to send before
+     * it.
+     */
+    long quietUntil;
+
+    /** What it has derived from the current entry by itself, with extracts too heavy to share. */
+    final Map<Program.Read, Derivation> alone = new LinkedHashMap<>();
+
+    Member(Program program, long from) {
+      this.program = program;
+      this.from = from;
+    }
+  }
+
+  private final CommittedLog log;
+  private final Parts parts;
+  private final int shard;
+  private final LongConsumer again;
+
+  /** The members that the pass has not reached yet, the nearest first. */
+  private final Deque<Member> ahead = new ArrayDeque<>();
+
+  private final Map<Long, Member> riding = new LinkedHashMap<>();
+
+  /** The programs that the pass has gone on without, and where each was left. */
+  private final SortedMap<Long, Reach> left = new TreeMap<>();
+
+  private final Set<SharedExtract> extracts = new LinkedHashSet<>();
+  private final List<Member> stateful = new ArrayList<>();
+  private @Nullable Selection selection;
+  private @Nullable Harvest begun;
+  private long position;
+  private boolean ended;
+  private boolean derivedAlone;
+  private boolean sentSinceSeal;
+  private Reach sealed = Reach.START;
+  private long sealedAt = Long.MIN_VALUE;
+
+  /** {@code again} asks for another turn within so many milliseconds. */
+  BackfillReader(CommittedLog log, Parts parts, int shard, Order order, LongConsumer again) {
+    this.log = log;
+    this.parts = parts;
+    this.shard = shard;
+    this.again = again;
+    long passed = parts.dispatcher().passed();
+    var members = new ArrayList<Member>();
+    for (long id : order.programs()) {
+      Reach have = order.have().of(id);
+      if (parts.running(id) instanceof Program program) {
+        members.add(
+            new Member(program, Math.max(have.position(), Math.min(program.first(), passed))));
+      } else {
+        left.put(id, have);
+      }
+    }
+    members.sort(Comparator.comparingLong(member -> member.from));
+    ahead.addAll(members);
+    position = members.isEmpty() ? passed : Math.min(passed, members.getFirst().from);
+  }
+
+  /** The depot no longer runs the program, so it must not be sealed any further (I3). */
+  void lose(long program) {
+    if (riding.containsKey(program) || ahead.removeIf(member -> member.program.id() == program)) {
+      leave(program);
+    }
+  }
+
+  @Override
+  public void fill(Outflow flow, long now) {
+    if (ended) {
+      return;
+    }
+    Fuel fuel = parts.fuel(WORK_A_TURN);
+    var packer =
+        new Packer(
+            body -> {
+              fuel.spendOnBytes(body.length);
+              sentSinceSeal = true;
+              flow.send(Squeeze.pack(body), now);
+            });
+    long end = parts.dispatcher().passed();
+    while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(packer, fuel)) {
+      position = riding.isEmpty() ? nextBoarding(end) : position + 1;
+    }
+    packer.flush();
+    ended = position >= end;
+    seal(flow, now);
+    if (!ended && !fuel.isLeft()) {
+      again.accept(0);
+    }
+  }
+
+  private long nextBoarding(long end) {
+    return ahead.isEmpty() ? end : Math.min(end, ahead.getFirst().from);
+  }
+
+  /** Sends all that the members derive from the current entry, or else nothing. */
+  private boolean step(Packer packer, Fuel fuel) {
+    while (!ahead.isEmpty() && ahead.getFirst().from <= position) {
+      board(ahead.removeFirst());
+    }
+    for (Member member : List.copyOf(stateful)) {
+      if (!isEvaluated(member, fuel) && waitsFor(member)) {
+        return false;
+      }
+    }
+    fuel.spend(Fuel.A_READ + stateful.size());
+    if (!extracts.isEmpty()
+        && log.read(position) instanceof Entry.Facts facts
+        && !share(facts, packer, fuel)) {
+      return false;
+    }
+    for (Member member : stateful) {
+      if (member.quietUntil <= position) {
+        send(requireNonNull(member.program.stateful()).derivations().at(position, fuel), packer);
+      }
+    }
+    return true;
+  }
+
+  private boolean isEvaluated(Member member, Fuel fuel) {
+    if (position < member.quietUntil) {
+      return true;
+    }
+    StatefulPart part = requireNonNull(member.program.stateful());
+    long evaluated = parts.dispatcher().evaluated(part);
+    member.quietUntil = Math.min(evaluated, part.derivations().next(position, fuel));
+    return position < evaluated;
+  }
+
+  private boolean share(Entry.Facts facts, Packer packer, Fuel fuel) {
+    if (selection == null) {
+      selection = parts.extracts().select(extracts);
+    }
+    Selection selected = selection;
+    Harvest harvest = parts.extracts().harvest(position, selected, begun);
+    begun = harvest;
+    if (!parts.extracts().gather(harvest, position, facts, selected, fuel)) {
+      return false;
+    }
+    if (!harvest.heavy().isEmpty()) {
+      derivedAlone = true;
+      for (Member member : List.copyOf(riding.values())) {
+        if (!deriveAlone(member, harvest.heavy(), facts, fuel) && waitsFor(member)) {
+          return false;
+        }
+      }
+      riding.values().forEach(member -> member.alone.values().forEach(one -> send(one, packer)));
+    }
+    if (derivedAlone) {
+      riding.values().forEach(member -> member.alone.clear());
+      derivedAlone = false;
+    }
+    begun = null;
+    harvest.toShard(shard).forEach(sheaf -> sheaf.share(shard, packer));
+    return true;
+  }
+
+  private boolean deriveAlone(
+      Member member, List<SharedExtract> heavy, Entry.Facts facts, Fuel fuel) {
+    for (Program.Read read : member.program.reads()) {
+      if (heavy.contains(read.extract) && !member.alone.containsKey(read)) {
+        Optional<Derivation> derived = member.program.alone(read).at(position, facts, fuel);
+        if (derived.isEmpty()) {
+          return false;
+        }
+        member.alone.put(read, derived.get());
+      }
+    }
+    return true;
+  }
+
+  /** The pass waits for a slow member, unless that one may be running away and others are not. */
+  private boolean waitsFor(Member slow) {
+    if (slow.program.isAwaited()
+        || Stream.concat(riding.values().stream(), ahead.stream())
+            .noneMatch(one -> one.program.isAwaited())) {
+      return true;
+    }
+    leave(slow.program.id());
+    return false;
+  }
+
+  private void board(Member member) {
+    riding.put(member.program.id(), member);
+    if (member.program.stateful() != null) {
+      stateful.add(member);
+    }
+    for (Program.Read read : member.program.reads()) {
+      if (extracts.add(read.extract)) {
+        selection = null;
+        begun = null;
+      }
+    }
+  }
+
+  private void leave(long program) {
+    left.put(program, Sealer.reach(log, position));
+    riding.remove(program);
+    List<Member> others = List.copyOf(riding.values());
+    riding.clear();
+    stateful.clear();
+    extracts.clear();
+    selection = null;
+    begun = null;
+    others.forEach(this::board);
+  }
+
+  /** The twin keeps the depots in step by their closes, so it hears of each that follows data. */
+  private void seal(Outflow flow, long now) {
+    if (!ended && position == sealed.position()) {
+      return;
+    }
+    Reach reach = Sealer.reach(log, position);
+    if (ended
+        || now >= sealedAt + QUIET_SEAL_MILLIS
+        || (sentSinceSeal && reach.horizon() > sealed.horizon())) {
+      flow.seal(DepotClaim.ofBackfill(new Coverage(reach, left), ended).encode(), now);
+      sealed = reach;
+      sealedAt = now;
+      sentSinceSeal = false;
+    } else {
+      again.accept(sealedAt + QUIET_SEAL_MILLIS - now);
+    }
+  }
+
+  private void send(Derivation derivation, Packer packer) {
+    derivation.toShard(shard).forEach(packer::addAll);
+  }
+}

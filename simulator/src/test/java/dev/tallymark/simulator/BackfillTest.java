@@ -1,0 +1,132 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.example;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LinkText;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Forward;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Programs that are deployed onto a log that is long enough for them to be far behind. */
+class BackfillTest {
+  private static final int HOURS = 80;
+  private static final String SEEN =
+      ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.";
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final Deployment live = fleet.deploy("live", example("missing"));
+  private final List<Envelope> sent = new ArrayList<>();
+
+  BackfillTest() {
+    for (int hour = 1; hour <= HOURS; hour++) {
+      fleet.scan("p" + hour, "d000", hour * HOUR, "arrive");
+      fleet.close(hour * HOUR, "d000", "d001");
+    }
+    fleet.settle();
+    fleet.world.network().tap(sent::add);
+  }
+
+  @Test
+  void programsThatAreDeployedTogetherShareOnePassAndThenGoLive() {
+    List<Deployment> programs =
+        IntStream.range(0, 10).mapToObj(i -> add("seen" + i, SEEN)).toList();
+    fleet.settle();
+    assertThat(backfilledTuples()).isEqualTo(HOURS);
+
+    fleet.world.run(15_000);
+    sent.clear();
+    fleet.scan("later", "d000", 200 * HOUR, "arrive");
+    programs.forEach(one -> assertThat(fleet.answers("t0", one)).hasSize(HOURS + 1));
+    assertThat(sent).noneMatch(BackfillTest::isBackfill);
+  }
+
+  @Test
+  void aBackfillThatStandsStillHoldsUpNoLiveProgramOfItsLane() {
+    Runnable mend = fleet.world.network().lose(BackfillTest::isBackfill);
+    Deployment late = add("late", example("missing"));
+    fleet.close(200 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", live)).hasSize(HOURS);
+    assertThat(fleet.answers("t0", late)).isEmpty();
+
+    mend.run();
+    fleet.world.run(10_000);
+    assertThat(fleet.answers("t0", late)).hasSize(HOURS);
+  }
+
+  @Test
+  void aBackfillWhoseSealsOvertakeItsDataLosesNothing() {
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(one -> isBackfill(one) && !LinkText.isSeal(one.topic(), one.body()));
+    Deployment late = add("late", example("missing"));
+    fleet.world.run(1_000);
+    mend.run();
+    fleet.world.run(20_000);
+    assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
+  }
+
+  @Test
+  void whatADepotDerivesItselfIsBackfilledToo() {
+    Deployment quiet = add("quiet", ScriptedFleet.QUIET);
+    assertThat(fleet.answers("t0", quiet)).hasSize(HOURS - 1);
+    assertThat(backfilledTuples()).isPositive();
+  }
+
+  @Test
+  void aBackfillGoesOnAfterItsDepotHasRestarted() {
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(one -> isBackfill(one) && LinkText.isSeal(one.topic(), one.body()));
+    Deployment late = add("late", example("missing"));
+    fleet.settle();
+    fleet.member("d000-a").crash();
+    mend.run();
+    fleet.member("d000-a").start();
+    fleet.close(200 * HOUR, "d000", "d001");
+    fleet.world.run(15_000);
+    assertThat(fleet.answers("t0", late)).hasSize(HOURS);
+  }
+
+  private Deployment add(String name, String source) {
+    fleet.catalog.apply(new Change.AddProgram(name, source, 0, true));
+    fleet.world.run(50);
+    return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  private long backfilledTuples() {
+    long tuples = 0;
+    for (Envelope message : sent) {
+      var in = new In(message.body());
+      if (message.to().equals("t0")
+          && isBackfill(message)
+          && Route.read(in).isBackfill()
+          && Forward.read(in) instanceof Forward.Data data) {
+        for (Item item : Item.readAll(Squeeze.unpack(data.body()))) {
+          tuples += item instanceof Item.Shared shared ? shared.tuples().size() : 1;
+        }
+      }
+    }
+    return tuples;
+  }
+
+  private static boolean isBackfill(Envelope message) {
+    return message.topic() == Topic.FLOW && Route.read(new In(message.body())).isBackfill();
+  }
+}

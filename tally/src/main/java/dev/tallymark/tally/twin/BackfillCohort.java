@@ -1,0 +1,280 @@
+package dev.tallymark.tally.twin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.share.Extract;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Forward;
+import dev.tallymark.tally.Meters;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Programs that backfill together. Each depot makes one pass over its log for them, on a flow of
+ * its own, so the seals of the lane's live programs never wait behind it. When a depot's pass ends,
+ * its live flow is opened again and takes the programs from there.
+ */
+final class BackfillCohort implements BackfillFlow.Owner {
+  /** The parts of the twin that a cohort works with. {@code take} gives items to the programs. */
+  record Context(
+      Host host,
+      LaneShard place,
+      Frontier frontier,
+      Evaluations evaluations,
+      ProgramBudgets budgets,
+      Function<Deployment, Planned> plans,
+      Consumer<List<Item>> take) {}
+
+  /** One program's use of an extract. */
+  private record Reader(long program, int send, long since) {}
+
+  /** What a member had done and been given when it joined. */
+  private record Outset(long work, long tuples) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(BackfillCohort.class);
+
+  /** About a millisecond, which is how long it can keep the lane's live programs waiting. */
+  private static final int TUPLES_A_TURN = 2_048;
+
+  /** What a message counts as, so that a turn takes only so many seals. */
+  private static final int TUPLES_A_MESSAGE = 64;
+
+  /** A member that needs more than this, and more for each tuple, slows the others too much. */
+  private static final long SPARE_WORK = 50_000_000;
+
+  private static final long WORK_A_TUPLE = 200;
+
+  private final Context context;
+  private final long number;
+  private final BackfillScheduler.Kind kind;
+  private final Map<Long, Outset> members = new TreeMap<>();
+  private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
+  private final Map<Long, List<Reader>> readers = new HashMap<>();
+
+  /** The extracts that some program outside the cohort reads too. */
+  private final Set<Long> readElsewhere = new HashSet<>();
+
+  /** Each hands some tuples out, or applies a seal, and says how many tuples that was. */
+  private final Deque<IntSupplier> steps = new ArrayDeque<>();
+
+  private long surveyedVersion = -1;
+  private long stateBytes;
+
+  BackfillCohort(Context context, long number, BackfillScheduler.Kind kind, Set<Long> programs) {
+    this.context = context;
+    this.number = number;
+    this.kind = kind;
+    for (long program : programs) {
+      Meters meters = context.evaluations.meters(program);
+      members.put(program, new Outset(meters.work(), meters.tuples()));
+    }
+  }
+
+  long number() {
+    return number;
+  }
+
+  BackfillScheduler.Kind kind() {
+    return kind;
+  }
+
+  boolean has(long program) {
+    return members.containsKey(program);
+  }
+
+  boolean hasEnded() {
+    return flows.isEmpty();
+  }
+
+  /** Has the depot make a pass for these members, unless it is making one for them already. */
+  void fetch(String depot, List<Long> programs) {
+    var wanted = new TreeSet<>(programs);
+    if (flows.get(depot) instanceof BackfillFlow flow) {
+      if (flow.programs().containsAll(programs)) {
+        return;
+      }
+      flow.programs().stream().filter(this::has).forEach(wanted::add);
+      flow.publish(this::has);
+      flow.stop();
+    }
+    var route = new Route(context.place.lane(), Route.DEPOT, context.place.shard(), number);
+    flows.put(
+        depot,
+        new BackfillFlow(
+            context.host, route, context.frontier, this, depot, ProgramSet.of(wanted)));
+  }
+
+  void receive(String from, Forward message) {
+    context.frontier.heardFrom(from).map(flows::get).ifPresent(flow -> flow.receive(from, message));
+  }
+
+  /** Takes a little, if the members have worked through the last. Says whether it did. */
+  boolean work() {
+    if (context.evaluations.awake().filter(this::has).mapToLong(this::backlogOf).sum()
+        > 2 * TUPLES_A_TURN) {
+      return false;
+    }
+    int done = 0;
+    while (done < TUPLES_A_TURN && (!steps.isEmpty() || takeMessage())) {
+      done += steps.isEmpty() ? TUPLES_A_MESSAGE : 1 + steps.remove().getAsInt();
+    }
+    return done > 0;
+  }
+
+  /**
+   * Publishes the progress and ends the passes that are over.
+   *
+   * @return the members that it has dropped for being too slow
+   */
+  List<Long> review() {
+    members.keySet().removeIf(program -> context.evaluations.get(program).isEmpty());
+    for (String depot : List.copyOf(flows.keySet())) {
+      BackfillFlow flow = requireNonNull(flows.get(depot));
+      flow.publish(this::has);
+      if (flow.isOver() || flow.programs().stream().noneMatch(this::has)) {
+        flow.stop();
+        context.frontier.reopen(depot);
+        flows.remove(depot);
+      }
+    }
+    stateBytes =
+        members.keySet().stream()
+            .flatMap(id -> context.evaluations.get(id).stream())
+            .mapToLong(Evaluation::stateBytes)
+            .sum();
+    List<Long> heavy = members.keySet().stream().filter(this::isHeavy).toList();
+    if (heavy.isEmpty() || heavy.size() == members.size() || hasEnded()) {
+      return List.of();
+    }
+    heavy.forEach(members::remove);
+    surveyedVersion = -1;
+    return heavy;
+  }
+
+  void stop() {
+    flows.values().forEach(BackfillFlow::stop);
+  }
+
+  @Override
+  public void take(BackfillFlow flow, List<Item> items) {
+    for (Item item : items) {
+      if (item instanceof Item.Shared shared) {
+        share(flow, shared);
+      } else if (item instanceof Item.Derived derived) {
+        steps.add(() -> has(derived.program()) ? hand(List.of(item), 1) : 0);
+      }
+    }
+  }
+
+  @Override
+  public void afterTaken(Runnable task) {
+    steps.add(
+        () -> {
+          task.run();
+          return TUPLES_A_MESSAGE;
+        });
+  }
+
+  private boolean takeMessage() {
+    Optional<BackfillFlow> next =
+        OldestFirst.among(flows.values(), stateBytes, context.host.clock().steadyMillis())
+            .filter(this::hasMemoryFor);
+    try {
+      next.ifPresent(BackfillFlow::takeNext);
+    } catch (In.Malformed e) {
+      LOG.warn("dropped a malformed message", e);
+    }
+    return next.isPresent();
+  }
+
+  private boolean hasMemoryFor(BackfillFlow flow) {
+    return context.budgets.stoppedAt(flow.horizon()).noneMatch(this::has);
+  }
+
+  /** The twin offers a shared item to every reader of its extract, and others have had these. */
+  private void share(BackfillFlow flow, Item.Shared shared) {
+    survey();
+    List<Reader> own = readers.getOrDefault(shared.extract(), List.of());
+    if (!readElsewhere.contains(shared.extract())) {
+      steps.add(() -> hand(List.of(shared), shared.tuples().size() * own.size()));
+      return;
+    }
+    for (Reader reader : own) {
+      if (flow.programs().has(reader.program)) {
+        steps.add(() -> hand(copiesFor(reader, shared), shared.tuples().size()));
+      }
+    }
+  }
+
+  private static List<Item> copiesFor(Reader reader, Item.Shared shared) {
+    var copies = new ArrayList<Item>(shared.tuples().size());
+    for (Tuple tuple : shared.tuples()) {
+      if (tuple.stamp() >= reader.since) {
+        copies.add(new Item.Derived(reader.program, 0, reader.send, tuple));
+      }
+    }
+    return copies;
+  }
+
+  private int hand(List<Item> items, int tuples) {
+    context.take.accept(items);
+    return tuples;
+  }
+
+  private void survey() {
+    if (surveyedVersion == context.evaluations.version()) {
+      return;
+    }
+    surveyedVersion = context.evaluations.version();
+    readers.clear();
+    readElsewhere.clear();
+    for (Evaluation evaluation : context.evaluations.all()) {
+      Deployment program = evaluation.program();
+      for (Extract extract : context.plans.apply(program).extracts()) {
+        if (has(program.id())) {
+          readers
+              .computeIfAbsent(extract.id(), _ -> new ArrayList<>())
+              .add(new Reader(program.id(), extract.send(), program.since()));
+        } else {
+          readElsewhere.add(extract.id());
+        }
+      }
+    }
+  }
+
+  private boolean isHeavy(long program) {
+    Outset outset = requireNonNull(members.get(program));
+    Meters meters = context.evaluations.meters(program);
+    return context.evaluations.strains(program)
+        || context.budgets.waitsForMemory(program)
+        || meters.work() - outset.work
+            > SPARE_WORK + WORK_A_TUPLE * (meters.tuples() - outset.tuples);
+  }
+
+  private long backlogOf(long program) {
+    return context.evaluations.get(program).map(Evaluation::backlog).orElse(0L);
+  }
+}

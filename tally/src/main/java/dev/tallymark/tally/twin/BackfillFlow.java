@@ -1,0 +1,140 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Inlink;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.Time;
+import dev.tallymark.seal.flow.Forward;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of one depot's pass for one cohort. What its seals claim takes effect only once
+ * the tuples before them have been handed to the programs (I3).
+ */
+final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
+  /** The cohort, which hands tuples out a few at a time. */
+  interface Owner {
+    void take(BackfillFlow flow, List<Item> items);
+
+    /** Runs the task once all that has been taken so far has been handed out. */
+    void afterTaken(Runnable task);
+  }
+
+  /** A depot greets a twin every two seconds for as long as it serves the flow. */
+  private static final long SILENT_MILLIS = 5_000;
+
+  private final Clock clock;
+  private final Frontier frontier;
+  private final Owner owner;
+  private final String depot;
+  private final ProgramSet programs;
+  private final FlowQueue queue;
+  private final Inlink link;
+  private @Nullable Coverage unpublished;
+  private long horizon;
+  private long heardAt;
+  private boolean ended;
+
+  BackfillFlow(
+      Host host, Route route, Frontier frontier, Owner owner, String depot, ProgramSet programs) {
+    clock = host.clock();
+    this.frontier = frontier;
+    this.owner = owner;
+    this.depot = depot;
+    this.programs = programs;
+    heardAt = clock.steadyMillis();
+    queue = new FlowQueue(heardAt);
+    Coverage coverage = frontier.coverage(depot);
+    horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
+    link = new Inlink(host, route, this);
+  }
+
+  ProgramSet programs() {
+    return programs;
+  }
+
+  void receive(String from, Forward message) {
+    if (FlowQueue.isOrdered(message)) {
+      queue.add(from, (Forward.InFlow) message, clock.steadyMillis());
+    } else {
+      link.receive(from, message);
+    }
+    // A depot that refuses the order goes on greeting. The live flow will be told why.
+    if (!(message instanceof Forward.Hello) || link.isOpen()) {
+      heardAt = clock.steadyMillis();
+    }
+  }
+
+  void takeNext() {
+    FlowQueue.Message message = queue.remove(clock.steadyMillis());
+    link.receive(message.from(), message.body());
+  }
+
+  /** Tells the frontier how far these of its programs have come. */
+  void publish(LongPredicate members) {
+    if (unpublished instanceof Coverage claimed) {
+      unpublished = null;
+      frontier.backfilled(depot, programs.stream().filter(members::test).toList(), claimed);
+    }
+  }
+
+  /** Whether the pass has reached the end of the log, or the depot has stopped serving it. */
+  boolean isOver() {
+    return ended || (queue.isEmpty() && clock.steadyMillis() - heardAt > SILENT_MILLIS);
+  }
+
+  void stop() {
+    link.stop();
+  }
+
+  @Override
+  public FlowQueue queue() {
+    return queue;
+  }
+
+  @Override
+  public long horizon() {
+    return horizon;
+  }
+
+  @Override
+  public byte[] have() {
+    return frontier.order(depot, programs).encode();
+  }
+
+  @Override
+  public List<String> speakers() {
+    return frontier.speakers(depot);
+  }
+
+  @Override
+  public boolean take(byte[] body) {
+    owner.take(this, Item.readAll(Squeeze.unpack(body)));
+    return true;
+  }
+
+  @Override
+  public void sealed(byte[] bytes) {
+    DepotClaim claim = frontier.decode(bytes);
+    horizon = claim.current() ? Time.FOR_EVER : claim.coverage().usual().horizon();
+    owner.afterTaken(() -> apply(claim));
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  private void apply(DepotClaim claim) {
+    unpublished = claim.coverage();
+    ended |= claim.current();
+  }
+}

@@ -1,0 +1,190 @@
+package dev.tallymark.tally.twin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.seal.Time;
+import dev.tallymark.seal.flow.Forward;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Groups the programs that are far behind into cohorts, each of which makes one pass over the
+ * depots' logs. The more cohorts are running, the longer newcomers wait, and so the more of them
+ * share the next pass. No cohort can keep another from starting for ever.
+ */
+final class BackfillScheduler {
+  /** Programs share a pass only with others of their kind. */
+  enum Kind {
+    /** It is behind by little, as after a restart of a depot, and must not wait for a long pass. */
+    SHORT,
+    LONG,
+    /** It could not keep up with the cohort that it was in. */
+    HEAVY
+  }
+
+  private static final long SHORT_LAG_MILLIS = 3_600_000;
+
+  /** Programs that are deployed one after another start together, if the gaps are this short. */
+  private static final long GATHER_MILLIS = 300;
+
+  /** With n cohorts of a kind running, the next starts after n squared times this. */
+  private static final long WAIT_MILLIS = 2_000;
+
+  private static final long LOOK_MILLIS = 50;
+
+  /** The programs of one kind that wait for the next cohort. */
+  private static final class Gathering {
+    final Set<Long> programs = new TreeSet<>();
+    long firstAt;
+    long lastAt;
+  }
+
+  private final BackfillCohort.Context context;
+  private final Alarm look;
+  private final Alarm turn;
+  private final Map<Kind, Gathering> gatherings = new EnumMap<>(Kind.class);
+  private final Set<Long> waiting = new HashSet<>();
+  private final Deque<BackfillCohort> cohorts = new ArrayDeque<>();
+  private final Map<Long, BackfillCohort> byProgram = new HashMap<>();
+
+  /** The depots whose live flows have left programs behind that no cohort is fetching. */
+  private final Set<String> reporting = new TreeSet<>();
+
+  private long lastNumber;
+
+  BackfillScheduler(BackfillCohort.Context context, Alarm turn) {
+    this.context = context;
+    this.turn = turn;
+    look = new Alarm(context.host().clock(), this::look);
+  }
+
+  /** A seal of the depot's live flow has named programs that are far behind. */
+  void reported(String depot) {
+    reporting.add(depot);
+    look.within(waiting.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
+  }
+
+  void receive(long number, String from, Forward message) {
+    for (BackfillCohort cohort : cohorts) {
+      if (cohort.number() == number) {
+        cohort.receive(from, message);
+        turn.within(0);
+      }
+    }
+  }
+
+  boolean isBusy() {
+    return !cohorts.isEmpty();
+  }
+
+  boolean has(long program) {
+    return byProgram.containsKey(program);
+  }
+
+  /** Lets the next cohort that can do so take a little, and says whether one did. */
+  boolean work() {
+    for (int left = cohorts.size(); left > 0; left--) {
+      cohorts.add(cohorts.remove());
+      if (cohorts.getLast().work()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void stop() {
+    look.stop();
+    cohorts.forEach(BackfillCohort::stop);
+  }
+
+  private void look() {
+    for (BackfillCohort cohort : List.copyOf(cohorts)) {
+      List<Long> heavy = cohort.review();
+      heavy.forEach(program -> gather(program, Kind.HEAVY));
+      if (!heavy.isEmpty()) {
+        reporting.addAll(context.frontier().roster().names());
+      }
+      if (cohort.hasEnded()) {
+        cohorts.remove(cohort);
+      }
+    }
+    byProgram
+        .entrySet()
+        .removeIf(one -> one.getValue().hasEnded() || !one.getValue().has(one.getKey()));
+    reporting.removeIf(this::assign);
+    for (Kind kind : Kind.values()) {
+      if (gatherings.get(kind) instanceof Gathering gathering && isDue(kind, gathering)) {
+        start(kind, requireNonNull(gatherings.remove(kind)).programs);
+      }
+    }
+    if (!cohorts.isEmpty()) {
+      turn.within(0);
+    }
+    if (!cohorts.isEmpty() || !reporting.isEmpty() || !waiting.isEmpty()) {
+      look.within(LOOK_MILLIS);
+    }
+  }
+
+  /** Says whether every program that the depot has left behind is now being fetched from it. */
+  private boolean assign(String depot) {
+    var wanted = new LinkedHashMap<BackfillCohort, List<Long>>();
+    boolean all = true;
+    for (long program : context.frontier().stranded(depot)) {
+      if (byProgram.get(program) instanceof BackfillCohort cohort) {
+        wanted.computeIfAbsent(cohort, _ -> new ArrayList<>()).add(program);
+      } else {
+        all = false;
+        if (!waiting.contains(program) && !context.budgets().isHeld(program)) {
+          gather(program, isNear(depot, program) ? Kind.SHORT : Kind.LONG);
+        }
+      }
+    }
+    wanted.forEach((cohort, programs) -> cohort.fetch(depot, programs));
+    return all;
+  }
+
+  private boolean isNear(String depot, long program) {
+    Coverage coverage = context.frontier().coverage(depot);
+    long horizon = coverage.of(program).horizon();
+    return horizon != Time.NEVER && coverage.usual().horizon() - horizon < SHORT_LAG_MILLIS;
+  }
+
+  private void gather(long program, Kind kind) {
+    Gathering gathering = gatherings.computeIfAbsent(kind, _ -> new Gathering());
+    gathering.firstAt = gathering.programs.isEmpty() ? now() : gathering.firstAt;
+    gathering.lastAt = now();
+    gathering.programs.add(program);
+    waiting.add(program);
+  }
+
+  private boolean isDue(Kind kind, Gathering gathering) {
+    long running = cohorts.stream().filter(cohort -> cohort.kind() == kind).count();
+    long waited = now() - gathering.firstAt;
+    boolean gathered =
+        kind != Kind.LONG || now() - gathering.lastAt >= GATHER_MILLIS || waited >= WAIT_MILLIS;
+    return gathered && waited >= running * running * WAIT_MILLIS;
+  }
+
+  private void start(Kind kind, Set<Long> programs) {
+    waiting.removeAll(programs);
+    var cohort = new BackfillCohort(context, ++lastNumber, kind, programs);
+    cohorts.add(cohort);
+    programs.forEach(program -> byProgram.put(program, cohort));
+    reporting.removeIf(this::assign);
+  }
+
+  private long now() {
+    return context.host().clock().steadyMillis();
+  }
+}

@@ -1,0 +1,265 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Forward;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the depots' messages into a twin no faster than its programs can work through them. While
+ * they have too much, the depots get no credit and stop reading their logs. That slows all programs
+ * together, and they stay at one place in each log.
+ *
+ * <p>Depots that are live go first. Those that are far behind, and backfills, get the time that is
+ * left, and one turn in five however busy the twin is.
+ */
+final class DepotIntake {
+  /** Tuples that the programs have taken since they last rested, beyond which messages wait. */
+  private static final long MAX_BACKLOG = 100_000;
+
+  /** What a waiting tuple takes, with as much again to spare. */
+  private static final int BYTES_A_TUPLE = 256;
+
+  /** Adding the backlogs up visits every busy program, so it is done only after so many bytes. */
+  private static final int BYTES_A_COUNT = 2_048;
+
+  private static final int TURNS_A_CATCH_UP = 5;
+
+  /** A change of pace is a message to every depot that waits. */
+  private static final long REVIEW_MILLIS = 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DepotIntake.class);
+
+  private final class Depot implements OldestFirst.Flow {
+    final String name;
+    final FlowQueue queue = new FlowQueue(now());
+    long horizon;
+
+    Depot(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public FlowQueue queue() {
+      return queue;
+    }
+
+    @Override
+    public long horizon() {
+      return horizon;
+    }
+  }
+
+  private final Clock clock;
+  private final Frontier frontier;
+  private final Evaluations evaluations;
+  private final ProgramBudgets budgets;
+  private final BackfillScheduler backfills;
+  private final Alarm turn;
+  private final Alarm review;
+  private final long maxBacklog;
+  private final Map<String, Depot> depots = new HashMap<>();
+
+  /** The live depots that have messages waiting, the longest wait first. */
+  private final LinkedHashSet<Depot> blocked = new LinkedHashSet<>();
+
+  /** The depots whose flows are far behind their logs. */
+  private final Set<Depot> late = new LinkedHashSet<>();
+
+  private final Set<String> withoutCredit = new LinkedHashSet<>();
+
+  private long backlog;
+  private long uncountedBytes;
+  private long stateBytes;
+  private long weighedAt;
+  private long reviewedAt;
+  private long turns;
+
+  /** {@code roomBytes} is the memory that there is for tuples that wait in the engines. */
+  DepotIntake(
+      Clock clock,
+      Frontier frontier,
+      Evaluations evaluations,
+      ProgramBudgets budgets,
+      BackfillScheduler backfills,
+      Alarm turn,
+      long roomBytes) {
+    this.clock = clock;
+    this.frontier = frontier;
+    this.evaluations = evaluations;
+    this.budgets = budgets;
+    this.backfills = backfills;
+    this.turn = turn;
+    review = new Alarm(clock, this::review);
+    maxBacklog = Math.min(MAX_BACKLOG, roomBytes / BYTES_A_TUPLE);
+  }
+
+  /** Passes a message of a depot's live flow on, now or when there is room. */
+  void receive(String from, Forward message) {
+    Optional<String> name = frontier.heardFrom(from);
+    if (name.isEmpty() || !FlowQueue.isOrdered(message)) {
+      frontier.receive(from, message);
+      return;
+    }
+    Depot depot = depots.computeIfAbsent(name.get(), Depot::new);
+    boolean mayPass = depot.queue.isEmpty() && !late.contains(depot);
+    depot.queue.add(from, (Forward.InFlow) message, now());
+    if (mayPass
+        && (!(message instanceof Forward.Data) || (blocked.isEmpty() && hasRoom(maxBacklog)))) {
+      pass(depot);
+    } else {
+      file(depot);
+      turn.within(0);
+    }
+    // A flood of messages would keep the alarm waiting.
+    if (now() > reviewedAt + REVIEW_MILLIS && budgets.needsReview()) {
+      review();
+    }
+  }
+
+  /** Takes some of what has waited, and says whether it took any. */
+  boolean admit() {
+    boolean took = false;
+    count();
+    while (!blocked.isEmpty() && hasRoom(maxBacklog)) {
+      pass(blocked.getFirst());
+      took = true;
+    }
+    boolean idle = blocked.isEmpty() && evaluations.awake().allMatch(program -> !isLive(program));
+    if (idle || ++turns % TURNS_A_CATCH_UP == 0) {
+      took |= catchUp();
+      took |= backfills.work();
+    }
+    return took;
+  }
+
+  /** To be called at the end of a turn. Says whether a further one could let something in. */
+  boolean endTurn() {
+    if (budgets.needsReview()) {
+      review.within(REVIEW_MILLIS);
+    }
+    count();
+    if (!withoutCredit.isEmpty() && blocked.isEmpty() && hasRoom(maxBacklog)) {
+      List<String> resumed = List.copyOf(withoutCredit);
+      withoutCredit.clear();
+      resumed.forEach(frontier::resume);
+    }
+    return !blocked.isEmpty() && hasRoom(maxBacklog);
+  }
+
+  /** A live depot has credit while there is room. One far behind may keep its window full. */
+  boolean grantsCredit(String name) {
+    if ((blocked.isEmpty() && hasRoom(maxBacklog)) || late.contains(depots.get(name))) {
+      return true;
+    }
+    withoutCredit.add(name);
+    return false;
+  }
+
+  boolean hasWaiting() {
+    return !late.isEmpty() || backfills.isBusy();
+  }
+
+  void stop() {
+    review.stop();
+    backfills.stop();
+  }
+
+  private boolean catchUp() {
+    if (late.isEmpty()) {
+      return false;
+    }
+    if (now() > weighedAt + REVIEW_MILLIS) {
+      weighedAt = now();
+      stateBytes = evaluations.all().stream().mapToLong(Evaluation::stateBytes).sum();
+    }
+    boolean took = false;
+    for (boolean data = false; !data && hasRoom(maxBacklog / 2); took = true) {
+      Optional<Depot> next = OldestFirst.among(late, stateBytes, now());
+      if (next.isEmpty()) {
+        break;
+      }
+      data = pass(next.get());
+    }
+    return took;
+  }
+
+  /** Passes the depot's first message on, and says whether it had data. */
+  private boolean pass(Depot depot) {
+    FlowQueue.Message message = depot.queue.remove(now());
+    try {
+      frontier.receive(message.from(), message.body());
+    } catch (In.Malformed e) {
+      LOG.warn("dropped a malformed message from {}", message.from(), e);
+    }
+    blocked.remove(depot);
+    file(depot);
+
+    if (message.body() instanceof Forward.Data data) {
+      uncountedBytes += data.body().length;
+      return true;
+    }
+    return false;
+  }
+
+  private void file(Depot depot) {
+    OptionalLong horizon = frontier.horizonIfLate(depot.name);
+    if (horizon.isPresent()) {
+      depot.horizon = horizon.getAsLong();
+      late.add(depot);
+    } else {
+      if (late.remove(depot)) {
+        turn.within(0); // The others may have been waiting for it.
+      }
+      if (!depot.queue.isEmpty()) {
+        blocked.add(depot);
+      }
+    }
+  }
+
+  private boolean hasRoom(long limit) {
+    if (uncountedBytes > BYTES_A_COUNT) {
+      count();
+    }
+    return backlog <= limit;
+  }
+
+  private void count() {
+    uncountedBytes = 0;
+    backlog =
+        evaluations
+            .awake()
+            .filter(this::isLive)
+            .flatMap(program -> evaluations.get(program).stream())
+            .mapToLong(Evaluation::backlog)
+            .sum();
+  }
+
+  private boolean isLive(long program) {
+    return !budgets.isHeld(program) && !backfills.has(program);
+  }
+
+  private void review() {
+    reviewedAt = now();
+    if (budgets.review(
+        blocked.stream().mapToLong(depot -> depot.queue.waitedMillis(now())).max().orElse(0))) {
+      turn.within(0);
+    }
+    if (budgets.needsReview()) {
+      review.within(REVIEW_MILLIS);
+    }
+  }
+
+  private long now() {
+    return clock.steadyMillis();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Kennel;
+import dev.tallymark.node.Leash;
+import dev.tallymark.node.link.Pace;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Decides which programs the depots should leave behind for now, so that the rest of the lane goes
+ * on (I6). It affects time and memory, never answers.
+ *
+ * <p>A program is held until it next rests if it has overrun its budget of work since it last did.
+ * If the twin falls behind and one author's programs are most of the backlog, those are held too. A
+ * program that crowds the memory is stopped a little ahead of the slowest depot.
+ */
+final class ProgramBudgets {
+  /** About half a second. */
+  private static final long WORK_BETWEEN_RESTS = 10_000_000;
+
+  /** Live messages that have waited this long show that the twin is overloaded. */
+  private static final long OVERLOAD_MILLIS = 250;
+
+  private final Evaluations evaluations;
+  private final Frontier frontier;
+  private final Kennel kennel;
+  private final Set<Long> held = new TreeSet<>();
+  private Pace pace = Pace.FREE;
+
+  ProgramBudgets(Evaluations evaluations, Frontier frontier, Kennel kennel) {
+    this.evaluations = evaluations;
+    this.frontier = frontier;
+    this.kennel = kennel;
+  }
+
+  /**
+   * Says whether the terms have changed.
+   *
+   * @param waitedMillis how long the oldest message of a live depot has waited for room
+   */
+  boolean review(long waitedMillis) {
+    held.removeIf(program -> evaluations.get(program).map(Evaluation::hasRested).orElse(true));
+    List<Evaluation> busy =
+        evaluations.awake().flatMap(program -> evaluations.get(program).stream()).toList();
+    busy.stream().filter(ProgramBudgets::isOverBudget).forEach(this::hold);
+    if (waitedMillis > OVERLOAD_MILLIS) {
+      holdDominantAuthor(busy);
+    }
+    var stops = new TreeMap<Long, Long>();
+    if (kennel.isCrowded()) {
+      // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
+      evaluations.all().stream()
+          .filter(one -> one.leash().crowds())
+          .map(one -> one.program().id())
+          .forEach(program -> stops.put(program, OldestFirst.leadOf(frontier.slowest(program))));
+      stops.values().removeIf(stop -> stop == Time.FOR_EVER);
+    }
+    held.forEach(program -> stops.put(program, Pace.HELD));
+    boolean changed = !stops.equals(pace.stops());
+    pace = new Pace(stops);
+    frontier.terms().set(pace);
+    return changed;
+  }
+
+  boolean needsReview() {
+    return !evaluations.areAtRest() || !pace.stops().isEmpty() || kennel.isCrowded();
+  }
+
+  boolean isHeld(long program) {
+    return held.contains(program);
+  }
+
+  /** The programs that have no memory for what a depot has after this close. */
+  Stream<Long> stoppedAt(long close) {
+    return pace.stops().keySet().stream()
+        .filter(program -> !isHeld(program) && !pace.allows(program, close));
+  }
+
+  boolean waitsForMemory(long program) {
+    return pace.stops().containsKey(program) && !isHeld(program);
+  }
+
+  private static boolean isOverBudget(Evaluation evaluation) {
+    Leash leash = evaluation.leash();
+    // One that floods may wait for a receiver that is away, and the others must not wait with it.
+    return evaluation.workSinceRest() > WORK_BETWEEN_RESTS
+        || leash.isInDebt()
+        || (leash.floods() && leash.strains());
+  }
+
+  private void holdDominantAuthor(List<Evaluation> busy) {
+    var backlogs = new TreeMap<String, Long>();
+    busy.stream()
+        .filter(one -> !isHeld(one.program().id()))
+        .forEach(one -> backlogs.merge(one.program().author(), one.backlog(), Long::sum));
+    long total = backlogs.values().stream().mapToLong(Long::longValue).sum();
+    backlogs.forEach(
+        (author, backlog) -> {
+          if (2 * backlog > total
+              && evaluations.all().stream().anyMatch(one -> !isBy(author, one))) {
+            busy.stream().filter(one -> isBy(author, one) && one.backlog() > 0).forEach(this::hold);
+          }
+        });
+  }
+
+  private static boolean isBy(String author, Evaluation evaluation) {
+    return evaluation.program().author().equals(author);
+  }
+
+  private void hold(Evaluation evaluation) {
+    if (held.add(evaluation.program().id())) {
+      var _ = evaluation.hasRested(); // Only a rest from now on releases it.
+    }
+  }
+}
