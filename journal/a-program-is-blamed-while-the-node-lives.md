@@ -19,4 +19,7 @@ The verdict was written at 741 MiB, before the heap ran out. It named the shared
 was blamed at 756 MiB, and the depot died once more. We kept those two rounds: all extracts share one dictionary, so a failure there does not
 yet show which program is at fault.
 
+**A wrong guess.** The least allowance was 64 MiB, and in a long run of the fuzzer a depot with a heap of 256 MiB gave a verdict. A lawful step
+of `cat` could allocate 183 MiB, most of it garbage. It now copies less, the allowance is 128 MiB, and the fuzzer holds every slice below that.
+
 **What it cannot see.** A step that fills the heap within about 300 ms, or with one allocation, leaves no verdict.

@@ -23,8 +23,8 @@ import org.junit.jupiter.api.Test;
  * -Dfuzz.runs} as {@code bin/fuzz programs} does. Each one's costs go to {@code
  * fuzz/target/programs.log}.
  *
- * <p>The limits here are about ten times what the bounds are meant to allow. They find work that is
- * not charged for, and are no measure of speed.
+ * <p>The limits on time are about ten times what the bounds are meant to allow. They find work that
+ * is not charged for, and are no measure of speed.
  */
 class HostileProgramsTest {
   private static final long RUNS = Long.getLong("fuzz.runs", 40);
@@ -96,6 +96,6 @@ class HostileProgramsTest {
         && costs.examining.cpuMillis < 20_000
         && costs.starting.cpuMillis < 3_000
         && costs.slice.cpuMillis < 3_000
-        && costs.slice.allocatedMebibytes < 512;
+        && costs.slice.allocatedMebibytes < 128;
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.store.Symbols;
-import dev.tallymark.seal.Out;
 
 /** The functors that make symbols. They burn fuel by the length of what they make. */
 final class Texts {
@@ -29,11 +28,12 @@ final class Texts {
         throw new Runaway("cat made a symbol of more than 16 MiB");
       }
       machine.charge(parts.length / 2 + length / BYTES_PER_FUEL);
-      var joined = new Out();
+      byte[] joined = new byte[(int) length];
+      int at = 0;
       for (int part : parts) {
-        joined.raw(symbols.utf8(r[part]));
+        at += symbols.copy(r[part], joined, at);
       }
-      r[result] = symbols.intern(joined.toBytes());
+      r[result] = symbols.intern(joined);
       return true;
     };
   }

@@ -106,6 +106,13 @@ public final class Symbols {
     return Arrays.copyOf(array, length);
   }
 
+  /** Copies the text into an array, and returns its length. */
+  public int copy(long symbol, byte[] target, int at) {
+    find(symbol);
+    System.arraycopy(array, 0, target, at, length);
+    return length;
+  }
+
   public String text(long symbol) {
     find(symbol);
     return new String(array, 0, length, UTF_8);

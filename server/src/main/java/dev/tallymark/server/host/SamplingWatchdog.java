@@ -29,7 +29,9 @@ public final class SamplingWatchdog implements Watchdog {
    * @param allocatedBytes of one step, for a verdict
    */
   public record Limits(long cpuMillis, long haltCpuMillis, long allocatedBytes) {
-    private static final long LEAST_BYTES = 64 << 20;
+    /** Twice what the longest step that the engine allows may allocate, garbage included. */
+    private static final long LEAST_BYTES = 128 << 20;
+
     private static final long BYTES_PER_STATIC_ROW = 256;
 
     /** An engine loads its static relations in one step. */
