@@ -54,7 +54,7 @@ public final class PlanText {
   private static String of(Table table) {
     return "%s %s(%s) complete %s spent %s"
         .formatted(
-            table.received() ? "receive" : "table",
+            table.arranged().isPresent() ? "arranged" : table.received() ? "receive" : "table",
             table.relation().name(),
             terms(table.row()),
             of(table.complete()),

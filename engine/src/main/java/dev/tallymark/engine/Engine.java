@@ -5,10 +5,10 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Evaluates one stage of a plan, incrementally. Facts, tuples and cuts go in, in any order and any
@@ -31,7 +31,28 @@ public interface Engine {
    * @param statics the tuples of each static or input relation, in the form of {@link Values}
    * @param since facts with an earlier clock are ignored, and ticks start here
    */
-  record Setup(Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since) {}
+  record Setup(
+      Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since, InPlace inPlace) {
+    /** For an engine that keeps all its tables itself. */
+    public Setup(Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since) {
+      this(schema, stage, statics, since, InPlace.NONE);
+    }
+
+    public Setup reading(InPlace outside) {
+      return new Setup(schema, stage, statics, since, outside);
+    }
+  }
+
+  /**
+   * The tables that are kept outside the engine. A tuple of one that the engine receives starts the
+   * derivations in which it takes part, and is then forgotten. Its sender keeps repeats away.
+   *
+   * @param delayed tables of candidates that may be derived long after they are complete, though
+   *     before their needs are met
+   */
+  record InPlace(Map<String, RowSource> tables, Set<String> delayed) {
+    public static final InPlace NONE = new InPlace(Map.of(), Set.of());
+  }
 
   /** The state as it was at one moment, to be written while the engine goes on. */
   interface Saving {
@@ -57,14 +78,6 @@ public interface Engine {
   void advance(Cut cut);
 
   /**
-   * The tuples from now until {@link #resume} are of one piece, with no cut among them. A candidate
-   * that comes when its need is met is otherwise decided at once; now it waits for the rest.
-   */
-  void pause();
-
-  void resume();
-
-  /**
    * Works for about this many probes and tuples at most.
    *
    * @return whether nothing is left to do
@@ -73,6 +86,9 @@ public interface Engine {
 
   /** The last cut given for which everything that follows from it has been sent. */
   Optional<Cut> finished();
+
+  /** The cut under which it forgets state. Whatever is complete under it is dropped as a repeat. */
+  Optional<Cut> settled();
 
   /**
    * At rest: whether it would tick, decide or forget anything under this cut. If not, it has as
@@ -93,12 +109,6 @@ public interface Engine {
   default void save(OutputStream out) throws IOException {
     beginSave().write(out, Integer.MAX_VALUE);
   }
-
-  /**
-   * The values of each tuple of the relation that it may yet use: those that are on their way in,
-   * those that it keeps, and those that are pending as candidates. Good until it next runs.
-   */
-  Iterator<byte[]> held(String relation);
 
   /** The fuel that its runs have used. */
   long work();

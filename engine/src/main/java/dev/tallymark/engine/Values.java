@@ -157,6 +157,15 @@ public final class Values {
       return position < bytes.length;
     }
 
+    /** Where the next value starts. */
+    public int position() {
+      return position;
+    }
+
+    public void seek(int start) {
+      position = start;
+    }
+
     /** Moves to the next value, and tells whether it is a symbol. */
     public boolean next() {
       int first = octet();

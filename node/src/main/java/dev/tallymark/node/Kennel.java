@@ -43,6 +43,12 @@ public final class Kennel {
 
   private static final int DISPLACED_RATIO = 8;
 
+  /** Of the heap, for the arrangements of all lanes. Their rows spill beyond it. */
+  private static final int ARRANGEMENT_PERCENT = 50;
+
+  /** With what cannot spill. Beyond it the program with the longest window is stopped. */
+  private static final int MAX_ARRANGEMENT_PERCENT = 58;
+
   private final Quotas quotas;
   private final Watchdog watchdog;
   private final long maxQueued;
@@ -51,6 +57,7 @@ public final class Kennel {
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
   private final Map<Leash, Long> swellings = new LinkedHashMap<>();
   private final Lodging lodging;
+  private ArrangementMemory arrangementMemory;
   private volatile long bytes;
   private long onDisk;
   private @Nullable Kennel higher;
@@ -66,6 +73,7 @@ public final class Kennel {
       pool.higher = previous;
       if (previous != null) {
         previous.lower = pool;
+        pool.arrangementMemory = previous.arrangementMemory.forLowerLane();
       }
       pools.put(lane, pool);
       previous = pool;
@@ -90,6 +98,11 @@ public final class Kennel {
     this.quotas = quotas;
     maxBytes = heapBytes / 100 * quotas.heapPercent();
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
+    arrangementMemory =
+        new ArrangementMemory(
+            heapBytes / 100 * ARRANGEMENT_PERCENT,
+            heapBytes / 100 * MAX_ARRANGEMENT_PERCENT,
+            scratch);
     lodging = new Lodging(scratch, maxBytes / 100 * SPILL_PERCENT, quotas.diskBytes());
   }
 
@@ -110,8 +123,8 @@ public final class Kennel {
     return granted;
   }
 
-  public Commons commons() {
-    return new Commons(room(() -> true));
+  public ArrangementMemory arrangementMemory() {
+    return arrangementMemory;
   }
 
   Lodging.Room room(BooleanSupplier maySpill) {

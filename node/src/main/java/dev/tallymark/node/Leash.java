@@ -70,8 +70,7 @@ public final class Leash {
   private long work;
   private long explainedBytes;
   private long stateBytes;
-  private long sharedOnHeap;
-  private long sharedOnDisk;
+
   private long outputSinceRest;
   private boolean resting = true;
   private boolean swollen;
@@ -160,6 +159,11 @@ public final class Leash {
   /** The program has been given facts or tuples. */
   public void fed(long inputs) {
     stir();
+    earn(inputs);
+  }
+
+  /** Rows have been sifted for it, which does not end its rest. */
+  public void earn(long inputs) {
     workDebt.earn(inputs);
     outputDebt.earn(inputs);
     explainedBytes += inputs * STATE_PER_INPUT;
@@ -217,7 +221,7 @@ public final class Leash {
     stateBytes = bytes;
     long onDisk = room.diskBytes();
     long onHeap = onDisk == 0 ? bytes : room.heapBytes() + unpaged.getAsLong();
-    kennel.weigh(this, onHeap + sharedOnHeap, onDisk + sharedOnDisk, bytes - explainedBytes);
+    kennel.weigh(this, onHeap, onDisk, bytes - explainedBytes);
     long swelling = swelling() < LEAST_SWELLING_BYTES ? 0 : swelling();
     if (swelling > 0 || swollen) {
       kennel.swollen(this, swelling, multiple);
@@ -231,12 +235,6 @@ public final class Leash {
       excusedBytes = kennel.requeue(excusedBytes, bytes);
     }
     return excusedBytes;
-  }
-
-  /** Its share of some {@link Commons}, which counts from when it is next weighed. */
-  public void share(long onHeap, long onDisk) {
-    sharedOnHeap = onHeap;
-    sharedOnDisk = onDisk;
   }
 
   /** The program has nothing left to do. */
@@ -274,11 +272,7 @@ public final class Leash {
   }
 
   public Bill bill() {
-    return new Bill(
-        work,
-        stateBytes + sharedOnHeap + sharedOnDisk,
-        Math.max(0, workDebt.owed()),
-        Math.max(0, outputDebt.owed()));
+    return new Bill(work, stateBytes, Math.max(0, workDebt.owed()), Math.max(0, outputDebt.owed()));
   }
 
   /** From any thread. The first reason stays. */

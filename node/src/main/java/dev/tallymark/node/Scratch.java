@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.engine.arrange.SpillPages;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 
@@ -7,7 +8,7 @@ import java.util.Optional;
  * Pages on a node's disk that are read and written as memory, for state that outgrows the heap.
  * What is in them ends with the node, so it is never synced and never recovered. For any thread.
  */
-public interface Scratch {
+public interface Scratch extends SpillPages {
   Scratch NONE =
       new Scratch() {
         @Override
@@ -25,10 +26,8 @@ public interface Scratch {
       };
 
   /** A page of zeros, as {@link dev.tallymark.engine.Pages} has them. Empty if the disk is full. */
+  @Override
   Optional<MemorySegment> take();
-
-  /** Nobody touches the page again. */
-  void give(MemorySegment page);
 
   /** About how much more can be taken. */
   long roomBytes();

@@ -20,6 +20,7 @@ final class Sharing {
   private long toSeveral;
   private long toDifferentSinces;
   private long alone;
+  private long arranged;
   private long backfills;
 
   Sharing(Cluster cluster) {
@@ -29,6 +30,7 @@ final class Sharing {
 
   void report(Map<String, Long> seen) {
     seen.put("tuples shared by several programs", toSeveral);
+    seen.put("rows sent to arrangements", arranged);
     seen.put("tuples shared across a since", toDifferentSinces);
     seen.put("messages of backfills", backfills);
     seen.put("tuples of an extract sent to one program", alone);
@@ -54,6 +56,8 @@ final class Sharing {
         toSeveral += takers > 1 ? 1 : 0;
         toDifferentSinces += takers > 0 && takers < readers.size() ? 1 : 0;
       }
+    } else if (item instanceof Item.Rows rows) {
+      arranged += rows.count();
     } else if (item instanceof Item.Derived derived) {
       alone +=
           having(extract -> extract.send() == derived.send()).stream()

@@ -148,9 +148,9 @@ class InvariantsTest {
         example("missing").replace("at: u},", "depot: e, at: u}, cat(d, e) != \"\","));
   }
 
-  /** A sieve sleeps while the slowest depot stands still, so here that one creeps on. */
+  /** A program sleeps while the slowest depot stands still, so here that one creeps on. */
   @Test
-  void aSieveKeepsAWitnessForADepotThatIsBehind() {
+  void anArrangementKeepsAWitnessForADepotThatIsBehind() {
     var fleet = new ScriptedFleet(2, 2, 1);
     Deployment missing = fleet.deploy("missing", example("missing"));
     fleet.scan("p", "d000", 20 * HOUR, "arrive");

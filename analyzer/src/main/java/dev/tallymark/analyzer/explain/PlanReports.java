@@ -1,9 +1,13 @@
 package dev.tallymark.analyzer.explain;
 
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.place.Whereabouts;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -12,6 +16,7 @@ import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +56,9 @@ final class PlanReports {
     var leaves = new ArrayList<Export>();
     for (Send send : fleet ? plan.stages().getFirst().sends() : List.<Send>of()) {
       Table table = table(0, send.relation());
+      if (isCoveredByAnother(send.relation())) {
+        continue;
+      }
       leaves.add(new Export(send.relation(), columns(table), destination(send, table)));
     }
     return leaves.stream().distinct().toList();
@@ -62,11 +70,22 @@ final class PlanReports {
       if (plan.stages().get(stage).stateless()) {
         continue;
       }
+      List<ArrangedRead> reads = ArrangedReads.of(plan.schema(), plan.stages().get(stage));
       for (Table table : plan.stages().get(stage).tables()) {
-        String where = homes.get(stage).get(table.relation().name());
+        String name = table.relation().name();
+        String where = homes.get(stage).get(name);
+        if (reads.stream()
+            .flatMap(read -> read.delay().stream())
+            .anyMatch(delay -> delay.candidates().equals(name))) {
+          continue;
+        }
         // What follows from ticks alone is made as it is needed.
         if (where != null && table.complete().stream().anyMatch(Wait.Close.class::isInstance)) {
           var waits = Stream.concat(table.complete().stream(), table.spent().stream());
+          if (table.arranged().isPresent()) {
+            waits = Stream.concat(waits, delayOf(table, reads));
+            where += ", in an arrangement that programs share";
+          }
           state.add(kept(table, where, waits.toList()));
         }
       }
@@ -77,6 +96,36 @@ final class PlanReports {
       }
     }
     return state;
+  }
+
+  /** Whether another arranged table has all its rows and columns, so that they leave only once. */
+  private boolean isCoveredByAnother(String relation) {
+    var specs = new HashMap<String, ArrangementSpec>();
+    plan.stages().stream()
+        .flatMap(stage -> stage.tables().stream())
+        .forEach(
+            table -> table.arranged().ifPresent(spec -> specs.put(table.relation().name(), spec)));
+    return specs.get(relation) instanceof ArrangementSpec own
+        && specs.entrySet().stream()
+            .anyMatch(
+                other ->
+                    other.getValue().covers(own)
+                        && (!own.covers(other.getValue())
+                            || other.getKey().compareTo(relation) < 0));
+  }
+
+  /** Candidates stay in their arrangement until they are nearly due. */
+  private Stream<Wait> delayOf(Table table, List<ArrangedRead> reads) {
+    Term clock = table.row().get(table.arranged().orElseThrow().clockIndex(plan.schema()));
+    return reads.stream()
+        .filter(read -> read.relation().equals(table.relation().name()))
+        .flatMap(read -> read.delay().stream())
+        .map(
+            delay ->
+                new Wait.Close(
+                    delay.stream(),
+                    new Wait.Every(),
+                    List.of(Linear.of(clock).plus(delay.millis()).toTerm())));
   }
 
   private Kept kept(Table table, String where, List<Wait> waits) {

@@ -1,7 +1,9 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
@@ -13,6 +15,8 @@ import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Says when a tuple is complete and when it is spent, by the analysis that gives answers their
@@ -26,9 +30,11 @@ final class Lifetimes {
   private final Namespace names;
   private final NeedLiterals needLiterals;
   private final Needs needs;
+  private final Map<String, ArrangementSpec> arranged;
 
   /** {@code steps} are those of every stage, since a tuple is complete when its senders are. */
-  Lifetimes(List<Step> steps, Namespace names) {
+  Lifetimes(List<Step> steps, Map<String, ArrangementSpec> arranged, Namespace names) {
+    this.arranged = arranged;
     this.names = names;
     this.needLiterals = new NeedLiterals(names);
     this.needs = Needs.of(names.program(steps.stream().map(needLiterals::timing).toList()));
@@ -48,7 +54,8 @@ final class Lifetimes {
             .flatMap(use -> spent(use, row).stream())
             .distinct()
             .toList();
-    return new Table(names.relation(relation), received, row, complete, spent);
+    Optional<ArrangementSpec> spec = Optional.ofNullable(received ? arranged.get(relation) : null);
+    return new Table(names.relation(relation), received, row, complete, spent, spec);
   }
 
   private List<Wait> spent(Use use, List<Variable> row) {
@@ -73,10 +80,18 @@ final class Lifetimes {
       case Step.Decide decide ->
           addUses(
               decide.point().body(),
-              decide.cancelsAtOnce() ? List.of(decide.candidate()) : needLiterals.decided(decide),
+              decide.cancelsAtOnce() && !searchesInPlace(decide)
+                  ? List.of(decide.candidate())
+                  : needLiterals.decided(decide),
               uses);
     }
     return uses;
+  }
+
+  /** Such a point hears of no new witness, and so looks for one again when its need is met. */
+  private boolean searchesInPlace(Step.Decide decide) {
+    return Literals.atoms(decide.point().body()).stream()
+        .anyMatch(atom -> arranged.containsKey(atom.relation()));
   }
 
   /** Points are left out of {@code others}: they are static, or a need already waits for them. */

@@ -12,4 +12,12 @@ final class Outline {
   final List<Step> steps = new ArrayList<>();
   final Set<String> received = new LinkedHashSet<>();
   final Set<Send> sends = new LinkedHashSet<>();
+
+  Outline copy() {
+    var copy = new Outline();
+    copy.steps.addAll(steps);
+    copy.received.addAll(received);
+    copy.sends.addAll(sends);
+    return copy;
+  }
 }

@@ -99,7 +99,29 @@ final class Partitioner {
       }
     }
     boolean gathered = atoms.stream().allMatch(a -> lyingBy(a).equals(Optional.of(List.of())));
-    return Optional.of(gathered ? List.of() : spreading(common));
+    return Optional.of(gathered ? List.of() : narrowed(spreading(common), atoms));
+  }
+
+  /**
+   * Keeps just the variable that names the subject of a stream, such as a parcel, if there is one.
+   * It spreads as well as the whole key, and programs that agree on the key share an arrangement.
+   */
+  private List<Variable> narrowed(List<Variable> key, List<Atom> atoms) {
+    return key.stream()
+        .filter(variable -> atoms.stream().anyMatch(atom -> isSubject(variable, atom)))
+        .findFirst()
+        .map(List::of)
+        .orElse(key);
+  }
+
+  /** A projection keeps the name of the subject's column. */
+  private boolean isSubject(Variable variable, Atom atom) {
+    int column = atom.arguments().indexOf(variable);
+    return column >= 0
+        && names.schema().streams().stream()
+            .filter(stream -> StreamSelection.subjectOf(stream) >= 0)
+            .map(stream -> stream.columns().get(StreamSelection.subjectOf(stream)))
+            .anyMatch(names.relation(atom.relation()).columns().get(column)::equals);
   }
 
   /** Recursion pivots on a column that all its steps preserve. Failing that, it is gathered. */

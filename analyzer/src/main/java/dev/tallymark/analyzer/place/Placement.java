@@ -1,16 +1,24 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.arrange.Lag;
+import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Decides where each step runs, and what travels between those places. */
 public final class Placement {
@@ -38,7 +46,7 @@ public final class Placement {
     only.steps.addAll(division.atDepots());
     only.steps.addAll(division.onShards());
     answerFrom(only);
-    return build(List.of(only), division, false);
+    return build(List.of(only), division, Map.of(), false);
   }
 
   private List<Stage> inFleet(List<Step> steps, int shards) {
@@ -51,10 +59,10 @@ public final class Placement {
                 (step, relation) -> onShards.contains(step) && rough.homes().local(relation),
                 names));
     if (shards == 1) {
-      return build(forOneShard(division), division, true);
+      return arrangeAndBuild(forOneShard(division), division, shards);
     }
     Division lifted = divide(LiftBaseCases.apply(division, names));
-    return build(Exchanges.lay(lifted, outputs, names), lifted, true);
+    return arrangeAndBuild(Exchanges.lay(lifted, outputs, names), lifted, shards);
   }
 
   private List<Outline> forOneShard(Division division) {
@@ -84,9 +92,62 @@ public final class Placement {
     return Division.of(steps, names);
   }
 
-  private List<Stage> build(List<Outline> outlines, Division division, boolean fleet) {
-    SendOnce.apply(outlines, division.ambient(), names);
-    var builder = new StageBuilder(outlines, division.ambient(), names);
+  /**
+   * An arrangement forgets only by its rows' clocks. A selection that it would keep for ever is
+   * left to the engine if that could forget it. This is known only once the stages are built.
+   */
+  private List<Stage> arrangeAndBuild(List<Outline> outlines, Division division, int shards) {
+    SendOnce.moveJoins(outlines, division.ambient(), names);
+    var excluded = new HashSet<String>();
+    List<Stage> plain = null;
+    while (true) {
+      List<Outline> copies = copy(outlines);
+      List<Arranged> arranged =
+          ArrangeInputs.apply(copies, division.ambient(), shards, excluded, names);
+      Map<String, ArrangementSpec> specs =
+          arranged.stream().collect(Collectors.toMap(Arranged::table, Arranged::spec));
+      List<Stage> stages = build(copies, division, specs, true);
+      int before = excluded.size();
+      for (Arranged one : arranged) {
+        if (keepsForEver(tablesNamed(one.table(), stages.get(one.stage())))) {
+          plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
+          if (tablesNamed(one.selection(), plain.get(one.stage())).allMatch(Placement::forgets)) {
+            excluded.add(one.selection());
+          }
+        }
+      }
+      if (excluded.size() == before) {
+        return stages;
+      }
+    }
+  }
+
+  private boolean keepsForEver(Stream<Table> arranged) {
+    return arranged
+        .flatMap(table -> ArrangedReads.retention(names.schema(), table).stream())
+        .anyMatch(lag -> lag.millis() == Lag.UNBOUNDED);
+  }
+
+  private static boolean forgets(Table table) {
+    return Stream.concat(table.complete().stream(), table.spent().stream())
+        .noneMatch(wait -> wait.through().isEmpty());
+  }
+
+  private static Stream<Table> tablesNamed(String name, Stage stage) {
+    return stage.tables().stream().filter(table -> table.relation().name().equals(name));
+  }
+
+  private static List<Outline> copy(List<Outline> outlines) {
+    return outlines.stream().map(Outline::copy).toList();
+  }
+
+  private List<Stage> build(
+      List<Outline> outlines,
+      Division division,
+      Map<String, ArrangementSpec> arranged,
+      boolean fleet) {
+    SendOnce.sendRemainders(outlines, division.ambient(), arranged.keySet(), names);
+    var builder = new StageBuilder(outlines, division.ambient(), arranged, names);
     return IntStream.range(0, outlines.size())
         .mapToObj(stage -> builder.build(outlines.get(stage), fleet && stage == 0))
         .toList();

@@ -17,6 +17,7 @@ import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -28,26 +29,42 @@ import java.util.stream.Stream;
 final class SendOnce {
   private final List<Outline> outlines;
   private final Outline sender;
+  private final Set<String> arranged;
   private final Feeds feeds;
 
-  private SendOnce(List<Outline> outlines, Outline sender, Feeds feeds) {
+  private SendOnce(List<Outline> outlines, Outline sender, Set<String> arranged, Feeds feeds) {
+    this.arranged = arranged;
     this.outlines = outlines;
     this.sender = sender;
     this.feeds = feeds;
   }
 
-  static void apply(List<Outline> outlines, List<Step> ambient, Namespace names) {
-    var all = new ArrayList<>(ambient);
-    outlines.forEach(outline -> all.addAll(outline.steps));
-    Feeds feeds = Feeds.of(Steps.program(all, names));
-    for (Outline sender : outlines) {
-      var pass = new SendOnce(outlines, sender, feeds);
+  /** Moves to their receivers the joins whose inputs go there anyway. */
+  static void moveJoins(List<Outline> outlines, List<Step> ambient, Namespace names) {
+    for (SendOnce pass : passes(outlines, ambient, Set.of(), names)) {
       while (pass.joins().stream()
           .anyMatch(join -> pass.onlySent(join) && pass.moveToReceivers(join))) {
         // A step that has moved may have been the last to read another's results here.
       }
+    }
+  }
+
+  /** The {@code arranged} tables are left alone, since their rows travel once for all programs. */
+  static void sendRemainders(
+      List<Outline> outlines, List<Step> ambient, Set<String> arranged, Namespace names) {
+    for (SendOnce pass : passes(outlines, ambient, arranged, names)) {
       pass.joins().stream().filter(pass::onlySent).forEach(pass::sendTheRest);
     }
+  }
+
+  private static List<SendOnce> passes(
+      List<Outline> outlines, List<Step> ambient, Set<String> arranged, Namespace names) {
+    var all = new ArrayList<>(ambient);
+    outlines.forEach(outline -> all.addAll(outline.steps));
+    Feeds feeds = Feeds.of(Steps.program(all, names));
+    return outlines.stream()
+        .map(sender -> new SendOnce(outlines, sender, arranged, feeds))
+        .toList();
   }
 
   private List<Step.Join> joins() {
@@ -167,7 +184,9 @@ final class SendOnce {
   }
 
   private List<Send> sends(String relation) {
-    return sender.sends.stream().filter(send -> send.relation().equals(relation)).toList();
+    return arranged.contains(relation)
+        ? List.of()
+        : sender.sends.stream().filter(send -> send.relation().equals(relation)).toList();
   }
 
   private List<Send.ByKey> keyed(String relation) {

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.ir.Dependencies;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -27,11 +28,15 @@ final class StageBuilder {
   private final Map<String, List<Step>> ambient;
 
   /** {@code ambient} are the steps that no stream feeds. They run wherever they are read. */
-  StageBuilder(List<Outline> outlines, List<Step> ambient, Namespace names) {
+  StageBuilder(
+      List<Outline> outlines,
+      List<Step> ambient,
+      Map<String, ArrangementSpec> arranged,
+      Namespace names) {
     var all = new ArrayList<>(ambient);
     outlines.forEach(outline -> all.addAll(outline.steps));
     this.names = names;
-    this.lifetimes = new Lifetimes(all, names);
+    this.lifetimes = new Lifetimes(all, arranged, names);
     this.feeds = Feeds.of(Steps.program(all, names));
     this.ambient = byHead(ambient);
   }

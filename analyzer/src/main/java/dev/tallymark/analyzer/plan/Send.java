@@ -6,6 +6,12 @@ import java.util.List;
 public sealed interface Send {
   String relation();
 
+  /** Whether its tuples go to that stage. */
+  default boolean reaches(int stage) {
+    return (this instanceof ByKey byKey && byKey.stage() == stage)
+        || (this instanceof Broadcast broadcast && broadcast.stage() == stage);
+  }
+
   /** To the table of the same name in a later stage, on the shard that the key columns hash to. */
   record ByKey(String relation, int stage, List<Integer> key) implements Send {}
 

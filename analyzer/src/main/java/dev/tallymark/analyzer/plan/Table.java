@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.plan;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A relation as one stage holds it.
@@ -13,10 +14,21 @@ import java.util.List;
  *     later is a repeat. Empty if the relation never changes.
  * @param spent once met, no step of this stage can use the tuple again. It may be forgotten when it
  *     is both complete and spent; a relation that never changes is kept regardless.
+ * @param arranged present if its tuples are rows of a stream that an arrangement can hold for it
  */
 public record Table(
     Relation relation,
     boolean received,
     List<Variable> row,
     List<Wait> complete,
-    List<Wait> spent) {}
+    List<Wait> spent,
+    Optional<ArrangementSpec> arranged) {
+  public Table(
+      Relation relation,
+      boolean received,
+      List<Variable> row,
+      List<Wait> complete,
+      List<Wait> spent) {
+    this(relation, received, row, complete, spent, Optional.empty());
+  }
+}

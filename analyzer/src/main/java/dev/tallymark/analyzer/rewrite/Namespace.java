@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -38,6 +39,10 @@ public final class Namespace {
 
   public Relation relation(String name) {
     return requireNonNull(relations.get(name), name);
+  }
+
+  public Schema schema() {
+    return source.schema();
   }
 
   public List<Directive> directives() {

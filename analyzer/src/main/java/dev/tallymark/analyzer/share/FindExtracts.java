@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Splits the depots' stage of a plan into its extracts and the remainder. */
 public final class FindExtracts {
@@ -54,13 +55,23 @@ public final class FindExtracts {
 
   /** For a plan that is laid out for a fleet. */
   public static Outline in(Plan plan) {
-    return new FindExtracts(plan.stages().getFirst()).split();
+    Set<String> arranged =
+        plan.stages().stream()
+            .flatMap(stage -> stage.tables().stream())
+            .filter(table -> table.arranged().isPresent())
+            .map(table -> table.relation().name())
+            .collect(Collectors.toSet());
+    return new FindExtracts(plan.stages().getFirst()).split(arranged);
   }
 
-  private Outline split() {
+  /** The rows of arranged tables are no part of it: each twin orders those for all its programs. */
+  private Outline split(Set<String> arranged) {
     var extracts = new ArrayList<Extract>();
     var others = new ArrayList<Integer>();
     for (int send = 0; send < stage.sends().size(); send++) {
+      if (arranged.contains(stage.sends().get(send).relation())) {
+        continue;
+      }
       if (ofOneFact.contains(stage.sends().get(send).relation())) {
         extracts.add(new Extract(send, slice(List.of(send), true)));
       } else {

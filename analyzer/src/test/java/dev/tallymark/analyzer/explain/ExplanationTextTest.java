@@ -32,7 +32,7 @@ class ExplanationTextTest {
   @Test
   void listsTheColumnsThatLeave() {
     assertThat(explain("missing").leaves().stream().flatMap(export -> export.columns().stream()))
-        .containsOnly("parcel", "depot", "at");
+        .containsExactly("parcel", "depot", "at", "status");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Table;
 import org.junit.jupiter.api.Test;
 
@@ -15,8 +16,20 @@ class LifetimesTest {
 
   @Test
   void aWitnessGoesAsSoonAsNoCandidateThatItCancelsCanArrive() {
-    assertThat(lifetime("missing", 1, "scan/parcel,at"))
-        .isEqualTo("[scan at all through at] [scan at all through at - 1ms]");
+    Plan plan =
+        Plans.plan(
+            """
+        .decl out(p: symbol, t: time) .output out
+        out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }.""",
+            Plans.SHARDED);
+    assertThat(PlanText.of(Plans.table(plan, 1, "scan/parcel,at").spent()))
+        .isEqualTo("[scan at all through at - 1ms]");
+  }
+
+  @Test
+  void aWitnessThatIsSearchedInPlaceStaysUntilItsCandidatesAreDecided() {
+    assertThat(lifetime("missing", 1, "scan/arranged.2"))
+        .isEqualTo("[scan at all through at] [scan at all through at + 24h - 1ms]");
   }
 
   @Test

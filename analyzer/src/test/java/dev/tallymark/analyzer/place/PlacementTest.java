@@ -33,8 +33,12 @@ class PlacementTest {
   }
 
   @Test
-  void missingSendsEachScanOnce() {
-    Plan plan = example("missing");
+  void aScanThatIsBothCandidateAndWitnessIsSentOnce() {
+    // A bound that is not a constant keeps these rows out of arrangements.
+    Plan plan =
+        Plans.plan(
+            Analyzed.example("missing").text().replace("t + 24h }", "t + strlen(p) }"),
+            Plans.SHARDED);
     assertThat(Plans.steps(plan, 0))
         .satisfiesExactlyInAnyOrder(
             candidate -> assertThat(candidate).endsWith("!= \"delivered\"."),

@@ -42,6 +42,7 @@ final class SentTuples implements Consumer<Envelope> {
                       switch (item) {
                         case Item.Derived _ -> 1;
                         case Item.Shared shared -> shared.tuples().size();
+                        case Item.Rows rows -> rows.count();
                         default -> 0;
                       })
               .sum();

@@ -1,6 +1,7 @@
 package dev.tallymark.bench.eval;
 
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.share.Extract;
@@ -15,6 +16,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -55,11 +57,18 @@ final class Extracted {
     }
   }
 
-  /** As they are on the wire. */
-  byte[] of(List<Fact> facts) {
+  /** As they are on the wire, with the rows of the arrangements as one entry at that position. */
+  byte[] of(List<Fact> facts, List<RowOrder.Wanted> arrangements, long position) {
+    List<Out> rows = arrangements.stream().map(_ -> new Out()).toList();
+    int[] counts = new int[rows.size()];
     for (Fact fact : facts) {
       List<Object> values = fact.values();
       byte[] encoded = Values.encode(values);
+      int stream = schema.streamNumber(fact.stream());
+      for (int i = 0; i < counts.length; i++) {
+        counts[i] +=
+            project(stream, values, encoded, arrangements.get(i).spec(), rows.get(i)) ? 1 : 0;
+      }
       for (int column = -1; column < values.size(); column++) {
         var guard = new Guard(fact.stream(), column, column < 0 ? "" : values.get(column));
         for (int sender : guarded.getOrDefault(guard, Set.of())) {
@@ -68,6 +77,10 @@ final class Extracted {
       }
     }
     var out = new Out();
+    for (int i = 0; i < counts.length; i++) {
+      new Item.Rows(arrangements.get(i).id(), position, 0, counts[i], rows.get(i).toBytes())
+          .write(out);
+    }
     for (Sender sender : senders) {
       sender.engine.run(Long.MAX_VALUE / 2);
       if (!sender.sent.isEmpty()) {
@@ -76,6 +89,20 @@ final class Extracted {
       }
     }
     return out.toBytes();
+  }
+
+  private static boolean project(
+      int stream, List<Object> values, byte[] encoded, ArrangementSpec spec, Out out) {
+    if (spec.stream() != stream
+        || !spec.guards().stream()
+            .allMatch(guard -> guard.value().equals(values.get(guard.column())))) {
+      return false;
+    }
+    for (int column : spec.columns()) {
+      int from = Values.offset(encoded, column);
+      out.raw(encoded, from, Values.offset(encoded, column + 1) - from);
+    }
+    return true;
   }
 
   private static Guard guardOf(Literal.Atom atom) {

@@ -2,22 +2,35 @@ package dev.tallymark.bench.eval;
 
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Fact;
+import dev.tallymark.bench.traffic.Hot;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
-import dev.tallymark.node.Kennel;
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Scratch;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
-import dev.tallymark.tally.share.Sharing;
-import dev.tallymark.tally.share.Tuning;
+import dev.tallymark.tally.arrange.Arrangements;
+import dev.tallymark.tally.arrange.ExtractRouter;
+import dev.tallymark.tally.arrange.RowIntake;
+import dev.tallymark.tally.exchange.Mostly;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -25,39 +38,58 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What one twin's thread pays for programs, with sharing and with plain fan-out: {@code
- * SharingCosts NORTHGATE-DIR PROGRAMS COUNT FACTS-A-SECOND SPEED SECONDS [fan-out]}. {@code
- * PROGRAMS} is {@code missing}, for copies with bounds an hour apart, or a pattern for the names of
- * analysts' shapes. There is one shard, 600 depots and a close each second. The figures are for the
- * last third.
+ * What one twin's thread pays for programs once their windows are full: {@code SharingCosts
+ * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot]}. {@code PROGRAMS} is {@code missing}, for
+ * copies with different bounds; {@code variants}, for the twenty ways to write it; or a pattern for
+ * the names of analysts' shapes. With {@code hot}, one parcel has a tenth of the scans.
  *
- * <p>It measures from decoding extracts' tuples to deriving answers. What a depot's stateful parts
- * would send is left out, as are flows, outboxes and checkpoints.
+ * <p>There is one shard with 600 depots, which close after every 10,000 facts. The figures are for
+ * the last sixth of the hours. They run from decoding messages to deriving answers. What a depot's
+ * stateful parts would send is left out, as are flows, outboxes and the disk.
  */
 public final class SharingCosts {
-  private static final int TURNS_A_SECOND = 10;
+  private static final long FACTS_PER_CLOSE = 10_000;
+  private static final long HOUR = 3_600_000;
 
   private final List<Tenant> tenants = new ArrayList<>();
-  private final Sharing sharing;
+  private final ExtractRouter extracts = new ExtractRouter();
+  private final Arrangements arrangements;
+  private long sharedNanos;
 
-  private SharingCosts(Tuning tuning) {
-    sharing = new Sharing(new Kennel(Quotas.DEFAULT), tuning);
+  private SharingCosts(Schema schema) {
+    Host host = new World(1).start("twin", given -> given).node();
+    arrangements =
+        new Arrangements(
+            new Host(
+                host.name(),
+                host.clock(),
+                host.random(),
+                host.network(),
+                new NoDisk(),
+                host.threads()),
+            schema,
+            Space.SHARD.key().toBytes(),
+            new ArrangementMemory(Long.MAX_VALUE, Long.MAX_VALUE, Scratch.NONE),
+            ArrangementLimits.DEFAULT);
   }
 
   public static void main(String[] arguments) throws IOException {
     Path northgate = Path.of(arguments[0]);
-    long rate = Long.parseLong(arguments[3]);
-    long speed = Long.parseLong(arguments[4]);
-    Profile profile = Profile.of(1, 600, rate * 3600 / speed).flat().withLateShare(0);
+    long factsPerHour = Long.parseLong(arguments[3]) / 24;
+    Profile profile =
+        Profile.of(1, 600, factsPerHour)
+            .flat()
+            .withLateShare(0)
+            .with(arguments.length > 5 ? Hot.PARCEL : Hot.NONE);
     Genesis genesis = genesis(northgate, new Traffic(profile));
     List<Planned> programs =
         sources(northgate, arguments[1], profile)
@@ -69,77 +101,128 @@ public final class SharingCosts {
                         new Deployment(last.id() + 1, source.name(), source.text(), 0)))
             .map(program -> Planned.of(program, genesis))
             .toList();
-    var costs = new SharingCosts(arguments.length > 6 ? Tuning.FAN_OUT : Tuning.USUAL);
+    var costs = new SharingCosts(genesis.schema());
     for (Planned planned : programs) {
-      costs.tenants.add(new Tenant(planned.program().name(), planned, costs.sharing));
+      costs.tenants.add(
+          new Tenant(planned.program().name(), planned, costs.arrangements, costs.extracts));
     }
     costs.play(
-        profile, genesis, new Extracted(genesis, programs), speed, Integer.parseInt(arguments[5]));
+        profile, genesis, new Extracted(genesis, programs), Long.parseLong(arguments[4]) * HOUR);
   }
 
-  private void play(Profile profile, Genesis genesis, Extracted depots, long speed, int seconds) {
+  static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private void play(Profile profile, Genesis genesis, Extracted depots, long end) {
     var traffic = new Traffic(profile);
     var roster = new Roster(traffic.geography().depots());
-    int measured = seconds / 3;
-    long nanos = 0;
+    long step = Math.max(1, FACTS_PER_CLOSE * HOUR / profile.factsPerHour());
+    long measuredFrom = end - end / 6;
     long facts = 0;
-    for (int turn = 1; turn <= seconds * TURNS_A_SECOND; turn++) {
-      if (turn == (seconds - measured) * TURNS_A_SECOND + 1) {
-        nanos = 0;
+    for (long time = step; time <= end; time += step) {
+      if (time - step < measuredFrom) {
+        sharedNanos = 0;
         facts = 0;
         tenants.forEach(tenant -> tenant.handed = tenant.nanos = tenant.answers = 0);
       }
-      long time = turn * speed * 1000 / TURNS_A_SECOND;
       var uploaded = new ArrayList<Fact>();
       traffic.until(time, upload -> uploaded.addAll(upload.facts()));
       facts += uploaded.size();
-      byte[] body = depots.of(uploaded);
-      Optional<Cut> cut =
-          Optional.of(
-              Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
-      nanos += turn(body, turn % TURNS_A_SECOND == 0 ? cut : Optional.empty(), turn % 2 == 0);
+      byte[] body = depots.of(uploaded, arrangements.intake().order("").arrangements(), time);
+      turn(body, Cut.level(roster, genesis.schema().streams().size(), profile.closableAt(time)));
     }
-    System.out.printf(
-        "%.3f cores, %d ns a fact, %d MiB, %d answers, %s%n",
-        nanos / 1e9 / measured,
-        nanos / facts,
-        sum(tenants, Tenant::bytes) >> 20,
-        sum(tenants, tenant -> tenant.answers),
-        sharing.census());
+    report(facts);
+  }
+
+  private void turn(byte[] body, Cut cut) {
+    long start = cpuNanos();
+    List<Item> items = Item.readAll(body);
+    RowIntake intake = arrangements.intake();
+    intake.take("", items);
+    for (Item item : items) {
+      if (item instanceof Item.Shared shared) {
+        extracts.take(shared);
+      }
+    }
+    var reach = new Reach(cut.horizon() + HOUR, 0, List.of(), cut.horizon(), List.of());
+    intake.sealed("", DepotClaim.ofBackfill(new Coverage(reach, new TreeMap<>()), true), 0);
+    intake.restrict(new Mostly<>(cut), new Mostly<>(cut));
+    sharedNanos += cpuNanos() - start;
+    tenants.forEach(tenant -> tenant.work(cut));
+    start = cpuNanos();
+    arrangements.review();
+    while (arrangements.dropSome()) {}
+    sharedNanos += cpuNanos() - start;
+  }
+
+  private void report(long facts) {
     tenants.stream().collect(Collectors.groupingBy(tenant -> tenant.shape)).values().stream()
-        .sorted(Comparator.comparingLong(like -> -sum(like, tenant -> tenant.nanos)))
+        .sorted(Comparator.comparingLong(like -> -sum(like, tenant -> tenant.nanos) / like.size()))
         .forEach(
             like ->
                 System.out.printf(
-                    "%5d %-28s %9d tuples/s %7.3f s/s %6d MiB %7d answers/s%n",
+                    "%5d %-28s each: %7.1f ns a fact, %9d KiB, %6.2f%% of facts handed over, %8d answers%n",
                     like.size(),
                     like.getFirst().shape,
-                    sum(like, tenant -> tenant.handed) / measured,
-                    sum(like, tenant -> tenant.nanos) / 1e9 / measured,
-                    sum(like, Tenant::bytes) >> 20,
-                    sum(like, tenant -> tenant.answers) / measured));
-  }
-
-  /** Returns the thread's CPU time. */
-  private long turn(byte[] body, Optional<Cut> cut, boolean tidy) {
-    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    Item.readAll(body).forEach(item -> sharing.take((Item.Shared) item));
-    tenants.forEach(tenant -> tenant.work(cut));
-    while (tidy && sharing.tidy()) {}
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+                    (double) sum(like, tenant -> tenant.nanos) / facts / like.size(),
+                    sum(like, Tenant::bytes) / like.size() >> 10,
+                    100.0 * sum(like, tenant -> tenant.handed) / facts / like.size(),
+                    sum(like, tenant -> tenant.answers) / like.size()));
+    long[] each = tenants.stream().mapToLong(tenant -> tenant.nanos).sorted().toArray();
+    Arrangements.Census census = arrangements.census();
+    System.out.printf(
+        "%d arrangements: %d rows, %d MiB, %d ns a fact. The median program: %.1f ns a fact.%n",
+        census.arrangements(),
+        census.rows(),
+        census.bytes() >> 20,
+        sharedNanos / facts,
+        (double) each[each.length / 2] / facts);
+    System.out.printf(
+        "In all %d ns a fact, %d MiB, %d answers%n",
+        (sharedNanos + sum(tenants, tenant -> tenant.nanos)) / facts,
+        (census.bytes() + sum(tenants, Tenant::bytes)) >> 20,
+        sum(tenants, tenant -> tenant.answers));
   }
 
   /** Each is named after its shape. */
   private static Stream<Source> sources(Path northgate, String which, Profile profile)
       throws IOException {
+    String missing = Files.readString(northgate.resolve("programs/missing.dl"));
     if (which.equals("missing")) {
-      String text = Files.readString(northgate.resolve("programs/missing.dl"));
       return Stream.iterate(0, i -> i + 1)
-          .map(i -> new Source(which, text.replace("t + 24h", "t + " + (1 + (i + 23) % 50) + "h")));
+          .map(i -> new Source(which, missing.replace("t + 24h", "t + 24h - " + i * 10 + "m")));
+    }
+    if (which.equals("variants")) {
+      return Stream.concat(
+          Stream.of(new Source("missing", missing)),
+          Programs.missingVariants().stream()
+              .map(program -> new Source(program.name(), program.source())));
     }
     return Stream.generate(new Programs(profile)::next)
         .filter(program -> program.shape().name().matches(which))
         .map(program -> new Source(program.shape().name(), program.source()));
+  }
+
+  /** Takes every write, and keeps nothing. */
+  private static final class NoDisk implements Disk {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return null;
+    }
+
+    @Override
+    public List<Disk.Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+      return List.of();
+    }
+
+    @Override
+    public void write(Batch batch) {}
+
+    @Override
+    public void sync(Runnable done) {
+      done.run();
+    }
   }
 
   private static Genesis genesis(Path northgate, Traffic traffic) throws IOException {

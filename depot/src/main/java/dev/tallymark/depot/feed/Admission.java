@@ -4,6 +4,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import java.util.TreeMap;
  * a hole in what it reads: it is refused, and its twin looks for a copy of its state.
  *
  * @param have what the twin has, with programs that need nothing before the log's start put there
- * @param expired the programs that cannot go on from where they are
+ * @param expired the programs that cannot go on from where they are, and the arrangements likewise
  * @param unknown those that do not run here, so that nobody can tell. They stay where they are, and
  *     if one starts to run the order must be judged again.
  * @param servable whether every program has a place that a seal can name
@@ -28,6 +29,7 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
     Reach first = Sealer.reach(log, start);
     var have = new Coverage(usual.position() < start ? first : usual, new TreeMap<>());
     var expired = new ArrayList<Long>();
+    RowFeed.expired(log, order.rows()).forEach(id -> expired.add(RowOrder.asReader(id)));
     var unknown = new ArrayList<Long>();
     boolean servable = parts.isReady();
     for (long id : order.programs()) {

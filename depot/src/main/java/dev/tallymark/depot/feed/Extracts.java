@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The extracts of all programs that a fact of this depot could match, each once. */
@@ -132,10 +131,7 @@ final class Extracts {
     }
     Relation stream = works.genesis().schema().streams().get(entry.stream());
     int clock = stream.indexOf(Column.Role.CLOCK);
-    int[] privateColumns =
-        IntStream.range(0, stream.columns().size())
-            .filter(column -> stream.columns().get(column).role() == Column.Role.PRIVATE)
-            .toArray();
+    int[] privateColumns = stream.columnsWith(Column.Role.PRIVATE);
     do {
       byte[] fact = facts.get(harvest.gathered());
       selection.find(entry.stream(), fact, match);

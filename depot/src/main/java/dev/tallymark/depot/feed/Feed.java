@@ -315,6 +315,11 @@ final class Feed {
     }
 
     @Override
+    public long keptFrom() {
+      return RowFeed.keptFrom(log);
+    }
+
+    @Override
     public long rank() {
       return catalog.current().sites().get(depot) instanceof Site site ? site.epoch() : 0;
     }

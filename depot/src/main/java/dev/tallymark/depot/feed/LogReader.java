@@ -53,6 +53,7 @@ final class LogReader implements Outlink.Cursor {
   private final Pack pack;
   private final Sealer sealer;
   private final Trail trail;
+  private final RowFeed rows;
   private @Nullable Harvest begun;
   private Pace pace = Pace.FREE;
   private byte[] terms = Pace.FREE.encode();
@@ -70,11 +71,12 @@ final class LogReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
+    rows = new RowFeed(log, parts.genesis(), shard, order.rows());
     dispatcher = parts.dispatcher();
     fuel = parts.fuel(0);
     pack = new Pack(order);
     trail = new Trail(parts.extracts());
-    sealer = new Sealer(log, parts, pack, again);
+    sealer = new Sealer(log, parts, pack, rows, again);
   }
 
   /** The depot no longer runs the program, so it must not be sealed any further (I3). */
@@ -90,6 +92,7 @@ final class LogReader implements Outlink.Cursor {
     if (!Arrays.equals(terms, flow.terms())) {
       terms = flow.terms();
       pace = Pace.decode(terms);
+      rows.follow(pace.rows());
       pack.stir();
     }
     if (starts != parts.starts()) {
@@ -119,6 +122,9 @@ final class LogReader implements Outlink.Cursor {
       more |= !fuel.isLeft();
       more |= regroup(0, recent);
     }
+    fuel = parts.fuel(LIVE_WORK_A_TURN);
+    sealer.rowsPassed(rows.fill(flow, packer, fuel, dispatcher.passed(), recent));
+    more |= !fuel.isLeft();
     packer.flush();
     sealer.look(flow, now, recent);
     if (more) {
@@ -398,7 +404,7 @@ final class LogReader implements Outlink.Cursor {
   }
 
   private boolean allows(long program, long position) {
-    return terms.length == 0 || pace.allows(program, log.prefix(position).horizon());
+    return pace.stops().isEmpty() || pace.allows(program, log.prefix(position).horizon());
   }
 
   private Entry read(long position) {

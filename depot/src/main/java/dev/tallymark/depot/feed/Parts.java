@@ -6,6 +6,7 @@ import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
@@ -99,6 +100,10 @@ final class Parts {
 
   Extracts extracts() {
     return extracts;
+  }
+
+  Genesis genesis() {
+    return works.genesis();
   }
 
   Dispatcher dispatcher() {

@@ -34,6 +34,7 @@ final class Sealer {
   private final CommittedLog log;
   private final Parts parts;
   private final Pack pack;
+  private final RowFeed rows;
   private final LongConsumer again;
   private @Nullable DepotClaim sealed;
   private long sealedAt;
@@ -44,7 +45,8 @@ final class Sealer {
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
 
-  Sealer(CommittedLog log, Parts parts, Pack pack, LongConsumer again) {
+  Sealer(CommittedLog log, Parts parts, Pack pack, RowFeed rows, LongConsumer again) {
+    this.rows = rows;
     this.log = log;
     this.parts = parts;
     this.pack = pack;
@@ -57,6 +59,13 @@ final class Sealer {
       passedPromise = true;
       pressing |= !old;
     }
+  }
+
+  void rowsPassed(RowFeed.Progress progress) {
+    moved |= progress != RowFeed.Progress.NONE;
+    strayPassedPromise |= progress == RowFeed.Progress.OLD_CLOSE;
+    passedPromise |= progress == RowFeed.Progress.URGENT;
+    pressing |= progress == RowFeed.Progress.URGENT;
   }
 
   /** {@code promise} if a close may be among what it has passed. */
@@ -77,7 +86,8 @@ final class Sealer {
     boolean late = pack.size() > 0 && pack.position() < recent;
     lookDue = now + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI;
     boolean current =
-        (sealed != null && sealed.current()) || awaitedBefore(log.length()).findAny().isEmpty();
+        (sealed != null && sealed.current())
+            || (!rows.isBefore(log.length()) && awaitedBefore(log.length()).findAny().isEmpty());
     List<Suspended> suspended =
         parts.suspended().stream().filter(one -> pack.isOrdered(one.program())).toList();
     if (sealed == null
@@ -87,6 +97,7 @@ final class Sealer {
         || (current && !sealed.current())
         || late != sealed.late()
         || !backfilling.equals(sealed.backfilling())
+        || !rows.backfilling(recent).equals(sealed.rows().backfilling())
         || !suspended.equals(sealed.suspended())
         || holdsOtherwise(sealed, now)) {
       sealed =
@@ -98,7 +109,8 @@ final class Sealer {
               backfilling,
               holding(),
               suspended,
-              undefined());
+              undefined(),
+              rows.claim(pack.position(), recent));
       sealedAt = now;
       moved = false;
       passedPromise = false;
@@ -108,7 +120,10 @@ final class Sealer {
   }
 
   private boolean straysAreDue(long now) {
-    long wait = pack.strayCount() == 0 ? 0 : sealedAt + STRAY_MILLIS - now;
+    long wait =
+        pack.strayCount() == 0 && !rows.isBefore(pack.position())
+            ? 0
+            : sealedAt + STRAY_MILLIS - now;
     if (strayPassedPromise && wait > 0) {
       again.accept(wait);
     }

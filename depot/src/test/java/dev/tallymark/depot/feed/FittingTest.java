@@ -73,6 +73,15 @@ class FittingTest {
     run(plan.stages().getFirst(), statics, depot, facts, (n, t) -> expected.add(sent(n, t)));
 
     Outline outline = FindExtracts.in(plan);
+    // The rows of arranged tables are no part of the outline. RowFeedTest covers them.
+    List<String> arranged =
+        plan.stages().stream()
+            .flatMap(stage -> stage.tables().stream())
+            .filter(table -> table.arranged().isPresent())
+            .map(table -> table.relation().name())
+            .toList();
+    expected.removeIf(
+        one -> arranged.contains(plan.stages().getFirst().sends().get(one.send()).relation()));
     var actual = new HashSet<Sent>();
     var extractor = Extractor.create(SCHEMA);
     for (Extract extract : outline.extracts()) {

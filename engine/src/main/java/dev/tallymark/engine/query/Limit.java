@@ -1,6 +1,5 @@
 package dev.tallymark.engine.query;
 
-import dev.tallymark.engine.store.Index;
 import dev.tallymark.language.core.Literal.Operator;
 
 /**
@@ -22,10 +21,12 @@ record Limit(Check[] compute, Shape shape, Operator operator, int operand, int v
     BUCKETED
   }
 
-  /** Narrows {@code interval}, unless the arithmetic could wrap around for a row of the index. */
-  void narrow(long[] registers, Index index, long[] interval) {
+  /**
+   * Narrows {@code interval}, unless the arithmetic could wrap around for a column in that range.
+   */
+  void narrow(long[] registers, long least, long greatest, long[] interval) {
     long c = registers[operand];
-    if (wraps(index.least(), c) || wraps(index.greatest(), c)) {
+    if (wraps(least, c) || wraps(greatest, c)) {
       return;
     }
     long v = registers[value];

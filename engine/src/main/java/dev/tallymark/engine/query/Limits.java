@@ -82,6 +82,10 @@ final class Limits {
     }
   }
 
+  static Found exactly(Term value) {
+    return new Found(Limit.Shape.SHIFTED, Operator.EQUAL, ZERO, value);
+  }
+
   List<Found> on(Term argument) {
     var found = new ArrayList<Found>();
     if (argument instanceof Variable column && isSigned(column) && !scope.knows(column)) {

@@ -64,7 +64,7 @@ final class Probe extends Level {
     for (Limit limit : limits) {
       machine.spend(limit.compute().length / Machine.WORDS_PER_FUEL);
       if (Check.all(limit.compute(), registers)) {
-        limit.narrow(registers, requireNonNull(index), interval);
+        limit.narrow(registers, requireNonNull(index).least(), index.greatest(), interval);
       } else {
         finished = true;
       }

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Literal;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -32,6 +34,11 @@ public final class QueryBuilder {
 
     /** Whether it is done before any query of a changing relation starts, and loses no row. */
     boolean isFixed(String relation);
+
+    /** Where its rows are, if they are not in its store. */
+    default Optional<RowSource> inPlace(String relation) {
+      return Optional.empty();
+    }
   }
 
   private static final int WHOLE_TUPLE = 1000;
@@ -115,7 +122,11 @@ public final class QueryBuilder {
     int before = scope.names().size();
     Level level =
         switch (literal) {
-          case Atom atom -> probe(atom);
+          case Atom atom ->
+              sources
+                  .inPlace(atom.relation())
+                  .map(rows -> probeInPlace(atom, rows))
+                  .orElseGet(() -> probe(atom));
           case Literal.Range range -> sequence(range);
           case Literal.Negation negation ->
               new Absence(whole(sources, inner(negation), negation.body(), List.of()));
@@ -138,7 +149,7 @@ public final class QueryBuilder {
     level.once =
         !givesResults && remaining.stream().flatMap(Variables::of).noneMatch(bound::contains);
     List<String> free = literal instanceof Literal.Range ? bound : chosen;
-    mayRepeat |= !level.once && !wanted.containsAll(free);
+    mayRepeat |= !level.once && (level instanceof InPlaceProbe || !wanted.containsAll(free));
   }
 
   private List<String> namesFrom(int position) {
@@ -156,6 +167,10 @@ public final class QueryBuilder {
               ? (scope.knows(range.value()) ? WHOLE_TUPLE : 0)
               : -1;
       case Atom atom -> {
+        if (sources.inPlace(atom.relation()).orElse(null) instanceof RowSource rows
+            && !scope.knows(atom.arguments().get(rows.keyColumn()))) {
+          yield -1;
+        }
         if (atom.arguments().stream().allMatch(scope::knows)) {
           yield WHOLE_TUPLE + 1;
         }
@@ -194,10 +209,25 @@ public final class QueryBuilder {
         scope.machine(), match(atom, key), key, keyRegisters, index, rangeColumn, compiled);
   }
 
+  private Level probeInPlace(Atom atom, RowSource rows) {
+    Term clock = atom.arguments().get(rows.clockColumn());
+    var limits = new Limits(scope, remaining);
+    Limit[] compiled =
+        (scope.knows(clock) ? List.of(Limits.exactly(clock)) : limits.on(clock))
+            .stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
+    int key = Match.operand(atom.arguments().get(rows.keyColumn()), scope);
+    var found = new Store(sources.store(atom.relation()).types());
+    return new InPlaceProbe(scope.machine(), rows, match(found, atom, new int[0]), key, compiled);
+  }
+
   private Match match(Atom atom, int[] key) {
+    return match(sources.store(atom.relation()), atom, key);
+  }
+
+  private Match match(Store store, Atom atom, int[] key) {
     Predicate<String> used =
         name -> wanted.contains(name) || occurrences.getOrDefault(name, 0L) > 1;
-    var match = new Match(sources.store(atom.relation()), atom, key, scope, used);
+    var match = new Match(store, atom, key, scope, used);
     if (!sources.isFixed(atom.relation())) {
       matches.add(match);
     }

@@ -1,15 +1,15 @@
 package dev.tallymark.engine.query;
 
 /** Signed arithmetic that stops at the ends of the range instead of wrapping around. */
-final class Saturating {
+public final class Saturating {
   private Saturating() {}
 
-  static long add(long a, long b) {
+  public static long add(long a, long b) {
     long sum = a + b;
     return ((a ^ sum) & (b ^ sum)) < 0 ? end(a >= 0) : sum;
   }
 
-  static long subtract(long a, long b) {
+  public static long subtract(long a, long b) {
     long difference = a - b;
     return ((a ^ b) & (a ^ difference)) < 0 ? end(a >= 0) : difference;
   }

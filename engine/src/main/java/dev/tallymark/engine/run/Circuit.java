@@ -2,10 +2,13 @@ package dev.tallymark.engine.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.query.QueryBuilder;
@@ -28,6 +31,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -67,10 +71,10 @@ final class Circuit implements QueryBuilder.Sources {
   /** How many tasks at the start of the agenda compute fixed relations. */
   final int fixedTasks;
 
+  private final Engine.InPlace inPlace;
   private final Waiting.Context context;
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Integer, List<Decision>> decisionsByStratum = new HashMap<>();
-  private final Map<String, List<Decision>> decisionsByCandidate = new HashMap<>();
   private final Map<String, Store> runningTotals = new HashMap<>();
 
   /** The tables whose rows a running aggregate must see once only. */
@@ -78,7 +82,8 @@ final class Circuit implements QueryBuilder.Sources {
 
   private Store pending = new Store(List.of());
 
-  Circuit(Schema schema, Stage stage, Machine machine) {
+  Circuit(Schema schema, Stage stage, Engine.InPlace inPlace, Machine machine) {
+    this.inPlace = inPlace;
     this.machine = machine;
     shape = new Shape(stage);
     context = new Waiting.Context(machine, schema, this);
@@ -110,11 +115,9 @@ final class Circuit implements QueryBuilder.Sources {
     return requireNonNull(tables.get(relation), relation);
   }
 
-  /** The table, and wherever its tuples are pending. */
-  List<Holder> holdersOf(String relation) {
-    var found = new ArrayList<Holder>(List.of(table(relation)));
-    found.addAll(decisionsByCandidate.getOrDefault(relation, List.of()));
-    return found;
+  @Override
+  public Optional<RowSource> inPlace(String relation) {
+    return Optional.ofNullable(inPlace.tables().get(relation));
   }
 
   @Override
@@ -167,8 +170,12 @@ final class Circuit implements QueryBuilder.Sources {
     // Candidates wait for hours, so they are most of a fleet's state.
     pending = new Store(store(step.candidate().relation()).types(), true, machine.pages());
     var candidate = new Atom(PENDING, columns, step.candidate().span());
-    // A candidate that no witness has cancelled has passed its point already.
-    boolean atOnce = step.cancelsAtOnce();
+    // A candidate that no witness has cancelled has passed its point already. But a witness that is
+    // kept outside cancels nothing when it comes, so it is looked for again at the verdict.
+    boolean atOnce =
+        step.cancelsAtOnce()
+            && Literals.atoms(step.point().body()).stream()
+                .allMatch(atom -> inPlace(atom.relation()).isEmpty());
     List<Literal> test =
         atOnce ? List.of(candidate) : List.of(candidate, folded(head, step.point()));
     var decision =
@@ -181,9 +188,7 @@ final class Circuit implements QueryBuilder.Sources {
             delta(concat(test, step.then()), 0, step.head().arguments()),
             step.order().map(time -> delta(List.of(candidate), 0, List.of(time))).orElse(null));
     decisions.add(decision);
-    decisionsByCandidate
-        .computeIfAbsent(step.candidate().relation(), _ -> new ArrayList<>())
-        .add(decision);
+
     decisionsByStratum.computeIfAbsent(shape.stratum(head), _ -> new ArrayList<>()).add(decision);
     hold(head, decision);
     if (atOnce) {
@@ -191,6 +196,9 @@ final class Circuit implements QueryBuilder.Sources {
       onChange(head, concat(List.of(candidate), step.point().body()), columns, decision::cancel);
       pending.makeSet();
       table(step.candidate().relation()).copiedTo(pending);
+    } else if (step.cancelsAtOnce()) {
+      react(head, List.of(step.candidate(), step.point()), columns, decision::arrive);
+      decision.recheckWith(delta(List.of(candidate, step.point()), 0, List.of()));
     } else {
       react(head, List.of(step.candidate()), columns, decision::arrive);
     }
@@ -212,6 +220,7 @@ final class Circuit implements QueryBuilder.Sources {
         source.spent().stream().map(wait -> RunningAggregate.without(others, wait)).toList();
     if (source.relation().kind() instanceof Relation.Stream
         || isFixed(atom.relation())
+        || inPlace(atom.relation()).isPresent()
         || spent.isEmpty()
         || spent.stream().anyMatch(wait -> wait.through().isEmpty())) {
       return point;
@@ -260,7 +269,10 @@ final class Circuit implements QueryBuilder.Sources {
     tables.forEach(
         (name, live) -> {
           boolean probed = live.store().isProbed();
-          if (!isFixed(name) && (probed || sets.contains(name) || counted.contains(name))) {
+          if (!isFixed(name)
+              && (probed
+                  || counted.contains(name)
+                  || (sets.contains(name) && !inPlace.delayed().contains(name)))) {
             Invariant.check(!stateless, "a stateless stage looks nothing up but fixed relations");
             // Where no query looks, a tuple is held only to tell its repeats.
             List<Wait> spent = probed ? live.table().spent() : List.of();

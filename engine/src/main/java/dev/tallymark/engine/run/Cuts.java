@@ -10,7 +10,4 @@ final class Cuts {
 
   /** The last of a growing chain of finished cuts. What it makes complete may be forgotten. */
   @Nullable Cut chain;
-
-  /** Tuples that the deciding cut covers are still to come. */
-  boolean paused;
 }

@@ -43,9 +43,7 @@ final class Decider implements Agenda.Task {
 
   @Override
   public boolean work() {
-    if (cuts.paused) {
-      return true;
-    }
+
     Cut cut = requireNonNull(cuts.deciding);
     if (deciding == null) {
       for (Decision decision : decisions) {

@@ -5,6 +5,7 @@ import static dev.tallymark.engine.store.Rows.NONE;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.query.Query;
+import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Covered;
 import dev.tallymark.engine.wait.Waiting;
@@ -12,6 +13,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class Decision implements Holder {
   private final IntConsumer makeReady = this::makeReady;
   private Runnable onReady = () -> {};
   private @Nullable Covered open;
+  private @Nullable Query survival;
 
   /** The queries start from a row of {@code pending}. */
   Decision(
@@ -48,6 +51,29 @@ final class Decision implements Holder {
 
   void onReady(Runnable listener) {
     onReady = listener;
+  }
+
+  /** The query finds a binding for a pending row as long as no witness refutes it. */
+  void recheckWith(Query query) {
+    survival = query;
+  }
+
+  /** Cancels the candidates that rows kept outside have refuted since, as far as the fuel goes. */
+  void dropRefuted() {
+    if (survival == null || open != null) {
+      return;
+    }
+    var refuted = new IntArrayList();
+    Rows rows = pending.rows();
+    for (int row = rows.after(NONE); row != NONE && !machine.exhausted(); row = rows.after(row)) {
+      if (!pending.isGone(row) && !waiting.cancelled().has(row)) {
+        survival.start(row);
+        if (survival.next() == Outcome.DONE) {
+          refuted.add(row);
+        }
+      }
+    }
+    refuted.forEach(waiting::cancel);
   }
 
   void arrive(Query candidate) {

@@ -41,6 +41,7 @@ public final class StageEngine implements Engine {
   private static final int BATCH = 256;
   private static final int INPUT_BYTES = 48;
   private static final int SENT_BYTES_PER_FUEL = 64;
+  private static final int RECHECK_FUEL = 200_000;
 
   /** Beyond this, and so much for each static row, fixed relations are saved with the others. */
   private static final long MAX_RECOMPUTED_WORK = 1_000_000;
@@ -54,8 +55,6 @@ public final class StageEngine implements Engine {
   private record Received(Port port, Tuple tuple) implements Input {}
 
   private record Advance(Cut cut) implements Input {}
-
-  private record Pause(boolean begins) implements Input {}
 
   private enum Phase {
     TICK,
@@ -98,7 +97,10 @@ public final class StageEngine implements Engine {
     pseudonymized = pseudonyms ? new PseudonymizedStage(setup.schema(), setup.stage()) : null;
     circuit =
         new Circuit(
-            setup.schema(), pseudonymized == null ? setup.stage() : pseudonymized.stage(), machine);
+            setup.schema(),
+            pseudonymized == null ? setup.stage() : pseudonymized.stage(),
+            setup.inPlace(),
+            machine);
     this.machine = machine;
     cuts = circuit.cuts;
     order = new CutOrder(setup.stage());
@@ -199,24 +201,13 @@ public final class StageEngine implements Engine {
   }
 
   @Override
-  public void pause() {
-    inbox.add(new Pause(true));
-  }
-
-  @Override
-  public void resume() {
-    inbox.add(new Pause(false));
-  }
-
-  @Override
   public boolean run(long fuel) {
     machine.refuel(fuel);
     if (!fixedAreComputed && !computeFixed()) {
       return false;
     }
     while (circuit.agenda.drain(Integer.MAX_VALUE)) {
-      // What is ready in a pause must be decided under the cut that made it so.
-      if (inbox.isEmpty() && (!rivalIsDue || cuts.paused)) {
+      if (inbox.isEmpty() && !rivalIsDue) {
         return true;
       }
       if (machine.exhausted()) {
@@ -226,7 +217,6 @@ public final class StageEngine implements Engine {
         case null -> giveRivalATurn();
         case Advance(Cut cut) -> workOn(cut);
         case Fact _, Received _ -> admitBatch();
-        case Pause(boolean begins) -> setPaused(begins);
       }
     }
     return false;
@@ -237,15 +227,6 @@ public final class StageEngine implements Engine {
     savesFixed =
         machine.spent() > MAX_RECOMPUTED_WORK + RECOMPUTED_WORK_PER_STATIC_ROW * staticRows;
     return fixedAreComputed;
-  }
-
-  private void setPaused(boolean paused) {
-    inbox.remove();
-    cuts.paused = paused;
-    if (!paused && cuts.deciding != null) {
-      circuit.deciders.forEach(Decider::wake);
-      rivalIsDue = rival != null;
-    }
   }
 
   private void admitBatch() {
@@ -280,7 +261,7 @@ public final class StageEngine implements Engine {
       switch (inputs.next()) {
         case Fact(Port port, int _, byte[] values) -> port.expect(values);
         case Received(Port port, Tuple tuple) -> port.expect(tuple.values());
-        case Advance _, Pause _ -> left = 0;
+        case Advance _ -> left = 0;
       }
     }
     machine.symbols().fetchExpected();
@@ -288,7 +269,7 @@ public final class StageEngine implements Engine {
 
   // Each phase starts with the agenda empty.
   private void workOn(Cut cut) {
-    Invariant.check(!cuts.paused, "no cut comes in a pause");
+
     switch (phase) {
       case TICK -> {
         if (stateless || cut == finished) {
@@ -413,6 +394,8 @@ public final class StageEngine implements Engine {
 
   @Override
   public List<Holdup> holdups(Cut cut) {
+    machine.refuel(RECHECK_FUEL);
+    circuit.decisions.forEach(Decision::dropRefuted);
     var holdups = new Holdups(cut);
     circuit.decisions.forEach(decision -> decision.waiting().holdups(holdups));
     return holdups.list();
@@ -475,15 +458,8 @@ public final class StageEngine implements Engine {
   }
 
   @Override
-  public Iterator<byte[]> held(String relation) {
-    Port port = received.get(relation);
-    var coming = new ArrayList<byte[]>();
-    for (Input input : inbox) {
-      if (input instanceof Received(Port to, Tuple tuple) && to.equals(port)) {
-        coming.add(tuple.values());
-      }
-    }
-    return new Held(coming, circuit.holdersOf(relation), codec);
+  public Optional<Cut> settled() {
+    return Optional.ofNullable(cuts.chain);
   }
 
   @Override

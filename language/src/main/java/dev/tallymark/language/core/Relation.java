@@ -2,6 +2,7 @@ package dev.tallymark.language.core;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** A declared relation, or one that a pass made up; the latter's name is no identifier. */
 public record Relation(String name, List<Column> columns, Kind kind, Span span) {
@@ -39,6 +40,13 @@ public record Relation(String name, List<Column> columns, Kind kind, Span span) 
     public Tick(long period) {
       this(period, OptionalLong.empty());
     }
+  }
+
+  /** The positions of all the columns with this role. */
+  public int[] columnsWith(Column.Role role) {
+    return IntStream.range(0, columns.size())
+        .filter(column -> columns.get(column).role() == role)
+        .toArray();
   }
 
   /** The position of the first column with this role, or -1. */

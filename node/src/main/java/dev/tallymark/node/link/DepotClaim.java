@@ -15,6 +15,7 @@ import java.util.List;
  * @param holding what candidates that are pending at the depot itself wait for
  * @param suspended why the depot has stopped evaluating some programs
  * @param undefined how often a functor had no value, for the few programs where one had none
+ * @param rows what it claims of the twin's arrangements
  */
 public record DepotClaim(
     Coverage coverage,
@@ -24,7 +25,22 @@ public record DepotClaim(
     List<Long> backfilling,
     List<Holding> holding,
     List<Suspended> suspended,
-    List<Undefined> undefined) {
+    List<Undefined> undefined,
+    RowClaim rows) {
+  /** For a flow that has ordered no arrangement. */
+  public DepotClaim(
+      Coverage coverage,
+      long length,
+      boolean current,
+      boolean late,
+      List<Long> backfilling,
+      List<Holding> holding,
+      List<Suspended> suspended,
+      List<Undefined> undefined) {
+    this(
+        coverage, length, current, late, backfilling, holding, suspended, undefined, RowClaim.NONE);
+  }
+
   public record Undefined(long program, long count) {}
 
   public record Holding(long program, int stream, long needed) {}
@@ -36,7 +52,7 @@ public record DepotClaim(
 
   /** Refuses a claim that does not fit a schema of so many streams. */
   public DepotClaim ofStreams(int streams) {
-    boolean fits = coverage.usual().fits(streams);
+    boolean fits = coverage.usual().fits(streams) && rows.fits(streams);
     for (Reach reach : coverage.exceptions().values()) {
       fits &= reach.fits(streams);
     }
@@ -52,7 +68,7 @@ public record DepotClaim(
   public byte[] encode() {
     var out = new Out();
     coverage.write(out);
-    out.natural(backfilling.isEmpty() && !late ? 0 : length);
+    out.natural(backfilling.isEmpty() && !late && rows.backfilling().isEmpty() ? 0 : length);
     out.flag(current)
         .flag(late)
         .list(backfilling, (program, o) -> o.natural(program))
@@ -63,9 +79,10 @@ public record DepotClaim(
       out.natural(one.program).natural(one.stream).signed(one.needed - previous);
       previous = one.needed;
     }
-    return out.list(suspended, Suspended::write)
-        .list(undefined, (u, o) -> o.natural(u.program).natural(u.count))
-        .toBytes();
+    out.list(suspended, Suspended::write)
+        .list(undefined, (u, o) -> o.natural(u.program).natural(u.count));
+    rows.write(out);
+    return out.toBytes();
   }
 
   private static List<Holding> readHolding(In in) {
@@ -83,6 +100,7 @@ public record DepotClaim(
         in.list(In::natural),
         readHolding(in),
         in.list(Suspended::read),
-        in.list(_ -> new Undefined(in.natural(), in.natural())));
+        in.list(_ -> new Undefined(in.natural(), in.natural())),
+        RowClaim.read(in));
   }
 }

@@ -26,7 +26,7 @@ public final class Inlink implements Link {
     }
 
     /** The sender no longer has what these readers lack. It is asked again, and says so again. */
-    default void expired(List<Long> readers) {}
+    default void expired(List<Long> readers, long keptFrom) {}
   }
 
   private static final long FIRST_RETRY_MILLIS = 100;
@@ -76,9 +76,9 @@ public final class Inlink implements Link {
       case Forward.Hello hello -> greeted(from, hello.rank());
       case Forward.Inquiry(long question) ->
           say(from, new Reply.Durable(question, receiver.saved()));
-      case Forward.Expired(long half, List<Long> readers) -> {
+      case Forward.Expired(long half, List<Long> readers, long keptFrom) -> {
         if (flow == null && half == opening.receiverHalf()) {
-          receiver.expired(readers);
+          receiver.expired(readers, keptFrom);
         }
       }
       case Forward.InFlow inFlow -> receive(from, inFlow);

@@ -9,6 +9,11 @@ import java.util.List;
 
 /** What the body of a data message is a row of. */
 public sealed interface Item {
+  /**
+   * The kind of {@link Rows}. The kinds from 3 on are the stages of derived tuples, which are
+   * fewer.
+   */
+  int ROWS = 16_383;
 
   /** A tuple, named by the send of the program's plan that it left through. */
   record Derived(long program, int stage, int send, Tuple tuple) implements Item {}
@@ -18,6 +23,16 @@ public sealed interface Item {
    * stamped with its fact's clock, and is not for a program whose {@code since} is later.
    */
   record Shared(long extract, List<Tuple> tuples) implements Item {}
+
+  /**
+   * Rows for one of a twin's arrangements, from a depot, one after another in the form of {@code
+   * Values}.
+   *
+   * @param position of their entry in the depot's log
+   * @param firstFact of that entry's facts, the first that these rows stand for
+   */
+  record Rows(long arrangement, long position, int firstFact, int count, byte[] rows)
+      implements Item {}
 
   /**
    * A close that a later answer in the same log relies on.
@@ -38,6 +53,13 @@ public sealed interface Item {
           tuple.write(out.natural(stage + 3).natural(program).natural(send));
       case Shared(long extract, List<Tuple> tuples) ->
           out.natural(2).fixed(extract).list(tuples, Tuple::write);
+      case Rows(long arrangement, long position, int firstFact, int count, byte[] rows) ->
+          out.natural(ROWS)
+              .natural(arrangement)
+              .natural(position)
+              .natural(firstFact)
+              .natural(count)
+              .bytes(rows);
       case Gap(long version) -> out.natural(1).natural(version);
       case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
         mark.write(out.natural(0).text(depot).natural(stream));
@@ -55,6 +77,7 @@ public sealed interface Item {
             case 0 -> new Evidence(in.text(), in.index(), Mark.read(in), in.list(In::text));
             case 1 -> new Gap(in.natural());
             case 2 -> new Shared(in.fixed(), in.list(Tuple::read));
+            case ROWS -> new Rows(in.natural(), in.natural(), in.index(), in.index(), in.bytes());
             default -> new Derived(in.natural(), kind - 3, in.index(), Tuple.read(in));
           });
     }

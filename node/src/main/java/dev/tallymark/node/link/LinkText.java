@@ -66,6 +66,7 @@ public final class LinkText {
           "extract %x %s"
               .formatted(
                   extract, tuples.stream().map(tuple -> Values.decode(tuple.values())).toList());
+      case Item.Rows rows -> "arrangement " + rows.arrangement() + " " + Values.decode(rows.rows());
       default -> item.toString();
     };
   }

@@ -17,14 +17,16 @@ import java.util.stream.Stream;
  * @param furthest the most of the log that the twin's node has seen, which after a restart may be
  *     more than the twin has
  */
-public record Order(List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest) {
+public record Order(
+    List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest, RowOrder rows) {
   public Order(List<Long> programs, Reigns reigns, Coverage have) {
-    this(programs, reigns, have, LogPoint.START);
+    this(programs, reigns, have, LogPoint.START, RowOrder.NONE);
   }
 
   /** Every point of the depot's log that the twin knows to be committed. */
   public Stream<LogPoint> points() {
-    return Stream.concat(Stream.of(furthest), reaches().map(Reach::point));
+    return Stream.concat(
+        Stream.of(furthest), Stream.concat(reaches(), rows.reaches()).map(Reach::point));
   }
 
   /** A program of the depot's by whose id the twin means another. */
@@ -35,7 +37,7 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have, LogPoint 
   }
 
   public Order having(Coverage other) {
-    return new Order(programs, reigns, other, furthest);
+    return new Order(programs, reigns, other, furthest, rows);
   }
 
   /** A quick test, which spares nearly every {@link #clashWith}. */
@@ -62,6 +64,7 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have, LogPoint 
     reigns.write(out);
     have.write(out);
     furthest.write(out);
+    rows.write(out);
     return out.toBytes();
   }
 
@@ -73,6 +76,10 @@ public record Order(List<Long> programs, Reigns reigns, Coverage have, LogPoint 
   public static Order decode(byte[] bytes, ProgramSet likely) {
     var in = new In(bytes);
     return new Order(
-        ProgramSet.read(in, likely), Reigns.read(in), Coverage.read(in), LogPoint.read(in));
+        ProgramSet.read(in, likely),
+        Reigns.read(in),
+        Coverage.read(in),
+        LogPoint.read(in),
+        RowOrder.read(in));
   }
 }

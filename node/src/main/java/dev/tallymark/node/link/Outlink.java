@@ -4,6 +4,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Outflow;
@@ -31,6 +32,11 @@ public final class Outlink implements Link {
     /** The readers of an opening for which the log no longer reaches back far enough. */
     default List<Long> expired(byte[] have) {
       return List.of();
+    }
+
+    /** It still has every fact with a clock from this time on. */
+    default long keptFrom() {
+      return Time.NEVER;
     }
   }
 
@@ -118,7 +124,7 @@ public final class Outlink implements Link {
     }
     List<Long> expired = sender.expired(open.have());
     if (!expired.isEmpty()) {
-      say(new Forward.Expired(open.receiverHalf(), expired));
+      say(new Forward.Expired(open.receiverHalf(), expired, sender.keptFrom()));
       return;
     }
     var name = new FlowName(open.receiverHalf(), host.random().nextLong());

@@ -34,13 +34,13 @@ public sealed interface Forward {
   record Inquiry(long question) implements Forward {}
 
   /** Refuses an opening: "for these readers, what comes after what you have has expired." */
-  record Expired(long receiverHalf, List<Long> readers) implements Forward {}
+  record Expired(long receiverHalf, List<Long> readers, long keptFrom) implements Forward {}
 
   default void write(Out out) {
     switch (this) {
       case Inquiry(long question) -> out.octet(5).fixed(question);
-      case Expired(long half, List<Long> readers) ->
-          out.octet(6).fixed(half).list(readers, (reader, o) -> o.natural(reader));
+      case Expired(long half, List<Long> readers, long keptFrom) ->
+          out.octet(6).fixed(half).list(readers, (reader, o) -> o.natural(reader)).signed(keptFrom);
       case Data(var flow, long number, byte[] body) -> {
         flow.write(out.octet(0));
         out.natural(number).bytes(body);
@@ -66,7 +66,7 @@ public sealed interface Forward {
       case 3 -> new Gone(FlowName.read(in));
       case 4 -> new Hello(in.natural());
       case 5 -> new Inquiry(in.fixed());
-      case 6 -> new Expired(in.fixed(), in.list(In::natural));
+      case 6 -> new Expired(in.fixed(), in.list(In::natural), in.signed());
       default -> throw new In.Malformed("not a sender's message");
     };
   }

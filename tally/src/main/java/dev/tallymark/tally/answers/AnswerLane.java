@@ -241,7 +241,7 @@ public final class AnswerLane {
       for (Item item : items) {
         switch (item) {
           case Item.Evidence close -> evidence.add(close, closes);
-          case Item.Gap _, Item.Shared _ -> {}
+          case Item.Gap _, Item.Shared _, Item.Rows _ -> {}
           case Item.Derived answer ->
               answers.computeIfAbsent(answer.program(), _ -> new ArrayList<>()).add(answer);
         }

@@ -111,6 +111,11 @@ final class Checkpoints {
     return TwinStore.checkpointKey(shard);
   }
 
+  /** The blob's own keys go on from its key with 0 or 1. */
+  static byte[] rowsKeyOf(LaneShard shard) {
+    return new Out().raw(keyOf(shard)).octet(2).toBytes();
+  }
+
   Optional<Restored> restore() {
     return blob.read(
         sections -> {
@@ -156,8 +161,7 @@ final class Checkpoints {
     }
     long start = now();
     setAsideGone(saving);
-    boolean sharedAreSaved = saveShared(saving);
-    int most = sharedAreSaved ? 1 + evaluations.all().size() / STEPS : 0;
+    int most = 1 + evaluations.all().size() / STEPS;
     for (int i = 0; i < most && now() - start <= STEP_MILLIS; i++) {
       saveOne(saving);
     }
@@ -166,11 +170,9 @@ final class Checkpoints {
         writing == null
             && now() - saving.since > CHECKPOINT_PATIENCE_MILLIS
             && !places.mustSaveAll();
-    if (sharedAreSaved
-        && saving.left.stream()
-            .allMatch(program -> impatient && evaluations.strains(program.id()))) {
+    if (saving.left.stream().allMatch(program -> impatient && evaluations.strains(program.id()))) {
       finish(saving);
-      evaluations.sharing().endCheckpoint();
+      evaluations.arrangements().endCheckpoint();
       saving = null;
       awaitTurn();
     } else {
@@ -185,7 +187,7 @@ final class Checkpoints {
   private Saving begin() {
     var given = new Out();
     places.writeGiven(given);
-    evaluations.sharing().beginCheckpoint();
+    evaluations.arrangements().beginCheckpoint();
     unsaved = false;
     spentMillis = 0;
     List<Deployment> programs = evaluations.all().stream().map(Evaluation::program).toList();
@@ -198,11 +200,6 @@ final class Checkpoints {
         new LinkedHashSet<>(programs),
         new ArrayList<>(),
         new ArrayList<>());
-  }
-
-  /** Writes some more of what the programs share, and says whether that was all. */
-  private boolean saveShared(Saving saving) {
-    return evaluations.sharing().saveSome(section -> saving.draft.add(out -> out.write(section)));
   }
 
   /** A program that has gone cannot be saved, so it must not run again from this checkpoint. */

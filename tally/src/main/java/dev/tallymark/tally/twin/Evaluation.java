@@ -12,9 +12,10 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.arrange.Arrangements;
+import dev.tallymark.tally.arrange.ExtractRouter;
+import dev.tallymark.tally.arrange.InputOwner;
 import dev.tallymark.tally.exchange.StageCuts;
-import dev.tallymark.tally.share.Share;
-import dev.tallymark.tally.share.Sharing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
@@ -22,20 +23,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One program on one twin: an engine for each of the plan's stages after the depots'. */
-final class Evaluation implements Sharing.Owner {
+final class Evaluation implements InputOwner {
   /** Takes what leaves a stage. */
   interface Outlet {
     void accept(Planned planned, Item.Derived item);
   }
 
-  /** Whoever gives it its turns and its cuts. */
+  /** Whoever gives it its turns. */
   interface Keeper {
     void rouse(Evaluation evaluation);
 
-    StageCuts inputs(long program);
+    boolean isAtRest(long program);
   }
 
   /** Without input, so few steps cannot change its size by much. */
@@ -44,15 +44,13 @@ final class Evaluation implements Sharing.Owner {
   /** A long tuple counts as several, since a backlog is on the heap. */
   private static final int BYTES_A_TUPLE = 64;
 
-  private static final int SHARE_PRECISION = 16;
-
   private final Planned planned;
   private final Gauge gauge;
   private final Leash leash;
-  private final Sharing sharing;
+  private final Arrangements arrangements;
   private final Keeper keeper;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
-  private Share share = Share.NONE;
+
   private long backlog;
   private long ballast;
   private long weighAt;
@@ -70,10 +68,11 @@ final class Evaluation implements Sharing.Owner {
       Leash leash,
       Outlet outlet,
       Iterator<InputStream> saved,
-      Sharing sharing,
+      Arrangements arrangements,
+      ExtractRouter extracts,
       Keeper keeper)
       throws IOException {
-    this.sharing = sharing;
+    this.arrangements = arrangements;
     this.keeper = keeper;
     this.planned = planned;
     this.leash = leash;
@@ -85,14 +84,16 @@ final class Evaluation implements Sharing.Owner {
           leash.metered(
               (send, tuple) ->
                   outlet.accept(planned, new Item.Derived(planned.id(), stage, send, tuple)));
-      Sharing.Maker maker =
+      Arrangements.EngineMaker maker =
           setup ->
               restoring
                   ? Optional.of(Engines.restore(setup, sink, leash.pages(), saved.next()))
                   : leash.create(setup, sink);
-      sharing
-          .engine(planned, stage, this, maker, restoring)
-          .ifPresent(made -> stages.put(stage, new TallyStage(made)));
+      if (arrangements.engine(planned, stage, this, maker, restoring).orElse(null)
+          instanceof Engine made) {
+        stages.put(stage, new TallyStage(made));
+        extracts.add(planned, stage, made, this);
+      }
     }
     if (restoring) {
       leash.restored(ownBytes());
@@ -103,31 +104,45 @@ final class Evaluation implements Sharing.Owner {
     return planned.program();
   }
 
+  Planned planned() {
+    return planned;
+  }
+
   void take(Item.Derived item) {
     Send send = planned.send(item.stage(), item.send());
+    count(item.tuple().values());
+    bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
     requireNonNull(stages.get(TallyStage.targetOf(send)))
         .engine()
         .receive(send.relation(), item.tuple());
-    // A sieve may have taken it instead. Then the program sleeps on, and must not seem to be
-    // behind.
-    ballast += backlog == 0 ? 0 : item.tuple().values().length / BYTES_A_TUPLE;
-    bytesFromDepots += item.stage() == 0 ? item.tuple().values().length : 0;
   }
 
   @Override
   public void handed(byte[] values) {
+    count(values);
+    bytesFromDepots += values.length;
+  }
+
+  private void count(byte[] values) {
     // It is awake for as long as it has a backlog.
     if (backlog++ == 0) {
       wake();
     }
+    ballast += values.length / BYTES_A_TUPLE;
     received++;
     leash.fed(Leash.inputsIn(values));
   }
 
   @Override
-  public void sifted(int tuples) {
-    received += tuples;
-    leash.fed(tuples);
+  public void sifted(int rows) {
+    received += rows;
+    leash.earn(rows);
+  }
+
+  @Override
+  public void passed(byte[] row) {
+    // A wide row counts as several inputs, and sifting has counted it as one.
+    leash.earn(Leash.inputsIn(row) - 1);
   }
 
   @Override
@@ -136,20 +151,13 @@ final class Evaluation implements Sharing.Owner {
   }
 
   @Override
-  public void charge(Share newer) {
-    // Shares change a little all the time, and weighing thousands of programs is dear.
-    long change =
-        Math.abs(newer.onHeap() - share.onHeap()) + Math.abs(newer.onDisk() - share.onDisk());
-    if (change > (share.onHeap() + share.onDisk()) / SHARE_PRECISION) {
-      share = newer;
-      leash.share(share.onHeap(), share.onDisk());
-      weigh();
-    }
+  public boolean isAtRest() {
+    return keeper.isAtRest(planned.id());
   }
 
   @Override
-  public @Nullable Cut cut(int stage) {
-    return keeper.inputs(planned.id()).at(stage);
+  public void stop(String reason) {
+    leash.stop(reason);
   }
 
   Gauge gauge() {
@@ -209,7 +217,7 @@ final class Evaluation implements Sharing.Owner {
 
   /** With its share of what it has in common with others. */
   long stateBytes() {
-    return ownBytes() + share.onHeap() + share.onDisk();
+    return ownBytes() + arrangements.shareOf(planned.id());
   }
 
   private long ownBytes() {
@@ -239,7 +247,7 @@ final class Evaluation implements Sharing.Owner {
         leash.work(),
         stateBytes(),
         received,
-        bytesFromDepots + sharing.bytesFor(planned.id()),
+        bytesFromDepots + arrangements.bytesReceivedFor(planned.id()),
         undefined,
         Meters.Backfill.NONE);
   }

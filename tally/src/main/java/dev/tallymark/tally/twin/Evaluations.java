@@ -14,13 +14,14 @@ import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.arrange.Arrangements;
+import dev.tallymark.tally.arrange.ExtractRouter;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
-import dev.tallymark.tally.share.Sharing;
-import dev.tallymark.tally.share.Tuning;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -65,7 +66,8 @@ final class Evaluations {
   /** Those that have come to rest since the last cut, and may wait for something else now. */
   private final Set<Long> unfiled = new LinkedHashSet<>();
 
-  private final Sharing sharing;
+  private final Arrangements arrangements;
+  private final ExtractRouter extracts = new ExtractRouter();
   private final Kennel kennel;
   private final Clock clock;
   private final Runnable again;
@@ -80,19 +82,20 @@ final class Evaluations {
   Evaluations(
       Function<Deployment, Planned> plans,
       Kennel kennel,
+      Arrangements arrangements,
       Clock clock,
       Runnable again,
       Evaluation.Outlet outlet) {
     this.plans = plans;
     this.kennel = kennel;
-    sharing = new Sharing(kennel, Tuning.USUAL);
+    this.arrangements = arrangements;
     this.clock = clock;
     this.again = again;
     this.outlet = outlet;
   }
 
-  Sharing sharing() {
-    return sharing;
+  Arrangements arrangements() {
+    return arrangements;
   }
 
   long version() {
@@ -122,6 +125,7 @@ final class Evaluations {
     }
     version = fleet.version();
     changed = true;
+    arrangements.setExpiredThrough(fleet.retention().expiredThrough());
     LongPredicate removed = fleet.removed();
     ids().stream().filter(removed::test).forEach(this::drop);
     suspended.keySet().removeIf(removed::test);
@@ -150,7 +154,7 @@ final class Evaluations {
       if (item instanceof Item.Derived derived) {
         take(derived);
       } else if (item instanceof Item.Shared shared) {
-        sharing.take(shared);
+        extracts.take(shared);
       }
     }
     return true;
@@ -159,12 +163,12 @@ final class Evaluations {
   private void take(Item.Derived derived) {
     if (running.get(derived.program()) instanceof Evaluation evaluation) {
       evaluation.take(derived);
-      sharing.tookPrivately(derived.tuple());
     }
   }
 
   /** Each stage has now been given all the tuples that follow from its cut. */
   void sealed(Mostly<StageCuts> newer) {
+    arrangements.poll();
     changed = true;
     for (long program : unfiled) {
       atRest(program).ifPresent(evaluation -> sleepers.file(program, evaluation.dues()));
@@ -222,7 +226,7 @@ final class Evaluations {
 
   void stop() {
     ids().forEach(this::drop);
-    sharing.stop();
+    arrangements.close();
   }
 
   boolean areAtRest() {
@@ -289,6 +293,7 @@ final class Evaluations {
         .list(saved, Deployment::write)
         .list(stopped.values(), Suspended::write)
         .list(leftOut, Deployment::write)
+        .bytes(arrangements.save())
         .toBytes();
   }
 
@@ -296,12 +301,19 @@ final class Evaluations {
   List<Long> restore(Iterator<InputStream> sections) throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
-    sharing.restore(sections);
-    for (Deployment program : in.list(Deployment::read)) {
+    var saved = new ArrayList<>(in.list(Deployment::read));
+    in.list(Suspended::read).forEach(one -> suspended.put(one.program(), one));
+    var leftOut = new ArrayList<>(in.list(Deployment::read));
+    if (in.hasMore()) {
+      arrangements.restore(new In(in.bytes()));
+    } else {
+      // A build from before arrangements wrote this, for plans that this one no longer makes.
+      leftOut.addAll(saved);
+      saved.clear();
+    }
+    for (Deployment program : saved) {
       start(program, sections);
     }
-    in.list(Suspended::read).forEach(one -> suspended.put(one.program(), one));
-    List<Deployment> leftOut = in.list(Deployment::read);
     for (Deployment program : leftOut) {
       start(program, Collections.emptyIterator());
     }
@@ -312,7 +324,9 @@ final class Evaluations {
     long id = program.id();
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
     running.put(
-        id, new Evaluation(plans.apply(program), leash, outlet, saved, sharing, new Keeper()));
+        id,
+        new Evaluation(
+            plans.apply(program), leash, outlet, saved, arrangements, extracts, new Keeper()));
     inputs.exceptions().put(id, StageCuts.NONE);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));
@@ -358,16 +372,18 @@ final class Evaluations {
     }
 
     @Override
-    public StageCuts inputs(long program) {
-      return inputs.of(program);
+    public boolean isAtRest(long program) {
+      return atRest(program).isPresent();
     }
   }
 
   private void drop(long program) {
     sleepers.forget(program);
     unfiled.remove(program);
-    requireNonNull(running.remove(program)).leash().release();
-    sharing.remove(program);
+    Evaluation evaluation = requireNonNull(running.remove(program));
+    evaluation.leash().release();
+    extracts.remove(evaluation.planned());
+    arrangements.remove(program);
     awake.remove(program);
     changed = true;
   }

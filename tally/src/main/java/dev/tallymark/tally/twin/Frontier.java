@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -16,6 +17,8 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.node.link.RowPace;
 import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.Cut;
@@ -27,6 +30,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.view.TwinView;
 import java.util.HashMap;
@@ -69,10 +73,15 @@ final class Frontier {
    */
   private static final long UNSERVED_PATIENCE_MILLIS = 15_000;
 
+  /** How soon the depots that wait with an arrangement hear that they may go on. */
+  private static final long ROW_PACE_MILLIS = 10;
+
   private final Host host;
   private final LaneShard place;
   private final int streams;
   private final Receiver receiver;
+  private final RowIntake rows;
+  private final Alarm rowPacing;
   private final TreeMap<String, Source> sources = new TreeMap<>();
   private final Map<String, Source> byNode = new HashMap<>();
 
@@ -86,13 +95,16 @@ final class Frontier {
   private @Nullable Roster roster;
   private @Nullable Mostly<Cut> cuts;
   private boolean cutsAreOld;
+  private long rowsOrdered;
 
   /** By depot, the programs for which it no longer has the part of its log that comes next. */
   private final SortedMap<String, List<Long>> refusals = new TreeMap<>();
 
   private long refusalsHeard;
 
-  Frontier(Host host, LaneShard place, Genesis genesis, Receiver receiver) {
+  Frontier(Host host, LaneShard place, Genesis genesis, RowIntake rows, Receiver receiver) {
+    this.rows = rows;
+    rowPacing = new Alarm(host.clock(), this::paceRows);
     this.host = host;
     this.place = place;
     this.receiver = receiver;
@@ -108,7 +120,8 @@ final class Frontier {
   void follow(Fleet newer, ProgramSet running, Reigns meant) {
     fleet = newer;
     reigns = meant;
-    if (!running.equals(programs)) {
+    if (!running.equals(programs) || mustReorderRows()) {
+      rowsOrdered = rows.generation();
       List<Long> added = running.without(programs);
       programs = running;
       remarks.retain(running::contains);
@@ -130,6 +143,11 @@ final class Frontier {
   /** Whether the lane has no program, and so keeps no flow from any depot. */
   boolean isDormant() {
     return programs.isEmpty() && !place.lane().isAlwaysConnected();
+  }
+
+  /** Whether an arrangement has come or gone since the flows were ordered. */
+  boolean mustReorderRows() {
+    return rowsOrdered != rows.generation();
   }
 
   /** These programs have lost what they had. */
@@ -172,7 +190,7 @@ final class Frontier {
     var have = new Coverage(all.usual(), new TreeMap<>());
     List<Long> running = some.stream().filter(programs::has).toList();
     running.forEach(program -> have.exceptions().put(program, all.of(program)));
-    return new Order(running, reigns, have, furthest.of(depot));
+    return new Order(running, reigns, have, furthest.of(depot), RowOrder.NONE);
   }
 
   List<Long> stranded(String depot) {
@@ -214,6 +232,12 @@ final class Frontier {
       cuts =
           DepotCuts.of(
               sources.values().stream().map(source -> source.coverage).toList(), this::cut);
+      if (!rows.isEmpty()) {
+        cuts =
+            rows.restrict(
+                cuts,
+                DepotCuts.of(sources.keySet().stream().map(rows::coverage).toList(), this::cut));
+      }
       cutsAreOld = false;
     }
     return cuts;
@@ -267,6 +291,7 @@ final class Frontier {
             .allMatch(
                 source ->
                     source.current
+                        || !terms.rowPace().stops().isEmpty()
                         || source.link().silentMillis() > PATIENCE_MILLIS
                         || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
                         || source.lag.isExcused(programs, source.coverage, excused));
@@ -278,7 +303,10 @@ final class Frontier {
     long now = host.clock().steadyMillis();
     Meters.Backfill backfill =
         sources.values().stream()
-            .map(source -> source.lag.meters(program, source.coverage, now))
+            .map(
+                source ->
+                    rows.backfillOf(program, source.depot, now)
+                        .orElseGet(() -> source.lag.meters(program, source.coverage, now)))
             .reduce(Meters.Backfill.NONE, Meters.Backfill::plus);
     return new Meters(0, 0, 0, 0, undefined, backfill);
   }
@@ -326,6 +354,7 @@ final class Frontier {
   }
 
   void stop() {
+    rowPacing.stop();
     sources.values().forEach(Source::disconnect);
   }
 
@@ -341,7 +370,9 @@ final class Frontier {
   Runnable pledge(long version) {
     var given = new HashMap<Source, Saved>();
     for (Source source : sources.values()) {
-      given.put(source, new Saved(version, source.coverage.least(programs.size())));
+      long least =
+          Math.min(source.coverage.least(programs.size()), rows.leastPosition(source.depot));
+      given.put(source, new Saved(version, least));
     }
     return () -> given.forEach((source, saved) -> source.saved = saved);
   }
@@ -356,6 +387,19 @@ final class Frontier {
 
   private Source source(String depot) {
     return requireNonNull(sources.get(depot));
+  }
+
+  private void paceRows() {
+    terms.setRowPace(rows.pace(sources.keySet(), this::isHeard));
+    if (!terms.rowPace().equals(RowPace.FREE)) {
+      rowPacing.within(ROW_PACE_MILLIS);
+    }
+  }
+
+  private boolean isHeard(String depot) {
+    return !isDormant()
+        && sources.get(depot) instanceof Source source
+        && source.link().silentMillis() <= PATIENCE_MILLIS;
   }
 
   private Source enrol(String depot) {
@@ -420,7 +464,7 @@ final class Frontier {
 
     @Override
     public byte[] have() {
-      return new Order(programs, reigns, coverage, furthest.of(depot)).encode();
+      return new Order(programs, reigns, coverage, furthest.of(depot), rows.order(depot)).encode();
     }
 
     @Override
@@ -429,8 +473,11 @@ final class Frontier {
     }
 
     @Override
-    public void expired(List<Long> readers) {
-      if (!readers.equals(refusals.put(depot, readers))) {
+    public void expired(List<Long> refused, long keptFrom) {
+      List<Long> readers = rows.programsRefused(refused, keptFrom);
+      if (readers.isEmpty()) {
+        receiver.moved();
+      } else if (!readers.equals(refusals.put(depot, readers))) {
         refusalsHeard++;
       }
     }
@@ -442,7 +489,11 @@ final class Frontier {
 
     @Override
     public boolean take(byte[] body) {
-      receiver.take(Item.readAll(Squeeze.unpack(body)));
+      List<Item> items = Item.readAll(Squeeze.unpack(body));
+      if (rows.take(depot, items)) {
+        rowPacing.within(ROW_PACE_MILLIS);
+      }
+      receiver.take(items);
       return true;
     }
 
@@ -459,6 +510,11 @@ final class Frontier {
 
       stillness.heard(coverage.usual(), host.clock().steadyMillis());
       remarks.claimed(depot, claim);
+      rows.sealed(depot, claim, host.clock().steadyMillis());
+      if (!claim.rows().backfilling().isEmpty() && terms.rowPace().equals(RowPace.FREE)) {
+        // The acknowledgement of this seal must carry terms, or the depot would not ask again.
+        paceRows();
+      }
       if (!lag.stranded().isEmpty()) {
         receiver.stranded(depot);
       }

@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.RowPace;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,19 @@ final class Terms {
   private byte[] encoded = Pace.FREE.encode();
 
   /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
-  void set(Pace newer) {
+  void set(Pace programs) {
+    update(new Pace(programs.stops(), pace.rows()));
+  }
+
+  void setRowPace(RowPace rows) {
+    update(new Pace(pace.stops(), rows));
+  }
+
+  RowPace rowPace() {
+    return pace.rows();
+  }
+
+  private void update(Pace newer) {
     if (!newer.equals(pace)) {
       pace = newer;
       encoded = pace.encode();

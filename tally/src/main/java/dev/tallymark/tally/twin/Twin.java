@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -20,6 +21,8 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.tally.arrange.ArrangementUpkeep;
+import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
@@ -80,7 +83,7 @@ public final class Twin {
   private final ProgramBudgets budgets;
   private final BackfillScheduler backfills;
   private final DepotIntake intake;
-  private final Chores chores;
+  private final ArrangementUpkeep upkeep;
 
   // Engines send into this, so that a failing disk is never taken for a failing program.
   private final List<Runnable> leaving = new ArrayList<>();
@@ -113,13 +116,21 @@ public final class Twin {
     statements = new Statements(founders);
     turn = new Alarm(host.clock(), this::turn);
     heartbeat = new Alarm(host.clock(), this::beat);
-    frontier = new Frontier(host, place, genesis, new FromDepots());
+    var arrangements =
+        new Arrangements(
+            host,
+            genesis.schema(),
+            Checkpoints.rowsKeyOf(place),
+            kennel.arrangementMemory(),
+            ArrangementLimits.DEFAULT);
+    frontier = new Frontier(host, place, genesis, arrangements.intake(), new FromDepots());
 
     inbox = new Inbox(host, place, new FromShards());
     evaluations =
         new Evaluations(
             plans,
             kennel,
+            arrangements,
             host.clock(),
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
@@ -131,9 +142,10 @@ public final class Twin {
             turn);
     long room = kennel.maxQueuedBytes() / fleet.shards().size();
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
-    chores = new Chores(evaluations, host.clock(), turn);
+    upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
     checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     Optional<Checkpoints.Restored> restored = checkpoints.restore();
+    arrangements.deleteOrphans();
     outboxes =
         new Outboxes(host, place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
     notary = new Notary(frontier, outboxes.to(Route.ANSWERS), statements::reached);
@@ -250,11 +262,11 @@ public final class Twin {
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
     boolean more = evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded));
-    chores.step();
+    upkeep.step(evaluations.all().size(), evaluations.areAtRest());
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
-    if (evaluations.all().size() != programs.size()) {
+    if (evaluations.all().size() != programs.size() || frontier.mustReorderRows()) {
       checkpoints.touch();
       reorder();
     }

@@ -1,0 +1,59 @@
+package dev.tallymark.analyzer.arrange;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.seal.Depots;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * How a stage reads one arranged table.
+ *
+ * <p>The engine searches the table in place whenever it has a key. If a new row can also start a
+ * derivation, the table has triggers. They only sift: the engine is handed each row that passes one
+ * of them, and decides for itself what follows.
+ *
+ * @param retention a row is of no more use once all of these are met
+ * @param triggers one for each atom of a join that reads the table
+ * @param delay present if the rows are candidates that may be left unread for a time
+ */
+public record ArrangedRead(
+    String relation,
+    ArrangementSpec spec,
+    List<Lag> retention,
+    List<Trigger> triggers,
+    Optional<Delay> delay) {
+
+  /** A row passes if it matches the atom, and satisfies the filters and every lookup. */
+  public record Trigger(Atom atom, List<Comparison> filters, List<Lookup> lookups) {}
+
+  /**
+   * A search among the rows of an arranged table that have the trigger's key.
+   *
+   * @param negated whether a match rejects the row, as in an anti-join. Otherwise one is required.
+   * @param outer the variables that a negation takes from the row
+   */
+  public record Lookup(
+      boolean negated, Atom atom, List<Comparison> conditions, Set<Variable> outer) {}
+
+  /**
+   * No candidate can be decided before the owners have closed the stream this far past its clock.
+   *
+   * @param candidates the table that the rows become
+   * @param owners every depot, or one that a constant names. With {@code depotColumn} it is unused.
+   * @param depotColumn present if each row names the depot that it waits for, in this column
+   */
+  public record Delay(
+      String candidates, String stream, long millis, Depots owners, OptionalInt depotColumn) {}
+
+  /** The longest time for which a row is kept after its clock. */
+  public long windowMillis() {
+    return retention.stream()
+        .mapToLong(Lag::millis)
+        .reduce(delay.map(Delay::millis).orElse(0L), Math::max);
+  }
+}

@@ -1,0 +1,269 @@
+package dev.tallymark.analyzer.arrange;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
+import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
+import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Depots;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Chooses the operators that sift the rows of a stage's arranged tables. */
+public final class ArrangedReads {
+  private final Schema schema;
+  private final Stage stage;
+  private final List<Step> steps;
+  private final Map<String, ArrangementSpec> specs = new LinkedHashMap<>();
+
+  private ArrangedReads(Schema schema, Stage stage) {
+    this.schema = schema;
+    this.stage = stage;
+    steps = stage.strata().stream().flatMap(List::stream).toList();
+    for (Table table : stage.tables()) {
+      table.arranged().ifPresent(spec -> specs.put(table.relation().name(), spec));
+    }
+  }
+
+  public static List<ArrangedRead> of(Schema schema, Stage stage) {
+    var analysis = new ArrangedReads(schema, stage);
+    return stage.tables().stream()
+        .filter(table -> table.arranged().isPresent())
+        .map(analysis::read)
+        .toList();
+  }
+
+  /** When the rows of an arranged table are spent. */
+  public static List<Lag> retention(Schema schema, Table table) {
+    return Lag.of(
+        table.spent(), table.row().get(table.arranged().orElseThrow().clockIndex(schema)));
+  }
+
+  private ArrangedRead read(Table table) {
+    String name = table.relation().name();
+    var triggers = new ArrayList<Trigger>();
+    var delays = new ArrayList<Optional<Delay>>();
+    for (Step step : steps) {
+      if (step instanceof Step.Join join) {
+        for (Atom atom : atomsOf(join.body())) {
+          if (atom.relation().equals(name)) {
+            triggers.add(trigger(join, atom));
+            delays.add(delay(join, atom));
+          }
+        }
+      }
+    }
+    return new ArrangedRead(
+        name,
+        table.arranged().orElseThrow(),
+        retention(schema, table),
+        triggers,
+        delays.size() == 1 ? delays.getFirst() : Optional.empty());
+  }
+
+  private Trigger trigger(Step.Join join, Atom atom) {
+    List<Comparison> comparisons = comparisonsOf(join.body());
+    Set<Variable> own = Variables.bound(comparisons, Variables.of(atom));
+    var lookups = new ArrayList<Lookup>();
+    for (Atom other : atomsOf(join.body())) {
+      if (!other.equals(atom) && sharesKey(other, atom)) {
+        lookups.add(new Lookup(false, other, comparisons, Set.of()));
+      }
+    }
+    addRefutations(join.head(), atom, lookups);
+    return new Trigger(
+        atom,
+        comparisons.stream().filter(one -> own.containsAll(Variables.of(one))).toList(),
+        lookups);
+  }
+
+  /**
+   * Follows a candidate through the points that it has to pass, for as long as nothing else reads
+   * it, and adds an anti-join for each point that one row of its key could make false.
+   */
+  private void addRefutations(Atom derived, Atom trigger, List<Lookup> lookups) {
+    Atom current = derived;
+    for (int depth = 1; soleReader(current).orElse(null) instanceof Step.Decide decide; depth++) {
+      Substitution names = inTermsOf(current, decide, depth);
+      List<Literal> body = names.body(decide.point().body());
+      List<Atom> atoms = atomsOf(body);
+      if (isRefutedByAnyBinding(decide)
+          && atoms.size() == 1
+          && comparisonsOf(body).size() == body.size() - 1
+          && sharesKey(atoms.getFirst(), trigger)) {
+        Set<Variable> outer = Variables.ofTerms(names.terms(decide.point().outer()));
+        lookups.add(new Lookup(true, atoms.getFirst(), comparisonsOf(body), outer));
+      }
+      current = names.apply(decide.head());
+    }
+  }
+
+  private Optional<Delay> delay(Step.Join join, Atom atom) {
+    Term clock = atom.arguments().get(spec(atom).clockIndex(schema));
+    if (atomsOf(join.body()).stream().filter(other -> !isFixed(other)).count() != 1
+        || !(soleReader(join.head()).orElse(null) instanceof Step.Decide decide)
+        || steps.stream().filter(step -> derives(step, join.head().relation())).count() > 1
+        || isReceived(join.head().relation())
+        || Literals.atoms(decide.point().body()).stream().noneMatch(this::isArranged)) {
+      return Optional.empty();
+    }
+    Substitution names = inTermsOf(join.head(), decide, 1);
+    var delays = new ArrayList<Delay>();
+    for (Wait wait : decide.need()) {
+      if (wait instanceof Wait.Close close) {
+        long shortfall =
+            close.through().stream()
+                .mapToLong(time -> Order.excess(Linear.of(clock), Linear.of(names.apply(time))))
+                .max()
+                .orElse(Order.UNBOUNDED);
+        if (shortfall < 0 && shortfall != Long.MIN_VALUE) {
+          delay(join.head().relation(), atom, close, -shortfall, names).ifPresent(delays::add);
+        }
+      }
+    }
+    return delays.stream().max(Comparator.comparingLong(Delay::millis));
+  }
+
+  /** Empty for a group of depots, which may have no member, and then its wait is met at once. */
+  private Optional<Delay> delay(
+      String candidates, Atom row, Wait.Close wait, long millis, Substitution names) {
+    Depots owners = Depots.ALL;
+    OptionalInt column = OptionalInt.empty();
+    if (wait.owners() instanceof Wait.One(Term named)) {
+      Term depot = names.apply(named);
+      int position = row.arguments().indexOf(depot);
+      if (depot instanceof Term.Symbol(String name)) {
+        owners = Depots.named(List.of(name));
+      } else if (position >= 0 && position != spec(row).keyIndex()) {
+        column = OptionalInt.of(position);
+      } else {
+        return Optional.empty();
+      }
+    }
+    return wait.owners() instanceof Wait.Group
+        ? Optional.empty()
+        : Optional.of(new Delay(candidates, wait.stream(), millis, owners, column));
+  }
+
+  /** The one step that reads the atom's table, if it is a decision on those candidates. */
+  private Optional<Step> soleReader(Atom derived) {
+    String name = derived.relation();
+    List<Step> readers =
+        steps.stream()
+            .flatMap(step -> Steps.inputs(step).stream().filter(name::equals).map(_ -> step))
+            .toList();
+    return readers.size() == 1
+            && readers.getFirst() instanceof Step.Decide decide
+            && decide.candidate().relation().equals(name)
+            && decide.order().isEmpty()
+            && stage.sends().stream().noneMatch(send -> send.relation().equals(name))
+        ? Optional.of(decide)
+        : Optional.empty();
+  }
+
+  /** Puts what was derived for the candidate's variables, and keeps the step's others apart. */
+  private static Substitution inTermsOf(Atom derived, Step.Decide decide, int depth) {
+    return Substitution.by(
+        variable -> {
+          int column = decide.candidate().arguments().indexOf(variable);
+          return column >= 0
+              ? derived.arguments().get(column)
+              : new Variable(variable.name() + "'".repeat(depth) + "!", variable.type());
+        });
+  }
+
+  /** True of a negation, and of a count that must be zero. */
+  private static boolean isRefutedByAnyBinding(Step.Decide decide) {
+    if (!(decide.point() instanceof Literal.Aggregate aggregate)) {
+      return true;
+    }
+    List<Comparison> tests = comparisonsOf(decide.then());
+    Stream<Term> counts =
+        Stream.concat(
+            Stream.of(aggregate.result()),
+            tests.stream().flatMap(test -> opposite(test, Operator.EQUAL, aggregate.result())));
+    return aggregate.fold() == Literal.Fold.COUNT
+        && counts.anyMatch(count -> tests.stream().anyMatch(test -> forcesZero(test, count)));
+  }
+
+  private static boolean forcesZero(Comparison test, Term count) {
+    Term zero = new Term.Numeric(0, Type.NUMBER);
+    Term one = new Term.Numeric(1, Type.NUMBER);
+    return opposite(test, Operator.EQUAL, count).anyMatch(zero::equals)
+        || opposite(test, Operator.LESS_OR_EQUAL, count).anyMatch(zero::equals)
+        || opposite(test, Operator.LESS, count).anyMatch(one::equals);
+  }
+
+  /** The {@code x} for which the test says {@code term operator x}, if it does. */
+  private static Stream<Term> opposite(Comparison test, Operator operator, Term term) {
+    if (test.operator() == operator && test.left().equals(term)) {
+      return Stream.of(test.right());
+    }
+    return test.operator().turned() == operator && test.right().equals(term)
+        ? Stream.of(test.left())
+        : Stream.empty();
+  }
+
+  private boolean sharesKey(Atom other, Atom trigger) {
+    return isArranged(other)
+        && other
+            .arguments()
+            .get(spec(other).keyIndex())
+            .equals(trigger.arguments().get(spec(trigger).keyIndex()));
+  }
+
+  private boolean isArranged(Atom atom) {
+    return specs.containsKey(atom.relation());
+  }
+
+  private boolean isFixed(Atom atom) {
+    return stage.tables().stream()
+        .anyMatch(
+            table -> table.relation().name().equals(atom.relation()) && table.complete().isEmpty());
+  }
+
+  private boolean isReceived(String relation) {
+    return stage.tables().stream()
+        .anyMatch(table -> table.received() && table.relation().name().equals(relation));
+  }
+
+  private ArrangementSpec spec(Atom atom) {
+    return Optional.ofNullable(specs.get(atom.relation())).orElseThrow();
+  }
+
+  private static boolean derives(Step step, String relation) {
+    return step.head().relation().equals(relation);
+  }
+
+  private static List<Atom> atomsOf(List<Literal> body) {
+    return body.stream().filter(Atom.class::isInstance).map(Atom.class::cast).toList();
+  }
+
+  private static List<Comparison> comparisonsOf(List<Literal> body) {
+    return body.stream().filter(Comparison.class::isInstance).map(Comparison.class::cast).toList();
+  }
+}

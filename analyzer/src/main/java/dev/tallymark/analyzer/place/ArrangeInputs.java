@@ -1,0 +1,281 @@
+package dev.tallymark.analyzer.place;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Makes shards read a stream from an arrangement, which all programs share, wherever they search it
+ * by key. The depots then send plain columns of the facts, and the rest of the selection moves into
+ * the steps that used it.
+ *
+ * <p>The result is still an ordinary plan: an engine that is sent these tables gives the same
+ * answers as one that searches them in place.
+ */
+final class ArrangeInputs {
+  /** The name that a selection had, and the table that takes its place in one stage. */
+  record Arranged(String selection, int stage, String table, ArrangementSpec spec) {}
+
+  /** A selection that one stage receives, and the column of it that would be the key. */
+  private record Input(Send.ByKey send, StreamSelection selection, int key) {
+    ArrangementSpec spec() {
+      return selection.spec(key);
+    }
+  }
+
+  private final List<Outline> outlines;
+  private final Outline depots;
+  private final Namespace names;
+  private final Feeds feeds;
+
+  private ArrangeInputs(List<Outline> outlines, List<Step> ambient, Namespace names) {
+    this.outlines = outlines;
+    this.names = names;
+    depots = outlines.getFirst();
+    var all = new ArrayList<>(ambient);
+    outlines.forEach(outline -> all.addAll(outline.steps));
+    feeds = Feeds.of(Steps.program(all, names));
+  }
+
+  /** The selections named in {@code excluded} stay as they are. */
+  static List<Arranged> apply(
+      List<Outline> outlines,
+      List<Step> ambient,
+      int shards,
+      Set<String> excluded,
+      Namespace names) {
+    var pass = new ArrangeInputs(outlines, ambient, names);
+    var inputs = new ArrayList<Input>();
+    for (Send send : pass.depots.sends) {
+      if (send instanceof Send.ByKey byKey && !excluded.contains(send.relation())) {
+        pass.input(byKey, shards).ifPresent(inputs::add);
+      }
+    }
+    List<Input> chosen = pass.worthwhile(inputs);
+    List<Arranged> arranged = chosen.stream().map(input -> pass.arrange(input)).toList();
+    if (!arranged.isEmpty()) {
+      pass.dropUnusedAtDepots();
+    }
+    return arranged;
+  }
+
+  private Optional<Input> input(Send.ByKey send, int shards) {
+    String relation = send.relation();
+    boolean hasOtherSource =
+        outlines.stream()
+            .skip(1)
+            .anyMatch(
+                outline ->
+                    outline.steps.stream().anyMatch(step -> derives(step, relation))
+                        || outline.sends.stream().anyMatch(s -> s.relation().equals(relation)));
+    if (hasOtherSource || (shards > 1 && send.key().size() != 1)) {
+      return Optional.empty();
+    }
+    return StreamSelection.of(relation, depots.steps, feeds, names)
+        .filter(
+            selection -> selection.hasClock() || (selection.linksSubject() && isNarrowElsewhere()))
+        .flatMap(
+            selection ->
+                selection.possibleKeys().stream()
+                    .filter(key -> shards == 1 || send.key().contains(key))
+                    .filter(key -> isAlwaysKnown(send, key))
+                    .findFirst()
+                    .map(key -> new Input(send, selection, key)));
+  }
+
+  /**
+   * A table without a clock is smaller as a set than arranged. But where it is searched for a few
+   * keys, many such programs are likely to differ in a constant, and each would keep all of it.
+   */
+  private boolean isNarrowElsewhere() {
+    return depots.sends.stream()
+        .flatMap(send -> StreamSelection.of(send.relation(), depots.steps, feeds, names).stream())
+        .anyMatch(StreamSelection::isGuarded);
+  }
+
+  /** Whether the engine has a value for the column whenever it searches the table. */
+  private boolean isAlwaysKnown(Send.ByKey send, int key) {
+    for (Step step : outlines.get(send.stage()).steps) {
+      List<Atom> joined = step instanceof Step.Join join ? changing(join.body()) : List.of();
+      for (Atom atom : joined) {
+        if (atom.relation().equals(send.relation())
+            && !(atom.arguments().get(key) instanceof Variable value
+                && joined.stream().allMatch(other -> other.arguments().contains(value)))) {
+          return false;
+        }
+      }
+      if (step instanceof Step.Decide decide && !isKnownIn(decide.point(), send.relation(), key)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isKnownIn(Literal.Point point, String relation, int key) {
+    var known = new ArrayList<Term>(point.outer());
+    changing(point.body()).stream()
+        .filter(atom -> depots.sends.stream().noneMatch(s -> s.relation().equals(atom.relation())))
+        .forEach(atom -> known.addAll(Variables.of(atom)));
+    return point.body().stream()
+        .allMatch(
+            literal ->
+                switch (literal) {
+                  case Atom atom ->
+                      !atom.relation().equals(relation)
+                          || known.contains(atom.arguments().get(key));
+                  case Literal.Point inner -> isKnownIn(inner, relation, key);
+                  default -> true;
+                });
+  }
+
+  /**
+   * A searched selection is arranged if that makes hardly more rows leave the depots. So is one
+   * that only supplies the candidates for such a search. A program about one depot or one key is
+   * small enough without.
+   */
+  private List<Input> worthwhile(List<Input> inputs) {
+    List<Input> broad =
+        inputs.stream()
+            .filter(input -> isSearched(input) && input.selection.keepsMostGuardedRows())
+            .toList();
+    if (broad.stream().allMatch(input -> input.selection.isPinned(input.key))) {
+      return List.of();
+    }
+    return inputs.stream()
+        .filter(
+            input ->
+                input.selection.keepsMostGuardedRows()
+                    || broad.stream().anyMatch(wide -> hasAllRows(wide, input)))
+        .filter(input -> isSearched(input) || isCandidateFor(input, broad))
+        .toList();
+  }
+
+  private static boolean hasAllRows(Input wide, Input other) {
+    return wide.spec().withColumnsOf(other.spec()).covers(other.spec());
+  }
+
+  private boolean isSearched(Input input) {
+    return outlines.get(input.send.stage()).steps.stream()
+        .anyMatch(step -> searches(step, input.send.relation()));
+  }
+
+  private boolean searches(Step step, String relation) {
+    List<Atom> atoms =
+        switch (step) {
+          case Step.Join join ->
+              changing(join.body()).size() > 1 ? changing(join.body()) : List.of();
+          case Step.Decide decide -> Literals.atoms(decide.point().body());
+          default -> List.of();
+        };
+    return atoms.stream().anyMatch(atom -> atom.relation().equals(relation));
+  }
+
+  private boolean isCandidateFor(Input input, List<Input> searched) {
+    return outlines.get(input.send.stage()).steps.stream()
+        .anyMatch(
+            step ->
+                step instanceof Step.Decide decide
+                    && decide.candidate().relation().equals(input.send.relation())
+                    && searched.stream().anyMatch(other -> searches(step, other.send.relation())));
+  }
+
+  private Arranged arrange(Input input) {
+    ArrangementSpec spec = input.spec();
+    String relation = input.send.relation();
+    Step.Join rows =
+        input.selection.rows(
+            spec, input.selection.stream().name() + "/arranged", spanOf(relation), names);
+    String table = rows.head().relation();
+    depots.steps.add(rows);
+    depots.sends.remove(input.send);
+    depots.sends.add(new Send.ByKey(table, input.send.stage(), List.of(spec.keyIndex())));
+
+    Outline stage = outlines.get(input.send.stage());
+    stage.received.remove(relation);
+    stage.received.add(table);
+    Function<Atom, List<Literal>> unfold = use -> input.selection.unfold(use, table, spec, names);
+    stage.steps.replaceAll(step -> inline(step, relation, unfold));
+    if (stage.steps.stream().anyMatch(step -> Steps.inputs(step).contains(relation))) {
+      Atom whole = names.whole(relation);
+      stage.steps.add(new Step.Join(whole, unfold.apply(whole)));
+    }
+    return new Arranged(relation, input.send.stage(), table, spec);
+  }
+
+  /**
+   * The place of the rule that the selection came from, so that `explain` can say where it runs.
+   */
+  private Span spanOf(String selection) {
+    return depots.steps.stream()
+        .filter(step -> derives(step, selection))
+        .findFirst()
+        .orElseThrow()
+        .head()
+        .span();
+  }
+
+  /** Candidates and the members of a rank must be tables, so those atoms stay. */
+  private static Step inline(Step step, String relation, Function<Atom, List<Literal>> unfold) {
+    return switch (step) {
+      case Step.Join(var head, var body) -> new Step.Join(head, inline(body, relation, unfold));
+      case Step.Decide(var head, var candidate, var point, var then, var need, var order) ->
+          new Step.Decide(
+              head,
+              candidate,
+              Points.with(point, inline(point.body(), relation, unfold)),
+              then,
+              need,
+              order);
+      default -> step;
+    };
+  }
+
+  private static List<Literal> inline(
+      List<Literal> body, String relation, Function<Atom, List<Literal>> unfold) {
+    var inlined = new ArrayList<Literal>();
+    for (Literal literal : body) {
+      switch (literal) {
+        case Atom atom when atom.relation().equals(relation) -> inlined.addAll(unfold.apply(atom));
+        case Literal.Point point ->
+            inlined.add(Points.with(point, inline(point.body(), relation, unfold)));
+        default -> inlined.add(literal);
+      }
+    }
+    return List.copyOf(inlined);
+  }
+
+  private void dropUnusedAtDepots() {
+    for (boolean dropped = true; dropped; ) {
+      var used = new ArrayList<>(depots.sends.stream().map(Send::relation).toList());
+      depots.steps.forEach(step -> used.addAll(Steps.inputs(step)));
+      dropped = depots.steps.removeIf(step -> !used.contains(step.head().relation()));
+    }
+  }
+
+  private List<Atom> changing(List<Literal> body) {
+    return body.stream()
+        .filter(literal -> literal instanceof Atom && !feeds.fixed(literal))
+        .map(Atom.class::cast)
+        .toList();
+  }
+
+  private static boolean derives(Step step, String relation) {
+    return step.head().relation().equals(relation);
+  }
+}

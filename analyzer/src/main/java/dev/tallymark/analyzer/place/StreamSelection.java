@@ -1,0 +1,246 @@
+package dev.tallymark.analyzer.place;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.ArrangementSpec.Guard;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A relation that depots derive from single facts of one stream, written out as one rule over that
+ * stream. It uses no private column.
+ *
+ * @param head the terms of the relation's columns
+ * @param fact the atom of the stream
+ * @param rest literals that read no stream
+ */
+record StreamSelection(
+    Relation stream, int streamNumber, List<Term> head, Atom fact, List<Literal> rest) {
+
+  static Optional<StreamSelection> of(
+      String relation, List<Step> atDepots, Feeds feeds, Namespace names) {
+    Atom atom = names.whole(relation);
+    List<Term> head = atom.arguments();
+    var rest = new ArrayList<Literal>();
+    for (int depth = 0; !names.isStream(atom.relation()); depth++) {
+      String name = atom.relation();
+      List<Step> rules = atDepots.stream().filter(s -> s.head().relation().equals(name)).toList();
+      if (depth > atDepots.size()
+          || rules.size() != 1
+          || !(rules.getFirst() instanceof Step.Join(Atom derived, List<Literal> body))) {
+        return Optional.empty();
+      }
+      List<Literal> unfolded = unfold(atom, derived.arguments(), body, names);
+      List<Literal> changing = unfolded.stream().filter(one -> !feeds.fixed(one)).toList();
+      if (changing.size() != 1 || !(changing.getFirst() instanceof Atom source)) {
+        return Optional.empty();
+      }
+      unfolded.stream().filter(feeds::fixed).forEach(rest::add);
+      atom = source;
+    }
+    var selection =
+        new StreamSelection(
+            names.relation(atom.relation()),
+            names.schema().streamNumber(atom.relation()),
+            head,
+            atom,
+            List.copyOf(rest));
+    return Optional.of(selection).filter(StreamSelection::isPublic);
+  }
+
+  /** The relation's columns that are columns of the fact, likeliest to name a thing first. */
+  List<Integer> possibleKeys() {
+    return IntStream.range(0, head.size())
+        .filter(column -> streamColumn(column) >= 0)
+        .filter(column -> head.get(column).type() != Type.FLOAT)
+        .filter(column -> roleOf(streamColumn(column)) != Column.Role.CLOCK)
+        .boxed()
+        .sorted(
+            Comparator.comparing((Integer c) -> roleOf(streamColumn(c)) == Column.Role.OWNER)
+                .thenComparing(c -> head.get(c).type() != Type.SYMBOL)
+                .thenComparing(this::streamColumn))
+        .toList();
+  }
+
+  /** The least arrangement that it can be computed from. {@code key} is one of its own columns. */
+  ArrangementSpec spec(int key) {
+    return new ArrangementSpec(streamNumber, streamColumn(key), usedColumns(), guards());
+  }
+
+  /** Whether, beyond its guards, it only computes and rules out single values. */
+  boolean keepsMostGuardedRows() {
+    return rest.stream()
+        .allMatch(
+            literal ->
+                literal instanceof Comparison test
+                    && (test.operator() == Operator.NOT_EQUAL
+                        || guardOf(test).isPresent()
+                        || isDefinition(test)));
+  }
+
+  /** Whether it is about one depot, or one value of the key. */
+  boolean isPinned(int key) {
+    return guards().stream()
+        .anyMatch(
+            guard ->
+                guard.column() == streamColumn(key) || roleOf(guard.column()) == Column.Role.OWNER);
+  }
+
+  /** The depots' step that derives the arrangement's rows, into a new relation. */
+  Step.Join rows(ArrangementSpec spec, String name, Span span, Namespace names) {
+    Atom whole = names.whole(stream.name());
+    var body = new ArrayList<Literal>(List.of(whole));
+    for (Guard guard : spec.guards()) {
+      body.add(Literals.equal(whole.arguments().get(guard.column()), guard.constant()));
+    }
+    List<Variable> row =
+        spec.columns().stream().map(c -> (Variable) whole.arguments().get(c)).toList();
+    return new Step.Join(names.declare(name, row, body, span), List.copyOf(body));
+  }
+
+  /** What can stand for an atom of the relation, given a table with the arrangement's rows. */
+  List<Literal> unfold(Atom use, String table, ArrangementSpec spec, Namespace names) {
+    var body = new ArrayList<Literal>();
+    body.add(
+        new Atom(table, spec.columns().stream().map(fact.arguments()::get).toList(), use.span()));
+    body.addAll(rest);
+    return unfold(use, head, body, names);
+  }
+
+  /** The body of a rule with that head, in terms of one use of it. Its own variables are fresh. */
+  private static List<Literal> unfold(
+      Atom use, List<Term> head, List<Literal> body, Namespace names) {
+    var image = new HashMap<Variable, Term>();
+    var equated = new ArrayList<Integer>();
+    for (int column = 0; column < head.size(); column++) {
+      if (head.get(column) instanceof Variable variable
+          && !image.containsKey(variable)
+          && use.arguments().get(column) instanceof Variable argument) {
+        image.put(variable, argument);
+      } else {
+        equated.add(column);
+      }
+    }
+    var renaming =
+        Substitution.by(v -> image.computeIfAbsent(v, _ -> names.fresh(v.name(), v.type())));
+    var unfolded = new ArrayList<>(renaming.body(body));
+    for (int column : equated) {
+      unfolded.add(Literals.equal(use.arguments().get(column), renaming.apply(head.get(column))));
+    }
+    return unfolded;
+  }
+
+  /** If so, it has about as many tuples as an arrangement would have rows. */
+  boolean hasClock() {
+    return head.contains(fact.arguments().get(stream.indexOf(Column.Role.CLOCK)));
+  }
+
+  /**
+   * Whether it links the stream's subject to other columns, and so folds few facts into one tuple.
+   */
+  boolean linksSubject() {
+    int subject = subjectOf(stream);
+    return subject >= 0
+        && head.contains(fact.arguments().get(subject))
+        && head.size() > 1
+        && head.stream().allMatch(fact.arguments()::contains);
+  }
+
+  boolean isGuarded() {
+    return !guards().isEmpty();
+  }
+
+  private boolean isPublic() {
+    return usedColumns().stream().noneMatch(column -> roleOf(column) == Column.Role.PRIVATE);
+  }
+
+  /** The column that names what a stream's facts are about: its first plain symbol, or -1. */
+  static int subjectOf(Relation stream) {
+    return IntStream.range(0, stream.columns().size())
+        .filter(column -> stream.columns().get(column).role() == Column.Role.PLAIN)
+        .filter(column -> stream.columns().get(column).type() == Type.SYMBOL)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private List<Integer> usedColumns() {
+    var elsewhere = Variables.of(rest);
+    elsewhere.addAll(Variables.ofTerms(head));
+    return IntStream.range(0, fact.arguments().size())
+        .filter(
+            column ->
+                !(fact.arguments().get(column) instanceof Variable variable)
+                    || roleOf(column) == Column.Role.CLOCK
+                    || elsewhere.contains(variable)
+                    || Collections.frequency(fact.arguments(), variable) > 1)
+        .boxed()
+        .toList();
+  }
+
+  private List<Guard> guards() {
+    var guards = new ArrayList<Guard>();
+    for (int column = 0; column < fact.arguments().size(); column++) {
+      if (isExactConstant(fact.arguments().get(column))) {
+        guards.add(new Guard(column, fact.arguments().get(column)));
+      }
+    }
+    for (Literal literal : rest) {
+      if (literal instanceof Comparison test) {
+        guardOf(test).ifPresent(guards::add);
+      }
+    }
+    return guards.stream().distinct().sorted(Comparator.comparingInt(Guard::column)).toList();
+  }
+
+  private Optional<Guard> guardOf(Comparison test) {
+    boolean turned = isExactConstant(test.left());
+    Term constant = turned ? test.left() : test.right();
+    Term other = turned ? test.right() : test.left();
+    return test.operator() == Operator.EQUAL
+            && isExactConstant(constant)
+            && other instanceof Variable
+            && fact.arguments().contains(other)
+        ? Optional.of(new Guard(fact.arguments().indexOf(other), constant))
+        : Optional.empty();
+  }
+
+  private boolean isDefinition(Comparison test) {
+    return test.operator() == Operator.EQUAL
+        && test.left() instanceof Variable variable
+        && head.contains(variable)
+        && !fact.arguments().contains(variable);
+  }
+
+  private int streamColumn(int column) {
+    return fact.arguments().indexOf(head.get(column));
+  }
+
+  private Column.Role roleOf(int streamColumn) {
+    return stream.columns().get(streamColumn).role();
+  }
+
+  private static boolean isExactConstant(Term term) {
+    return term instanceof Term.Symbol
+        || (term instanceof Term.Numeric && term.type() != Type.FLOAT);
+  }
+}

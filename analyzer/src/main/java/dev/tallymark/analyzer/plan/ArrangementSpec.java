@@ -1,0 +1,105 @@
+package dev.tallymark.analyzer.plan;
+
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Says which rows and columns of a stream an arrangement holds. Each row goes to the shard that its
+ * key hashes to. All column numbers are positions in the stream.
+ *
+ * @param columns in ascending order. They include the key, the clock and every guarded column.
+ * @param guards the values that a fact must have to be included, in ascending order of column
+ */
+public record ArrangementSpec(int stream, int key, List<Integer> columns, List<Guard> guards) {
+  /** A column that must equal a constant. */
+  public record Guard(int column, Term constant) {
+    /** A {@code String} or a {@code Long}. */
+    public Object value() {
+      return constant instanceof Term.Symbol symbol
+          ? symbol.value()
+          : ((Term.Numeric) constant).bits();
+    }
+  }
+
+  /** Whether an arrangement of this kind has every row and column of the other kind. */
+  public boolean covers(ArrangementSpec other) {
+    return stream == other.stream
+        && key == other.key
+        && columns.containsAll(other.columns)
+        && other.guards.containsAll(guards);
+  }
+
+  /** Whether the two select the same facts by the same key, whatever their columns. */
+  public boolean hasSameRows(ArrangementSpec other) {
+    return stream == other.stream && key == other.key && guards.equals(other.guards);
+  }
+
+  public ArrangementSpec withColumnsOf(ArrangementSpec other) {
+    List<Integer> union =
+        Stream.concat(columns.stream(), other.columns.stream()).distinct().sorted().toList();
+    return new ArrangementSpec(stream, key, union, guards);
+  }
+
+  /** The position of the key in a row. */
+  public int keyIndex() {
+    return columns.indexOf(key);
+  }
+
+  /** The position of the clock in a row. */
+  public int clockIndex(Schema schema) {
+    return columns.indexOf(schema.streams().get(stream).indexOf(Column.Role.CLOCK));
+  }
+
+  public List<Type> types(Schema schema) {
+    List<Column> all = schema.streams().get(stream).columns();
+    return columns.stream().map(column -> all.get(column).type()).toList();
+  }
+
+  /** Whether it is well-formed for the schema, and names no private column (I1). */
+  public boolean isAllowedBy(Schema schema) {
+    if (stream >= schema.streams().size()) {
+      return false;
+    }
+    Relation relation = schema.streams().get(stream);
+    return columns.equals(columns.stream().distinct().sorted().toList())
+        && columns.contains(key)
+        && columns.contains(relation.indexOf(Column.Role.CLOCK))
+        && guards.stream().allMatch(guard -> columns.contains(guard.column))
+        && columns.getLast() < relation.columns().size()
+        && columns.stream().noneMatch(c -> relation.columns().get(c).role() == Column.Role.PRIVATE);
+  }
+
+  public void write(Out out) {
+    out.natural(stream).natural(key).list(columns, (column, o) -> o.natural(column));
+    out.list(guards, ArrangementSpec::writeGuard);
+  }
+
+  public static ArrangementSpec read(In in) {
+    return new ArrangementSpec(
+        in.index(), in.index(), in.list(In::index), in.list(ArrangementSpec::readGuard));
+  }
+
+  private static void writeGuard(Guard guard, Out out) {
+    out.natural(guard.column).octet(guard.constant.type().ordinal());
+    switch (guard.constant) {
+      case Term.Symbol symbol -> out.text(symbol.value());
+      case Term.Numeric number -> out.signed(number.bits());
+      default -> throw new IllegalArgumentException("a guard has a constant");
+    }
+  }
+
+  private static Guard readGuard(In in) {
+    int column = in.index();
+    Type type = in.constant(Type.values());
+    return new Guard(
+        column,
+        type == Type.SYMBOL ? new Term.Symbol(in.text()) : new Term.Numeric(in.signed(), type));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tallymark.analyzer.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Plans;
+import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.share.FindExtracts;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What the planner arranges, and how it is sifted. The twin's tests show that no answer changes.
+ */
+class ArrangedReadsTest {
+  private static final String OUT = ".decl out(p: symbol, t: time) .output out\n";
+  private static final Layout FOUR_SHARDS = new Layout.Fleet(4);
+  private static final long DAY = 86_400_000;
+
+  @Test
+  void missingReadsTwoViewsOfOneArrangementAndAsksTheDepotsForNothingElse() {
+    Plan plan = Plans.example("missing", FOUR_SHARDS);
+    List<ArrangedRead> reads = reads(plan);
+
+    assertThat(FindExtracts.in(plan).extracts()).isEmpty();
+    assertThat(reads).hasSize(2).allMatch(read -> read.spec().guards().isEmpty());
+    ArrangedRead candidates = reads.getFirst();
+    assertThat(candidates.delay().orElseThrow().millis()).isEqualTo(DAY);
+    assertThat(lookups(candidates)).extracting(Lookup::negated).containsExactly(true);
+    assertThat(reads.getLast().triggers()).as("a witness starts no derivation").isEmpty();
+    assertThat(reads.getLast().windowMillis()).isEqualTo(DAY - 1);
+  }
+
+  @Test
+  void aJoinOnTwoColumnsIsArrangedByTheParcelAlone() {
+    List<ArrangedRead> reads = reads(Plans.example("not_received", FOUR_SHARDS));
+
+    assertThat(reads).hasSize(2).allMatch(read -> read.spec().key() == 0);
+    assertThat(reads.getFirst().delay().orElseThrow().depotColumn()).isPresent();
+  }
+
+  @Test
+  void eachSideOfAJoinLooksForAPartnerAndKeepsItsGuard() {
+    List<ArrangedRead> reads =
+        reads(
+            """
+            out(p, u) :- scan{parcel: p, at: t, status: "depart"}, scan{parcel: p, at: u, status: "arrive"},
+                         t < u, u <= t + 24h.""");
+
+    assertThat(reads).hasSize(2).allMatch(read -> read.spec().guards().size() == 1);
+    assertThat(reads)
+        .allSatisfy(
+            read -> assertThat(lookups(read)).extracting(Lookup::negated).containsExactly(false));
+  }
+
+  @Test
+  void candidatesThatAnotherRuleReadsAreNeitherDelayedNorRefuted() {
+    List<ArrangedRead> reads =
+        reads(
+            """
+            .decl lost(p: symbol, t: time) .output lost
+            lost(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+            out(p, t) :- lost(p, t), !{ customs{parcel: p, at: u}, t < u, u <= t + 24h }.""");
+
+    assertThat(reads.stream().flatMap(read -> lookups(read).stream())).hasSize(1);
+  }
+
+  @Test
+  void rowsThatEveryEngineWouldKeepForEverAreKeptOnce() {
+    assertThat(
+            reads(
+                "out(q, 0) :- packed{item: \"P1\", container: c}, packed{item: q, container: c}."))
+        .anyMatch(read -> read.spec().guards().isEmpty() && read.windowMillis() == Lag.UNBOUNDED);
+  }
+
+  @Test
+  void witnessesThatOnlyAnEngineCouldForgetStayWithIt() {
+    assertThat(
+            reads(
+                "out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }."))
+        .isEmpty();
+  }
+
+  @Test
+  void aTestOfAPrivateColumnStaysAtTheDepot() {
+    List<ArrangedRead> reads =
+        reads(
+            """
+            out(p, t) :- scan{parcel: p, at: t, signer: "Kim"},
+                         !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.""");
+
+    assertThat(reads).singleElement().matches(read -> read.triggers().isEmpty());
+  }
+
+  @Test
+  void aProgramAboutOneParcelMakesNoOtherFactLeave() {
+    assertThat(
+            reads(
+                """
+            out("P1", t) :- scan{parcel: "P1", at: t}, !{ scan{parcel: "P1", at: u}, t < u, u <= t + 6h }."""))
+        .isEmpty();
+  }
+
+  private static List<Lookup> lookups(ArrangedRead read) {
+    return read.triggers().stream().flatMap(trigger -> trigger.lookups().stream()).toList();
+  }
+
+  private static List<ArrangedRead> reads(String rules) {
+    return reads(Plans.plan(OUT + rules, FOUR_SHARDS));
+  }
+
+  private static List<ArrangedRead> reads(Plan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> ArrangedReads.of(plan.schema(), stage).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tallymark.engine;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a table that are kept outside the engine, which searches them in place. It may be
+ * ahead of the engine's cuts, but never behind them, and it may have a row more than once.
+ */
+public interface RowSource {
+  /** One search at a time. It stays valid while rows come and go. */
+  interface Search {
+    /** Starts on the rows with this key whose clocks lie from one time through another. */
+    void start(byte[] key, long from, long through);
+
+    /** The next row in the form of {@link Values}, or null after the last. */
+    byte @Nullable [] next();
+
+    /** How many rows it has looked at, in all its searches. */
+    long steps();
+  }
+
+  int keyColumn();
+
+  int clockColumn();
+
+  /** No row has an earlier clock. */
+  long leastClock();
+
+  long greatestClock();
+
+  Search newSearch();
+}

@@ -1,0 +1,325 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.engine.Due;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Time;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An engine whose arranged tables lie in shared arrangements. To its owner it is an engine like any
+ * other. It passes a cut on only when it has handed over every row that is due under that cut.
+ *
+ * <p>The owner must give it no cut that the arrangements have not reached, and must keep their rows
+ * from each input's {@link ArrangedInput#floor} on.
+ */
+public final class ArrangedEngine implements Engine {
+  /** What the engine will be made from. Its searches go to the arrangements that were chosen. */
+  public static final class Wiring {
+    private final Setup setup;
+    private final Map<String, ArrangedTable> tables = new LinkedHashMap<>();
+    private final List<ArrangedRead> reads;
+
+    public Wiring(
+        Setup plain, List<ArrangedRead> reads, Function<ArrangedRead, Arrangement> choice) {
+      this.reads = reads;
+      for (ArrangedRead read : reads) {
+        var table =
+            new ArrangedTable(plain.schema(), read.spec(), plain.since(), choice.apply(read));
+        tables.put(read.relation(), table);
+      }
+      setup =
+          plain.reading(
+              new InPlace(
+                  Map.copyOf(tables),
+                  reads.stream()
+                      .flatMap(read -> read.delay().stream())
+                      .map(ArrangedRead.Delay::candidates)
+                      .collect(Collectors.toSet())));
+    }
+
+    public Setup setup() {
+      return setup;
+    }
+  }
+
+  /** Hears of the arranged rows that count as the program's input. */
+  public interface Listener {
+    void sifted(int rows);
+
+    /** A row has passed the operators, and is handed to the engine. */
+    default void passed(byte[] row) {}
+  }
+
+  /** So many values of a batch cost about as much as one step of the engine. */
+  private static final int VALUES_PER_FUEL = 8;
+
+  private static final int FUEL_PER_BATCH = 4;
+  private static final int FUEL_PER_SURVIVOR = 4;
+
+  /** A wide row counts as several. */
+  private static final int BYTES_PER_ROW = 64;
+
+  /** Bounds the pause when someone asks who holds the program back. */
+  private static final long ROWS_PREVIEWED = 100_000;
+
+  private static final long PREVIEW_FUEL = 1_000_000;
+
+  private final Wiring wiring;
+  private final List<ArrangedInput> inputs;
+  private final Engine engine;
+  private final RowBatch batch;
+  private final Listener listener;
+
+  /** The last cut that it was given, until the engine has been given it too. */
+  private @Nullable Cut pending;
+
+  private long handedSinceCut;
+  private long work;
+
+  /** The engine has been made or restored from the wiring's setup. */
+  public ArrangedEngine(
+      Wiring wiring, Engine engine, RowBatch batch, LongSupplier wallMillis, Listener listener) {
+    this.wiring = wiring;
+    this.engine = engine;
+    this.batch = batch;
+    this.listener = listener;
+    inputs =
+        wiring.reads.stream()
+            .map(read -> new ArrangedInput(wiring.setup.schema(), read, wiring.tables, wallMillis))
+            .toList();
+    settle();
+    inputs.forEach(ArrangedInput::open);
+    engine.finished().ifPresent(cut -> inputs.forEach(input -> input.aimAt(cut)));
+  }
+
+  public List<ArrangedInput> inputs() {
+    return inputs;
+  }
+
+  /** At rest only. The other arrangement must have reached every cut that the present one has. */
+  public void move(ArrangedInput input, Arrangement other) {
+    Invariant.check(pending == null, "an input moves between cuts");
+    input.table().bind(other);
+    inputs.forEach(ArrangedInput::open);
+  }
+
+  /**
+   * At rest: looks at the rows that have come, with a little fuel. Says whether the engine now has
+   * work, or waits for an earlier time than it did.
+   */
+  public boolean poll(long fuel) {
+    boolean changed = false;
+    for (ArrangedInput input : inputs) {
+      if (input.hasNewRows()) {
+        var before = input.nextDue();
+        input.queueNewRows();
+        changed |= input.read().delay().isPresent() && !input.nextDue().equals(before);
+      }
+    }
+    long handedBefore = handedSinceCut;
+    return !handOver(fuel) || changed || handedSinceCut != handedBefore;
+  }
+
+  public void close() {
+    inputs.forEach(ArrangedInput::close);
+  }
+
+  @Override
+  public void advance(Cut cut) {
+    inputs.forEach(ArrangedInput::queueNewRows);
+    inputs.forEach(input -> input.aimAt(cut));
+    pending = cut;
+  }
+
+  @Override
+  public boolean run(long fuel) {
+    if (!runEngine(fuel)) {
+      return false;
+    }
+    if (pending == null) {
+      // Rows that keep coming must not keep a cut waiting.
+      inputs.forEach(ArrangedInput::queueNewRows);
+    }
+    boolean handedAll = handOver(fuel);
+    if (pending != null && (handedAll || isPartDue())) {
+      Cut whole = pending;
+      handedSinceCut = 0;
+      if (handedAll) {
+        engine.advance(whole);
+        pending = null;
+      } else {
+        partOf(whole).ifPresent(engine::advance);
+      }
+    }
+    return runEngine(fuel) && handedAll && inputs.stream().noneMatch(ArrangedInput::hasNewRows);
+  }
+
+  private boolean runEngine(long fuel) {
+    boolean done = engine.run(fuel);
+    settle();
+    return done;
+  }
+
+  private void settle() {
+    Cut settled = engine.settled().orElse(null);
+    inputs.forEach(input -> input.settle(settled));
+  }
+
+  /** Sifts the rows that are due, earliest first, and says whether that was all. */
+  private boolean handOver(long fuel) {
+    long until = work + fuel;
+    while (earliestDue() instanceof ArrangedInput input) {
+      if (work >= until || isPartDue()) {
+        return false;
+      }
+      long before = batch.work;
+      listener.sifted(input.siftNext(batch, tuple -> hand(input, tuple)));
+      work += FUEL_PER_BATCH + (batch.work - before) / VALUES_PER_FUEL;
+    }
+    return true;
+  }
+
+  /** Says whether the engine should be handed more before it is given a part of the cut. */
+  private boolean hand(ArrangedInput input, Tuple tuple) {
+    handedSinceCut += 1 + tuple.values().length / BYTES_PER_ROW;
+    listener.passed(tuple.values());
+    work += FUEL_PER_SURVIVOR;
+    engine.receive(input.read().relation(), tuple);
+    return !isPartDue();
+  }
+
+  private boolean isPartDue() {
+    return pending != null && handedSinceCut >= batch.limits.rowsPerPartialCut();
+  }
+
+  private @Nullable ArrangedInput earliestDue() {
+    ArrangedInput first = null;
+    for (ArrangedInput input : inputs) {
+      if (input.hasRowsDue()
+          && (first == null || input.nextDue().orElseThrow() < first.nextDue().orElseThrow())) {
+        first = input;
+      }
+    }
+    return first;
+  }
+
+  /**
+   * The part of a cut under which no row is left to hand over. Deciding under it keeps the engine
+   * from holding all the survivors of a long history at once.
+   */
+  private Optional<Cut> partOf(Cut whole) {
+    long nextDue =
+        inputs.stream().flatMapToLong(input -> input.nextDue().stream()).min().orElseThrow();
+    if (nextDue == Time.NEVER) {
+      return Optional.empty();
+    }
+    Cut part = whole.meet(Cut.level(whole.roster(), whole.streams(), nextDue - 1));
+    boolean grows = engine.settled().map(part::includes).orElse(true);
+    return grows && !part.equals(whole) ? Optional.of(part) : Optional.empty();
+  }
+
+  @Override
+  public boolean awaits(Cut cut) {
+    return engine.awaits(cut) || inputs.stream().anyMatch(input -> input.awaits(cut));
+  }
+
+  @Override
+  public Due due() {
+    Due due = engine.due();
+    inputs.forEach(input -> input.addTo(due));
+    return due;
+  }
+
+  /**
+   * The earliest candidates that are still in an arrangement are tried on an engine of their own.
+   */
+  @Override
+  public List<Holdup> holdups(Cut cut) {
+    Engine trial = Engines.create(wiring.setup, (_, _) -> {});
+    for (ArrangedInput input : inputs) {
+      input.previewCandidates(
+          batch, ROWS_PREVIEWED, tuple -> trial.receive(input.read().relation(), tuple));
+    }
+    boolean tried = trial.queuedBytes() > 0;
+    if (tried) {
+      trial.run(PREVIEW_FUEL);
+    }
+    var earliest = new LinkedHashMap<List<Object>, Holdup>();
+    Stream.concat(
+            engine.holdups(cut).stream(), tried ? trial.holdups(cut).stream() : Stream.empty())
+        .forEach(
+            holdup ->
+                earliest.merge(
+                    List.of(holdup.depot(), holdup.stream()),
+                    holdup,
+                    (a, b) -> a.needed() < b.needed() ? a : b));
+    return earliest.values().stream()
+        .sorted(Comparator.comparingLong(one -> cut.through(one.stream(), one.depot())))
+        .toList();
+  }
+
+  @Override
+  public Saving beginSave() {
+    Invariant.check(pending == null, "an arranged engine is saved at rest");
+    return engine.beginSave();
+  }
+
+  @Override
+  public long work() {
+    return engine.work() + work;
+  }
+
+  @Override
+  public void fact(int stream, byte[] values) {
+    engine.fact(stream, values);
+  }
+
+  @Override
+  public void receive(String relation, Tuple tuple) {
+    engine.receive(relation, tuple);
+  }
+
+  @Override
+  public Optional<Cut> finished() {
+    return engine.finished();
+  }
+
+  @Override
+  public Optional<Cut> settled() {
+    return engine.settled();
+  }
+
+  @Override
+  public long stateBytes() {
+    return engine.stateBytes();
+  }
+
+  @Override
+  public long unpagedBytes() {
+    return engine.unpagedBytes();
+  }
+
+  @Override
+  public long queuedBytes() {
+    return engine.queuedBytes();
+  }
+
+  @Override
+  public long undefinedResults() {
+    return engine.undefinedResults();
+  }
+}

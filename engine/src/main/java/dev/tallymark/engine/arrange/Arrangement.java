@@ -1,0 +1,408 @@
+package dev.tallymark.engine.arrange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one stream, kept once for all the programs that read them by one key.
+ *
+ * <p>Rows lie in order of arrival and never change, so a row is named by its position. Each links
+ * back to the previous row of its key. A row may be here twice, since a depot may send it twice.
+ * Rows leave oldest first, a segment at a time.
+ */
+public final class Arrangement {
+  /** Stands for no position. It is below every real one. */
+  static final long NONE = -1;
+
+  // A row's first field is the distance to its key's previous row, or zero. Its columns follow.
+  private static final int LINK = 0;
+
+  // A key's word holds the position of its last row, and below that a count that stops when hot.
+  private static final int COUNT_BITS = 8;
+  private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+
+  /** The keys of this many rows are looked up together, so that their cache misses overlap. */
+  private static final int LOOKUP_BATCH = 64;
+
+  private final ArrangementSpec spec;
+  private final ValueDictionary values;
+  private final int segmentBits;
+  private final int hotKeyRows;
+  private final int keyColumn;
+  private final int clockColumn;
+  private final boolean[] symbolic;
+  private final SymbolTable keys;
+  private final Int2ObjectOpenHashMap<TimeIndex> hotKeys = new Int2ObjectOpenHashMap<>(0);
+  private final Values.Reader reader = new Values.Reader();
+  private final long[] row;
+  private final int[] likelyIds = new int[LOOKUP_BATCH];
+  private final long[] hashes = new long[LOOKUP_BATCH];
+
+  // A ring, indexed by the number of a segment.
+  private @Nullable Segment[] segments = new Segment[1];
+  private long tail;
+  private long head;
+  private long nextToSpill;
+  private long rows;
+  private long segmentBytes;
+  private long diskBytes;
+  private long indexedRows;
+  private long leastClock = Long.MAX_VALUE;
+  private long greatestClock = Long.MIN_VALUE;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
+  private long prefetched;
+
+  public Arrangement(
+      Schema schema, ArrangementSpec spec, ValueDictionary values, ArrangementLimits limits) {
+    this.spec = spec;
+    this.values = values;
+    segmentBits = limits.segmentBits();
+    hotKeyRows = limits.hotKeyRows();
+    keyColumn = spec.keyIndex();
+    clockColumn = spec.clockIndex(schema);
+    List<Type> types = spec.types(schema);
+    symbolic = new boolean[types.size()];
+    for (int column = 0; column < symbolic.length; column++) {
+      symbolic[column] = types.get(column) == Type.SYMBOL;
+    }
+    keys = new SymbolTable(values.seed(), values.disk());
+    row = new long[1 + symbolic.length];
+  }
+
+  public ArrangementSpec spec() {
+    return spec;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  public long heapBytes() {
+    return segmentBytes + keys.heapBytes() + indexedRows * TimeIndex.BYTES_PER_ROW;
+  }
+
+  public long diskBytes() {
+    return diskBytes + keys.longStrings().diskBytes();
+  }
+
+  /**
+   * Appends rows, which are given one after another in the form of {@link Values}.
+   *
+   * @return the latest clock among them
+   */
+  public long append(byte[] encoded) {
+    long latest = Long.MIN_VALUE;
+    reader.open(encoded);
+    while (reader.hasMore()) {
+      int count = hashKeys(encoded);
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        likelyIds[i] = keys.likelyId(hashes[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        sum += likelyIds[i] == SymbolTable.ABSENT ? 0 : keys.word(likelyIds[i]);
+      }
+      prefetched = sum;
+      for (int i = 0; i < count; i++) {
+        latest = Math.max(latest, appendRow(encoded, hashes[i]));
+      }
+    }
+    return latest;
+  }
+
+  /**
+   * Drops the oldest segment if all its clocks are earlier than the floor, and says whether it did.
+   * A lone open segment that the floor has entered is packed, so that it can be dropped in time.
+   */
+  public boolean dropOldestBelow(long floor) {
+    if (tail == head) {
+      return false;
+    }
+    Segment oldest = segmentAt(tail);
+    if (!oldest.isPacked() && oldest.earliest() < floor) {
+      endSegment(oldest);
+    }
+    return oldest.latest() < floor && drop(oldest, floor);
+  }
+
+  /** Drops the oldest segment whatever it holds, and says whether there was one. */
+  public boolean dropOldest() {
+    if (tail < head && !segmentAt(tail).isPacked()) {
+      endSegment(segmentAt(tail));
+    }
+    return tail < head && drop(segmentAt(tail), Long.MAX_VALUE);
+  }
+
+  /** Gives back its pages. It may not be used again, and its symbols stay in the dictionary. */
+  public void abandon() {
+    keys.longStrings().abandon();
+    for (; tail < head; tail = segmentEnd(tail)) {
+      segmentAt(tail).release(values.disk());
+    }
+  }
+
+  private boolean drop(Segment oldest, long floor) {
+    forgetRows(oldest, floor);
+    oldest.release(values.disk());
+    rows -= oldest.size();
+    segmentBytes -= oldest.heapBytes();
+    diskBytes -= oldest.diskBytes();
+    segments[slotOf(tail)] = null;
+    tail = segmentEnd(tail);
+    return true;
+  }
+
+  public void spillLongStrings() {
+    keys.longStrings().spill();
+  }
+
+  /** Moves one segment to the disk, and says whether it could. The oldest go first. */
+  public boolean spillOne() {
+    for (nextToSpill = Math.max(nextToSpill, tail);
+        nextToSpill < head && segmentAt(nextToSpill).isPacked();
+        nextToSpill = segmentEnd(nextToSpill)) {
+      Segment segment = segmentAt(nextToSpill);
+      if (segment.canSpill()) {
+        long before = segment.heapBytes();
+        boolean spilled = segment.spill(values.disk());
+        segmentBytes += segment.heapBytes() - before;
+        diskBytes += segment.diskBytes();
+        return spilled;
+      }
+    }
+    return false;
+  }
+
+  /** Every position below this one has been dropped. */
+  long tail() {
+    return tail;
+  }
+
+  /** The position of the next row. */
+  long head() {
+    return head;
+  }
+
+  /** The first position of the next segment. A segment that ended early leaves a gap before it. */
+  long segmentEnd(long position) {
+    return ((position >>> segmentBits) + 1) << segmentBits;
+  }
+
+  Segment segmentAt(long position) {
+    return requireNonNull(segments[slotOf(position)]);
+  }
+
+  /** The place of a position within its segment. */
+  int rowOf(long position) {
+    return (int) position & ((1 << segmentBits) - 1);
+  }
+
+  int keyColumn() {
+    return keyColumn;
+  }
+
+  int clockColumn() {
+    return clockColumn;
+  }
+
+  /** No row that was ever here had an earlier clock. */
+  long leastClock() {
+    return leastClock;
+  }
+
+  long greatestClock() {
+    return greatestClock;
+  }
+
+  ValueDictionary values() {
+    return values;
+  }
+
+  /** A number as it is, a key as its id here, and another symbol as its id in the dictionary. */
+  long get(long position, int column) {
+    return segmentAt(position).get(rowOf(position), fieldOf(column));
+  }
+
+  static int fieldOf(int column) {
+    return LINK + 1 + column;
+  }
+
+  /** The previous row of the same key. It has been dropped if it is below the tail. */
+  long previous(long position) {
+    long distance = segmentAt(position).get(rowOf(position), LINK);
+    return distance == 0 ? NONE : position - distance;
+  }
+
+  int findKey(byte[] encoded) {
+    return keys.find(keys.hash(encoded, 0, encoded.length), encoded, 0, encoded.length);
+  }
+
+  /** The id here of the key that another arrangement has under that id. */
+  int findKey(Arrangement other, int key) {
+    return other == this ? key : keys.find(other.keys, key);
+  }
+
+  long lastRowOf(int key) {
+    return key == SymbolTable.ABSENT ? NONE : keys.word(key) >>> COUNT_BITS;
+  }
+
+  @Nullable TimeIndex indexOf(int key) {
+    return key != SymbolTable.ABSENT && isHot(keys.word(key)) ? hotKeys.get(key) : null;
+  }
+
+  /** Writes some columns of a row in the form of {@link Values}. */
+  void write(long position, int[] columns, Out out) {
+    for (int column : columns) {
+      long word = get(position, column);
+      if (column == keyColumn) {
+        keys.write((int) word, out);
+      } else if (symbolic[column]) {
+        values.write((int) word, out);
+      } else {
+        Values.writeNumber(out, word);
+      }
+    }
+  }
+
+  /** Checks the next rows and hashes their keys, without moving on. Returns how many there are. */
+  private int hashKeys(byte[] encoded) {
+    int first = reader.position();
+    int count = 0;
+    for (; count < LOOKUP_BATCH && reader.hasMore(); count++) {
+      for (int column = 0; column < symbolic.length; column++) {
+        int start = reader.position();
+        if (reader.next() != symbolic[column]) {
+          throw new In.Malformed("column " + column + " has a value of another type");
+        }
+        if (column == keyColumn) {
+          hashes[count] = keys.hash(encoded, start, reader.position() - start);
+        }
+      }
+    }
+    reader.seek(first);
+    return count;
+  }
+
+  private long appendRow(byte[] encoded, long keyHash) {
+    for (int column = 0; column < symbolic.length; column++) {
+      int start = reader.position();
+      reader.next();
+      int length = reader.position() - start;
+      if (column == keyColumn) {
+        row[fieldOf(column)] = keys.intern(keyHash, encoded, start, length);
+      } else {
+        row[fieldOf(column)] =
+            symbolic[column] ? values.retain(encoded, start, length) : reader.number();
+      }
+    }
+    int key = (int) row[fieldOf(keyColumn)];
+    long clock = row[fieldOf(clockColumn)];
+    long before = keys.word(key);
+    long position = head;
+    row[LINK] = before == 0 ? 0 : position - (before >>> COUNT_BITS);
+    keys.setWord(key, position << COUNT_BITS | Math.min(hotKeyRows, (before & COUNT_MASK) + 1));
+    store(clock);
+    if (isHot(before)) {
+      hotKeys.get(key).add(clock, position);
+      indexedRows++;
+    } else if (isHot(keys.word(key))) {
+      buildIndex(key, position);
+    }
+    return clock;
+  }
+
+  private void store(long clock) {
+    if (rowOf(head) == 0) {
+      beginSegment();
+    }
+    Segment open = segmentAt(head);
+    segmentBytes -= open.heapBytes();
+    open.append(row, clock);
+    segmentBytes += open.heapBytes();
+    rows++;
+    leastClock = Math.min(leastClock, clock);
+    greatestClock = Math.max(greatestClock, clock);
+    if (rowOf(head + 1) == 0) {
+      endSegment(open);
+    } else {
+      head++;
+    }
+  }
+
+  private void beginSegment() {
+    if ((head - tail) >>> segmentBits == segments.length) {
+      @Nullable Segment[] old = segments;
+      segments = new Segment[2 * old.length];
+      for (long position = tail; position < head; position = segmentEnd(position)) {
+        segments[slotOf(position)] = old[(int) (position >>> segmentBits) & (old.length - 1)];
+      }
+    }
+    segments[slotOf(head)] = new Segment(row.length);
+  }
+
+  private void endSegment(Segment open) {
+    segmentBytes -= open.heapBytes();
+    open.pack();
+    segmentBytes += open.heapBytes();
+    head = segmentEnd(head);
+  }
+
+  private void buildIndex(int key, long last) {
+    var index = new TimeIndex();
+    for (long position = last; position >= tail; position = previous(position)) {
+      index.add(get(position, clockColumn), position);
+    }
+    hotKeys.put(key, index);
+    indexedRows += index.size();
+  }
+
+  /** Releases the symbols of the oldest segment, and the keys whose last row is in it. */
+  private void forgetRows(Segment oldest, long floor) {
+    for (int i = 0; i < oldest.size(); i++) {
+      if (i % LOOKUP_BATCH == 0) {
+        long sum = 0;
+        for (int ahead = i; ahead < Math.min(oldest.size(), i + LOOKUP_BATCH); ahead++) {
+          sum += keys.word((int) oldest.get(ahead, fieldOf(keyColumn)));
+        }
+        prefetched = sum;
+      }
+      for (int column = 0; column < symbolic.length; column++) {
+        if (symbolic[column] && column != keyColumn) {
+          values.release((int) oldest.get(i, fieldOf(column)));
+        }
+      }
+      int key = (int) oldest.get(i, fieldOf(keyColumn));
+      boolean isLast = lastRowOf(key) == tail + i;
+      if (indexOf(key) instanceof TimeIndex index) {
+        indexedRows -= index.size();
+        if (isLast) {
+          hotKeys.remove(key);
+        } else {
+          index.dropBefore(floor);
+          indexedRows += index.size();
+        }
+      }
+      if (isLast) {
+        keys.remove(key);
+      }
+    }
+  }
+
+  private boolean isHot(long keyWord) {
+    return (keyWord & COUNT_MASK) == hotKeyRows;
+  }
+
+  private int slotOf(long position) {
+    return (int) (position >>> segmentBits) & (segments.length - 1);
+  }
+}

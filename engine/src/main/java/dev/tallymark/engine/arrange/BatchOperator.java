@@ -1,0 +1,114 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.engine.arrange.RowBatch.Selection;
+import dev.tallymark.language.core.Literal.Operator;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/** Removes slots from a selection. It removes one only when it is certain that the row fails. */
+sealed interface BatchOperator {
+  void apply(RowBatch batch, Selection selection);
+
+  /** Keeps the rows for which an equality or an order of signed integers holds. */
+  record Filter(Operator operator, BatchExpression left, BatchExpression right)
+      implements BatchOperator {
+    @Override
+    public void apply(RowBatch batch, Selection selection) {
+      long[] a = left.evaluate(batch, selection, 0);
+      long[] b = right.evaluate(batch, selection, 1);
+      batch.work += selection.size;
+      // One bit for each outcome of the comparison that passes: less, equal and greater.
+      int passing =
+          switch (operator) {
+            case LESS -> 0b001;
+            case LESS_OR_EQUAL -> 0b011;
+            case EQUAL -> 0b010;
+            case NOT_EQUAL -> 0b101;
+            case GREATER_OR_EQUAL -> 0b110;
+            case GREATER -> 0b100;
+            default -> throw new IllegalStateException("not a batch comparison: " + operator);
+          };
+      int[] slots = selection.slots;
+      int kept = 0;
+      for (int i = 0; i < selection.size; i++) {
+        slots[kept] = slots[i];
+        kept += passing >> (Integer.signum(Long.compare(a[i], b[i])) + 1) & 1;
+      }
+      selection.size = kept;
+    }
+  }
+
+  /** Keeps the rows in which a symbol is one of a set. */
+  record Membership(BatchExpression symbol, IntSet members) implements BatchOperator {
+    @Override
+    public void apply(RowBatch batch, Selection selection) {
+      long[] ids = symbol.evaluate(batch, selection, 0);
+      batch.work += selection.size;
+      int[] slots = selection.slots;
+      int kept = 0;
+      for (int i = 0; i < selection.size; i++) {
+        slots[kept] = slots[i];
+        kept += members.contains((int) ids[i]) ? 1 : 0;
+      }
+      selection.size = kept;
+    }
+  }
+
+  /**
+   * A semi-join or an anti-join with the rows of the same key. All slots walk their keys' links
+   * together, newest row first, and each stops at its first match. A slot whose key has too many
+   * rows stays selected, since the engine can search such a key by time.
+   *
+   * @param own the arrangement of the batch's rows
+   * @param searched the arrangement of their partners
+   */
+  record KeyLookup(boolean negated, Arrangement own, Arrangement searched, List<Filter> conditions)
+      implements BatchOperator {
+    @Override
+    public void apply(RowBatch batch, Selection selection) {
+      Selection searching = batch.searching;
+      Selection matching = batch.matching;
+      selection.mark(batch.settled, false);
+      searching.copy(selection);
+      findLastRows(batch, searching);
+      dropExhausted(batch, searching);
+      for (int step = 0; step < batch.limits.probeSteps() && searching.size > 0; step++) {
+        matching.copy(searching);
+        for (int i = 0; i < conditions.size() && matching.size > 0; i++) {
+          conditions.get(i).apply(batch, matching);
+        }
+        matching.mark(batch.settled, true);
+        searching.keepWhere(batch.settled, false);
+        for (int i = 0; i < searching.size; i++) {
+          int slot = searching.slots[i];
+          batch.partners[slot] = searched.previous(batch.partners[slot]);
+        }
+        dropExhausted(batch, searching);
+      }
+      if (!negated) {
+        searching.mark(batch.settled, true);
+      }
+      selection.keepWhere(batch.settled, !negated);
+    }
+
+    private void findLastRows(RowBatch batch, Selection selection) {
+      long[] keys =
+          new BatchExpression.OwnColumn(own, own.keyColumn()).evaluate(batch, selection, 0);
+      for (int i = 0; i < selection.size; i++) {
+        batch.partners[selection.slots[i]] =
+            searched.lastRowOf(searched.findKey(own, (int) keys[i]));
+      }
+    }
+
+    private void dropExhausted(RowBatch batch, Selection selection) {
+      batch.work += selection.size;
+      int[] slots = selection.slots;
+      int kept = 0;
+      for (int i = 0; i < selection.size; i++) {
+        slots[kept] = slots[i];
+        kept += batch.partners[slots[i]] >= searched.tail() ? 1 : 0;
+      }
+      selection.size = kept;
+    }
+  }
+}

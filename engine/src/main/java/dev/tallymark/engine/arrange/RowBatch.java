@@ -1,0 +1,82 @@
+package dev.tallymark.engine.arrange;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The working memory of the batch operators. One serves all the programs of a thread, since no
+ * operator keeps anything in it from one batch to the next.
+ *
+ * <p>A batch is some rows of one segment, each in a slot. A selection lists the slots that are
+ * still in the running. During a lookup each slot also has a partner: a row of the same key.
+ */
+public final class RowBatch {
+  /** Some slots of the batch, in ascending order. */
+  static final class Selection {
+    final int[] slots;
+    int size;
+
+    Selection(int capacity) {
+      slots = new int[capacity];
+    }
+
+    void copy(Selection other) {
+      System.arraycopy(other.slots, 0, slots, 0, other.size);
+      size = other.size;
+    }
+
+    void mark(boolean[] flags, boolean value) {
+      for (int i = 0; i < size; i++) {
+        flags[slots[i]] = value;
+      }
+    }
+
+    void keepWhere(boolean[] flags, boolean value) {
+      int kept = 0;
+      for (int i = 0; i < size; i++) {
+        slots[kept] = slots[i];
+        kept += flags[slots[i]] == value ? 1 : 0;
+      }
+      size = kept;
+    }
+  }
+
+  final ArrangementLimits limits;
+
+  /** The rows that are to be sifted. Afterwards, those that have passed. */
+  final Selection rows;
+
+  final Selection passing;
+  final Selection searching;
+  final Selection matching;
+  final long[] partners;
+  final boolean[] passed;
+  final boolean[] settled;
+  private final List<long[]> vectors = new ArrayList<>();
+
+  /** The position of the row in slot zero. */
+  long first;
+
+  /** How many values the operators have read or computed. */
+  long work;
+
+  public RowBatch(ArrangementLimits limits) {
+    this.limits = limits;
+    int capacity = limits.batchRows();
+    rows = new Selection(capacity);
+    passing = new Selection(capacity);
+    searching = new Selection(capacity);
+    matching = new Selection(capacity);
+    partners = new long[capacity];
+    passed = new boolean[capacity];
+    settled = new boolean[capacity];
+  }
+
+  /** A place for one value for each selected slot. Nested expressions use ascending depths. */
+  long[] vector(int depth) {
+    while (vectors.size() <= depth) {
+      vectors.add(new long[partners.length]);
+    }
+    return vectors.get(depth);
+  }
+}

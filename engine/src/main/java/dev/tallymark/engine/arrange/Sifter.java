@@ -1,0 +1,222 @@
+package dev.tallymark.engine.arrange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
+import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
+import dev.tallymark.engine.arrange.BatchExpression.Constant;
+import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
+import dev.tallymark.engine.arrange.BatchExpression.PartnerColumn;
+import dev.tallymark.engine.arrange.BatchOperator.Filter;
+import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
+import dev.tallymark.engine.arrange.BatchOperator.Membership;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/**
+ * The triggers of one arranged table, compiled to batch operators. It discards only rows from which
+ * nothing can follow. So whatever the operators cannot evaluate is left out in the safe direction:
+ * a filter or a condition of a semi-join is skipped, and an anti-join is skipped whole.
+ */
+final class Sifter {
+  /** A definition that is used many times would otherwise make an expression of any size. */
+  private static final int MOST_NODES = 64;
+
+  private final Map<String, ArrangedTable> tables;
+  private final ArrangedTable own;
+  private final List<List<BatchOperator>> pipelines = new ArrayList<>();
+  private final IntArrayList constants = new IntArrayList();
+
+  Sifter(String relation, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
+    this.tables = tables;
+    own = requireNonNull(tables.get(relation));
+    triggers.forEach(trigger -> pipelines.add(compile(trigger)));
+  }
+
+  /** Lets only the rows pass that have one of these symbols in a column of the table. */
+  void restrict(int column, Collection<String> symbols) {
+    var members = new IntOpenHashSet();
+    symbols.forEach(symbol -> members.add(retain(symbol)));
+    var test =
+        new Membership(new OwnColumn(own.arrangement(), own.arrangedColumn(column)), members);
+    pipelines.forEach(pipeline -> pipeline.addFirst(test));
+  }
+
+  /** Leaves in the batch's {@code rows} those that pass some trigger. */
+  void sift(RowBatch batch) {
+    batch.rows.mark(batch.passed, false);
+    try {
+      for (List<BatchOperator> pipeline : pipelines) {
+        batch.passing.copy(batch.rows);
+        for (int i = 0; i < pipeline.size() && batch.passing.size > 0; i++) {
+          pipeline.get(i).apply(batch, batch.passing);
+        }
+        batch.passing.mark(batch.passed, true);
+      }
+    } catch (ArithmeticException leftToTheEngine) {
+      return;
+    }
+    batch.rows.keepWhere(batch.passed, true);
+  }
+
+  void close() {
+    constants.forEach(own.arrangement().values()::release);
+    constants.clear();
+  }
+
+  private List<BatchOperator> compile(Trigger trigger) {
+    var scope = new Scope(Map.of());
+    scope.bind(trigger.atom(), own, column -> new OwnColumn(own.arrangement(), column));
+    scope.test(trigger.filters());
+    var pipeline = new ArrayList<BatchOperator>(scope.filters);
+    for (Lookup lookup : trigger.lookups()) {
+      ArrangedTable table = requireNonNull(tables.get(lookup.atom().relation()));
+      Arrangement searched = table.arrangement();
+      var inner = new Scope(scope.known);
+      inner.bind(lookup.atom(), table, column -> new PartnerColumn(searched, column));
+      inner.test(
+          lookup.conditions().stream()
+              .filter(one -> lookup.negated() || !trigger.filters().contains(one))
+              .toList());
+      inner.filters.add(
+          new Filter(
+              Operator.GREATER_OR_EQUAL,
+              new PartnerColumn(searched, searched.clockColumn()),
+              new Constant(table.since())));
+      // A variable that only the enclosing join binds must not be taken for the negation's own.
+      if (!lookup.negated()
+          || (inner.isExact && scope.known.keySet().containsAll(lookup.outer()))) {
+        pipeline.add(new KeyLookup(lookup.negated(), own.arrangement(), searched, inner.filters));
+      }
+    }
+    return pipeline;
+  }
+
+  /** The variables that have values so far, and the filters that have been compiled. */
+  private final class Scope {
+    // A key is known, but has no expression: its ids mean nothing outside its arrangement.
+    final Map<Variable, Optional<BatchExpression>> known;
+    final List<Filter> filters = new ArrayList<>();
+
+    /** Whether the filters say all that the literals do. */
+    boolean isExact = true;
+
+    Scope(Map<Variable, Optional<BatchExpression>> outer) {
+      known = new HashMap<>(outer);
+    }
+
+    void bind(Atom atom, ArrangedTable table, IntFunction<BatchExpression> column) {
+      if (atom.arguments().get(table.keyColumn()) instanceof Variable key) {
+        known.putIfAbsent(key, Optional.empty());
+      }
+      for (int i = 0; i < atom.arguments().size(); i++) {
+        if (i == table.keyColumn()) {
+          continue;
+        }
+        Optional<BatchExpression> value = Optional.of(column.apply(table.arrangedColumn(i)));
+        if (atom.arguments().get(i) instanceof Variable variable && !known.containsKey(variable)) {
+          known.put(variable, value);
+        } else {
+          add(Operator.EQUAL, value, expression(atom.arguments().get(i)));
+        }
+      }
+    }
+
+    void test(List<Comparison> comparisons) {
+      var left = new ArrayList<>(comparisons);
+      while (left.removeIf(this::define)) {
+        // Each definition may make another possible.
+      }
+      for (Comparison test : left) {
+        boolean supported =
+            switch (test.operator()) {
+              case EQUAL, NOT_EQUAL -> true;
+              case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> isSigned(test.left());
+              default -> false;
+            };
+        add(
+            test.operator(),
+            supported ? expression(test.left()) : Optional.empty(),
+            expression(test.right()));
+      }
+    }
+
+    private boolean define(Comparison test) {
+      return test.operator() == Operator.EQUAL
+          && (define(test.left(), test.right()) || define(test.right(), test.left()));
+    }
+
+    private boolean define(Term target, Term term) {
+      if (!(target instanceof Variable variable)
+          || known.containsKey(variable)
+          || !(expression(term).orElse(null) instanceof BatchExpression value)) {
+        return false;
+      }
+      known.put(variable, Optional.of(value));
+      // A definition fails where its term has no value, even if nothing reads the variable.
+      if (value instanceof Arithmetic) {
+        filters.add(new Filter(Operator.EQUAL, value, value));
+      }
+      return true;
+    }
+
+    private void add(Operator operator, Optional<BatchExpression> a, Optional<BatchExpression> b) {
+      if (a.isPresent() && b.isPresent()) {
+        filters.add(new Filter(operator, a.get(), b.get()));
+      } else {
+        isExact = false;
+      }
+    }
+
+    private Optional<BatchExpression> expression(Term term) {
+      return switch (term) {
+        case Variable variable -> known.getOrDefault(variable, Optional.empty());
+        case Term.Symbol symbol -> Optional.of(new Constant(retain(symbol.value())));
+        case Term.Numeric number ->
+            Optional.<BatchExpression>of(new Constant(number.bits()))
+                .filter(_ -> number.type() != Type.FLOAT);
+        case Term.Call(var functor, List<Term> arguments, _)
+            when Arithmetic.SUPPORTED.contains(functor)
+                && arguments.size() == 2
+                && isSigned(arguments.getFirst()) -> {
+          Optional<BatchExpression> right = expression(arguments.getLast());
+          yield expression(arguments.getFirst())
+              .<BatchExpression>flatMap(a -> right.map(b -> new Arithmetic(functor, a, b)))
+              .filter(whole -> nodesOf(whole) <= MOST_NODES);
+        }
+        case Term.Call _ -> Optional.empty();
+      };
+    }
+  }
+
+  private int retain(String symbol) {
+    byte[] encoded = Values.encode(List.of(symbol));
+    constants.add(own.arrangement().values().retain(encoded, 0, encoded.length));
+    return constants.topInt();
+  }
+
+  private static int nodesOf(BatchExpression expression) {
+    return expression instanceof Arithmetic(_, var left, var right)
+        ? 1 + nodesOf(left) + nodesOf(right)
+        : 1;
+  }
+
+  private static boolean isSigned(Term term) {
+    return term.type() == Type.NUMBER || term.type() == Type.TIME;
+  }
+}

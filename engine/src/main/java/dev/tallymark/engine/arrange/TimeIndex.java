@@ -1,0 +1,108 @@
+package dev.tallymark.engine.arrange;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The positions of one hot key's rows, ordered by clock and then by position. Without it every
+ * search of that key would walk all its rows.
+ */
+final class TimeIndex {
+  record Entry(long clock, long position) implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      return clock != other.clock
+          ? Long.compare(clock, other.clock)
+          : Long.compare(position, other.position);
+    }
+  }
+
+  /** What one row costs, given that leaves are from half full to full. */
+  static final int BYTES_PER_ROW = 24;
+
+  private static final int LEAF_ROWS = 64;
+  private static final Entry LOWEST = new Entry(Long.MIN_VALUE, Long.MIN_VALUE);
+
+  private static final class Leaf {
+    final long[] clocks = new long[LEAF_ROWS];
+    final long[] positions = new long[LEAF_ROWS];
+    int size;
+
+    /** How many of its entries are at or before this one. */
+    int rank(Entry entry) {
+      int low = 0;
+      for (int high = size; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (get(middle).compareTo(entry) <= 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+
+    Entry get(int index) {
+      return new Entry(clocks[index], positions[index]);
+    }
+  }
+
+  // Each leaf is filed under a lower bound of its entries. The first is filed under LOWEST.
+  private final TreeMap<Entry, Leaf> leaves = new TreeMap<>(Map.of(LOWEST, new Leaf()));
+  private long size;
+
+  long size() {
+    return size;
+  }
+
+  void add(long clock, long position) {
+    var entry = new Entry(clock, position);
+    Leaf leaf = leaves.floorEntry(entry).getValue();
+    if (leaf.size == LEAF_ROWS) {
+      split(leaf);
+      leaf = leaves.floorEntry(entry).getValue();
+    }
+    int at = leaf.rank(entry);
+    System.arraycopy(leaf.clocks, at, leaf.clocks, at + 1, leaf.size - at);
+    System.arraycopy(leaf.positions, at, leaf.positions, at + 1, leaf.size - at);
+    leaf.clocks[at] = clock;
+    leaf.positions[at] = position;
+    leaf.size++;
+    size++;
+  }
+
+  /** The first entry after this one, which need not be in the index itself. */
+  @Nullable Entry after(Entry entry) {
+    Leaf leaf = leaves.floorEntry(entry).getValue();
+    int at = leaf.rank(entry);
+    if (at < leaf.size) {
+      return leaf.get(at);
+    }
+    Map.Entry<Entry, Leaf> next = leaves.higherEntry(entry);
+    return next == null ? null : next.getValue().get(0);
+  }
+
+  /** Drops the leading leaves whose clocks are all earlier than this. */
+  void dropBefore(long clock) {
+    while (leaves.size() > 1) {
+      Leaf first = leaves.firstEntry().getValue();
+      if (Arrays.stream(first.clocks, 0, first.size).anyMatch(own -> own >= clock)) {
+        return;
+      }
+      size -= first.size;
+      leaves.pollFirstEntry();
+      leaves.put(LOWEST, leaves.pollFirstEntry().getValue());
+    }
+  }
+
+  private void split(Leaf full) {
+    var upper = new Leaf();
+    full.size = LEAF_ROWS / 2;
+    upper.size = LEAF_ROWS - full.size;
+    System.arraycopy(full.clocks, full.size, upper.clocks, 0, upper.size);
+    System.arraycopy(full.positions, full.size, upper.positions, 0, upper.size);
+    leaves.put(upper.get(0), upper);
+  }
+}

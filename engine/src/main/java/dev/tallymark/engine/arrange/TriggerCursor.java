@@ -1,0 +1,229 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.seal.Time;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers which rows of an arrangement one table of one program has yet to sift, and sifts them
+ * roughly in order of their clocks. It holds ranges of positions and no rows, and it is never
+ * saved: it can be made again from the arrangement and one time.
+ */
+final class TriggerCursor {
+  /** Positions of one segment. Of their rows, those with a clock from {@code from} on are left. */
+  private static final class Range {
+    final long start;
+    long end;
+    long from;
+
+    Range(long start, long end, long from) {
+      this.start = start;
+      this.end = end;
+      this.from = from;
+    }
+  }
+
+  private final Arrangement arrangement;
+  private final Sifter sifter;
+  private final BatchExpression clock;
+  private final PriorityQueue<Range> ranges =
+      new PriorityQueue<>(
+          Comparator.comparingLong((Range range) -> range.from)
+              .thenComparingLong(range -> range.start));
+
+  /** The range that was queued last, while more rows can still be added to it. */
+  private @Nullable Range growing;
+
+  /** Every earlier position is in a range, or done. */
+  private long queued;
+
+  // The range that is being sifted, how far, up to which clock, and the least clock that it
+  // skipped.
+  private @Nullable Range current;
+  private long position;
+  private long limit;
+  private OptionalLong skipped = OptionalLong.empty();
+
+  /** Of the rows that are there already, those with a clock before {@code from} count as done. */
+  TriggerCursor(Arrangement arrangement, Sifter sifter, long from) {
+    this.arrangement = arrangement;
+    this.sifter = sifter;
+    clock = new BatchExpression.OwnColumn(arrangement, arrangement.clockColumn());
+    queueNewRows(from);
+  }
+
+  boolean hasNewRows() {
+    return queued < arrangement.head();
+  }
+
+  /** Takes note of the rows that have come. Those with a clock before {@code from} are repeats. */
+  void queueNewRows(long from) {
+    queued = Math.max(queued, arrangement.tail());
+    while (hasNewRows()) {
+      Segment segment = arrangement.segmentAt(queued);
+      int firstRow = arrangement.rowOf(queued);
+      long earliest = firstRow == 0 ? segment.earliest() : Time.FOR_EVER;
+      for (int row = firstRow; firstRow > 0 && row < segment.size(); row++) {
+        earliest =
+            Math.min(earliest, segment.get(row, Arrangement.fieldOf(arrangement.clockColumn())));
+      }
+      long end = queued - firstRow + segment.size();
+      if (queued < end && segment.latest() >= from) {
+        queue(queued, end, earliest, from);
+      }
+      queued = segment.isPacked() ? arrangement.segmentEnd(queued) : end;
+    }
+  }
+
+  /** A lower bound on the clocks of the rows that are queued and not yet sifted. */
+  OptionalLong earliest() {
+    Range next = ranges.peek();
+    Range first = current == null || (next != null && next.from < current.from) ? next : current;
+    return first == null ? OptionalLong.empty() : OptionalLong.of(first.from);
+  }
+
+  /** Whether a row with a clock up to this one may be left. */
+  boolean hasRowsThrough(long due) {
+    return current != null || (ranges.peek() instanceof Range next && next.from <= due);
+  }
+
+  /**
+   * Sifts one batch of the earliest range, and hands over the positions of the rows that pass. If
+   * it begins that range, it takes the rows with a clock up to {@code through}.
+   *
+   * @param survivors says whether it wants more. If not, the rest of the range is queued again.
+   * @return how many rows it sifted
+   */
+  int siftNext(RowBatch batch, long through, LongPredicate survivors) {
+    Range range = current != null ? current : begin(through);
+    long end = Math.min(range.end, position + batch.limits.batchRows());
+    int sifted = 0;
+    if (position >= arrangement.tail()) {
+      select(batch, position, end, range.from, limit);
+      sifted = batch.rows.size;
+      sifter.sift(batch);
+      for (int i = 0; i < batch.rows.size; i++) {
+        long survivor = batch.first + batch.rows.slots[i];
+        if (!survivors.test(survivor)) {
+          end = survivor + 1;
+          requeueFrom(end, range);
+          break;
+        }
+      }
+    }
+    position = end;
+    if (position == range.end) {
+      current = null;
+      skipped.ifPresent(from -> ranges.add(new Range(range.start, range.end, from)));
+    }
+    return sifted;
+  }
+
+  /** Shows what the earliest ranges would hand over, within a bound, and leaves them queued. */
+  void preview(RowBatch batch, long mostRows, LongConsumer survivors) {
+    var copy = new PriorityQueue<>(ranges);
+    if (current != null) {
+      copy.add(new Range(current.start, current.end, current.from));
+    }
+    OptionalLong wasSkipped = skipped;
+    for (long left = mostRows; left > 0 && copy.poll() instanceof Range range; ) {
+      for (long at = range.start; at < range.end && at >= arrangement.tail(); ) {
+        long end = Math.min(range.end, at + batch.limits.batchRows());
+        select(batch, at, end, range.from, Time.FOR_EVER);
+        sifter.sift(batch);
+        for (int i = 0; i < batch.rows.size; i++) {
+          survivors.accept(batch.first + batch.rows.slots[i]);
+        }
+        at = end;
+      }
+      left -= range.end - range.start;
+    }
+    skipped = wasSkipped;
+  }
+
+  void close() {
+    sifter.close();
+  }
+
+  /**
+   * Rows that come a few at a time share one range, unless that would make an earlier row look
+   * undone, or a repeat look new.
+   */
+  private void queue(long start, long end, long earliest, long from) {
+    if (growing instanceof Range last
+        && last.end == start
+        && arrangement.rowOf(start) > 0
+        && earliest >= from) {
+      last.end = end;
+      if (earliest < last.from) {
+        ranges.remove(last);
+        last.from = earliest;
+        ranges.add(last);
+      }
+      return;
+    }
+    var range = new Range(start, end, Math.max(earliest, from));
+    ranges.add(range);
+    growing = earliest >= from ? range : null;
+  }
+
+  /** Cuts the range short. Its rest gets a bound of its own, which may let a cut through. */
+  private void requeueFrom(long start, Range range) {
+    Segment segment = arrangement.segmentAt(range.start);
+    OptionalLong earliest =
+        LongStream.range(start, range.end)
+            .map(
+                at ->
+                    segment.get(
+                        arrangement.rowOf(at), Arrangement.fieldOf(arrangement.clockColumn())))
+            .filter(time -> time >= range.from)
+            .min();
+    if (earliest.isPresent()) {
+      ranges.add(new Range(start, range.end, earliest.getAsLong()));
+    }
+    range.end = start;
+  }
+
+  private Range begin(long through) {
+    Range range = ranges.remove();
+    growing = range.equals(growing) ? null : growing;
+    current = range;
+    position = range.start;
+    limit = through;
+    skipped = OptionalLong.empty();
+    return range;
+  }
+
+  private void select(RowBatch batch, long start, long end, long from, long through) {
+    RowBatch.Selection rows = batch.rows;
+    batch.first = start;
+    rows.size = (int) (end - start);
+    batch.work += rows.size;
+    for (int slot = 0; slot < rows.size; slot++) {
+      rows.slots[slot] = slot;
+    }
+    Segment segment = arrangement.segmentAt(start);
+    if (from <= segment.earliest() && segment.latest() <= through) {
+      return;
+    }
+    long[] clocks = clock.evaluate(batch, rows, 0);
+    long least = skipped.orElse(Time.FOR_EVER);
+    boolean skips = skipped.isPresent();
+    int kept = 0;
+    for (int slot = 0; slot < rows.size; slot++) {
+      if (clocks[slot] > through) {
+        least = Math.min(least, clocks[slot]);
+        skips = true;
+      } else if (clocks[slot] >= from) {
+        rows.slots[kept++] = slot;
+      }
+    }
+    rows.size = kept;
+    skipped = skips ? OptionalLong.of(least) : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.seal.Out;
+
+/**
+ * Numbers the symbols that arranged rows have outside their keys. All the arrangements of a twin
+ * share one dictionary, so two symbols are equal exactly when their numbers are. A symbol is
+ * forgotten when nothing refers to it.
+ */
+public final class ValueDictionary {
+  private final long seed;
+  private final SpillPages disk;
+  private final SymbolTable symbols;
+
+  /** The seed of the hash functions has no effect on any result. */
+  public ValueDictionary(long seed, SpillPages disk) {
+    this.seed = seed;
+    this.disk = disk;
+    symbols = new SymbolTable(seed, disk);
+  }
+
+  public int size() {
+    return symbols.size();
+  }
+
+  public long heapBytes() {
+    return symbols.heapBytes();
+  }
+
+  public long diskBytes() {
+    return symbols.longStrings().diskBytes();
+  }
+
+  public void spillLongStrings() {
+    symbols.longStrings().spill();
+  }
+
+  /** Gives back its pages. It may not be used again. */
+  public void abandon() {
+    symbols.longStrings().abandon();
+  }
+
+  SpillPages disk() {
+    return disk;
+  }
+
+  long seed() {
+    return seed;
+  }
+
+  /** Counts one more reference to an encoded value, and returns its number. */
+  int retain(byte[] encoded, int from, int length) {
+    int id = symbols.intern(symbols.hash(encoded, from, length), encoded, from, length);
+    symbols.setWord(id, symbols.word(id) + 1);
+    return id;
+  }
+
+  void release(int id) {
+    symbols.setWord(id, symbols.word(id) - 1);
+    if (symbols.word(id) == 0) {
+      symbols.remove(id);
+    }
+  }
+
+  void write(int id, Out out) {
+    symbols.write(id, out);
+  }
+}

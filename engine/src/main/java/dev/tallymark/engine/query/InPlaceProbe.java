@@ -1,0 +1,89 @@
+package dev.tallymark.engine.query;
+
+import dev.tallymark.engine.RowSource;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.store.Codec;
+import dev.tallymark.engine.store.Rows;
+import dev.tallymark.engine.store.Store;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Out;
+
+/** The rows that match an atom whose table is kept outside the engine. Its key must be known. */
+final class InPlaceProbe extends Level {
+  /** Fetching and decoding a row costs about as much as this many steps. */
+  private static final int FUEL_PER_ROW = 3;
+
+  private static final int BYTES_PER_FUEL = 64;
+
+  private final Machine machine;
+  private final RowSource source;
+  private final RowSource.Search search;
+  private final Match match;
+  private final int keyRegister;
+  private final Limit[] limits;
+  private final Codec codec;
+  private final boolean[] symbolic;
+  private final boolean[] everyColumn;
+  private final long[] tuple;
+  private final long[] interval = new long[2];
+  private final Out key = new Out();
+  private int row = Rows.NONE;
+
+  /** The store of {@code match} belongs to this probe, and holds the row that was found last. */
+  InPlaceProbe(Machine machine, RowSource source, Match match, int keyRegister, Limit[] limits) {
+    this.machine = machine;
+    this.source = source;
+    this.match = match;
+    this.keyRegister = keyRegister;
+    this.limits = limits;
+    search = source.newSearch();
+    codec = new Codec(machine.symbols());
+    symbolic = Codec.symbolic(match.store().types());
+    everyColumn = Codec.all(symbolic.length);
+    tuple = new long[symbolic.length];
+  }
+
+  @Override
+  void open(long[] registers) {
+    interval[0] = Long.MIN_VALUE;
+    interval[1] = Long.MAX_VALUE;
+    for (Limit limit : limits) {
+      if (Check.all(limit.compute(), registers)) {
+        limit.narrow(registers, source.leastClock(), source.greatestClock(), interval);
+      } else {
+        finished = true;
+      }
+    }
+    key.clear();
+    if (symbolic[source.keyColumn()]) {
+      machine.symbols().write(registers[keyRegister], key);
+    } else {
+      Values.writeNumber(key, registers[keyRegister]);
+    }
+    machine.spend(key.size() / BYTES_PER_FUEL);
+    search.start(key.toBytes(), interval[0], interval[1]);
+  }
+
+  @Override
+  Outcome next(long[] registers) {
+    Store found = match.store();
+    while (!machine.exhausted()) {
+      long before = search.steps();
+      byte[] values = search.next();
+      machine.spend(search.steps() - before);
+      if (values == null) {
+        return Outcome.DONE;
+      }
+      machine.spend(FUEL_PER_ROW + values.length / BYTES_PER_FUEL);
+      codec.decode(values, symbolic, everyColumn, tuple);
+      if (row != Rows.NONE) {
+        found.remove(row);
+      }
+      row = found.add(tuple, tuple[source.clockColumn()], Need.NOTHING);
+      if (match.take(row, registers)) {
+        return Outcome.FOUND;
+      }
+    }
+    return Outcome.PAUSED;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * The arrangements that a twin wants a depot to feed, and how much of the depot's log each has.
+ *
+ * @param have by the id of an arrangement
+ */
+public record RowOrder(List<Wanted> arrangements, Coverage have) {
+  public static final RowOrder NONE = new RowOrder(List.of(), Coverage.nothing());
+
+  /** Above the id of every program. */
+  private static final long FIRST_READER = 1L << 62;
+
+  /**
+   * @param id the twin's own number for it, which means nothing at any other twin
+   * @param since facts with an earlier clock are left out
+   * @param limit while it is far behind, the depot stops at this close until the twin raises it
+   */
+  public record Wanted(long id, ArrangementSpec spec, long since, long limit) {
+    private void write(Out out) {
+      spec.write(out.natural(id));
+      out.signed(since).signed(limit);
+    }
+
+    private static Wanted read(In in) {
+      return new Wanted(in.natural(), ArrangementSpec.read(in), in.signed(), in.signed());
+    }
+  }
+
+  /** A depot that refuses an order lists programs and arrangements together, by these numbers. */
+  public static long asReader(long arrangement) {
+    return FIRST_READER + arrangement;
+  }
+
+  /** The arrangement that such a number stands for, if it does not stand for a program. */
+  public static OptionalLong arrangementOf(long reader) {
+    return reader >= FIRST_READER ? OptionalLong.of(reader - FIRST_READER) : OptionalLong.empty();
+  }
+
+  /** Where its arrangements are, each place once. */
+  public Stream<Reach> reaches() {
+    return arrangements.stream().map(wanted -> have.of(wanted.id)).distinct();
+  }
+
+  public void write(Out out) {
+    out.list(arrangements, Wanted::write);
+    if (!arrangements.isEmpty()) {
+      have.write(out);
+    }
+  }
+
+  public static RowOrder read(In in) {
+    List<Wanted> arrangements = in.list(Wanted::read);
+    return arrangements.isEmpty() ? NONE : new RowOrder(arrangements, Coverage.read(in));
+  }
+}

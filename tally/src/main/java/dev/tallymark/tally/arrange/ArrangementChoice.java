@@ -1,0 +1,89 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.query.Saturating;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The rules by which tables share arrangements. They affect time and memory, and never an answer.
+ *
+ * <p>An arrangement never gains a column or older rows. When a program needs either, the twin
+ * orders a new one that also suits the readers of the old, and they move over once it has caught
+ * up.
+ */
+final class ArrangementChoice {
+  /** The broadest first, and of those the newest, which has all the columns of its elders. */
+  private static final Comparator<SharedArrangement> PREFERENCE =
+      Comparator.comparingInt((SharedArrangement one) -> one.spec().guards().size())
+          .thenComparingLong(one -> -one.id);
+
+  /** What to order when nothing suits a reader. */
+  record Proposal(ArrangementSpec spec, long since) {}
+
+  private ArrangementChoice() {}
+
+  /** One that has caught up is best, since the reader is then live at once. */
+  static Optional<SharedArrangement> existing(
+      Collection<SharedArrangement> all, ArrangedRead read, long since, Set<Long> backfilling) {
+    return all.stream()
+        .filter(one -> one.suits(read) && one.floor <= since)
+        .min(
+            Comparator.comparing((SharedArrangement one) -> backfilling.contains(one.id))
+                .thenComparing(PREFERENCE));
+  }
+
+  /**
+   * @param siblings the other tables of the reader's program
+   * @param earliestKept the depots are sure to have the facts from this time on
+   */
+  static Proposal propose(
+      Collection<SharedArrangement> all,
+      ArrangedRead read,
+      List<ArrangementSpec> siblings,
+      long since,
+      long earliestKept) {
+    ArrangementSpec spec = read.spec();
+    for (ArrangementSpec sibling : siblings) {
+      spec = spec.hasSameRows(sibling) ? spec.withColumnsOf(sibling) : spec;
+    }
+    long from = since;
+    for (SharedArrangement elder : all) {
+      if (spec.hasSameRows(elder.spec())) {
+        for (Binding reader : elder.readers) {
+          spec = spec.withColumnsOf(reader.input.read().spec());
+        }
+        if (isWithinReach(elder.floor, since, elder.windowMillis)) {
+          from = Math.min(from, Math.max(elder.floor, earliestKept));
+        }
+      }
+    }
+    return new Proposal(spec, from);
+  }
+
+  static Optional<SharedArrangement> successor(Collection<SharedArrangement> all, Binding reader) {
+    return all.stream()
+        .filter(one -> one.suits(reader.input.read()))
+        .min(PREFERENCE)
+        .filter(best -> PREFERENCE.compare(best, reader.current) < 0);
+  }
+
+  /** Whether all its readers will soon move on, so that backfilling it further would be wasted. */
+  static boolean isSuperseded(SharedArrangement arrangement) {
+    return arrangement.readers.stream()
+        .allMatch(
+            reader ->
+                reader.successor instanceof SharedArrangement next
+                    && next.floor <= reader.input.floor()
+                    && isWithinReach(next.floor, arrangement.floor, next.windowMillis));
+  }
+
+  /** False of a time that lies far back, as that of a backfill over a long history does. */
+  private static boolean isWithinReach(long earlier, long later, long windowMillis) {
+    return Saturating.add(earlier, Saturating.add(windowMillis, windowMillis)) >= later;
+  }
+}

@@ -1,0 +1,247 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.arrange.Arrangement;
+import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.ValueDictionary;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where the arrangements of one twin lie: in memory, in scratch pages, and in its checkpoints. */
+final class ArrangementStore {
+  /** Dropping or spilling a segment takes about a millisecond. */
+  private static final int SEGMENTS_PER_STEP = 2;
+
+  private final Schema schema;
+  private final Disk disk;
+  private final byte[] prefix;
+  private final ArrangementMemory memory;
+  private final ArrangementLimits limits;
+  private final ValueDictionary values;
+  private final TreeMap<Long, SharedArrangement> live = new TreeMap<>();
+
+  /** These have no readers. Their memory is freed a step at a time. */
+  private final Deque<Arrangement> dismantling = new ArrayDeque<>();
+
+  /** The last checkpoint may still name the pieces of these. */
+  private final List<RowLog> retiredLogs = new ArrayList<>();
+
+  /** While a checkpoint is under way, the floors as they were when it began. */
+  private @Nullable Map<SharedArrangement, Long> saving;
+
+  private long nextId;
+  private long accountedBytes;
+
+  /** The store owns every key that starts with the prefix. */
+  ArrangementStore(
+      Schema schema,
+      Disk disk,
+      byte[] prefix,
+      ArrangementMemory memory,
+      ArrangementLimits limits,
+      long seed) {
+    this.schema = schema;
+    this.disk = disk;
+    this.prefix = prefix;
+    this.memory = memory;
+    this.limits = limits;
+    values = new ValueDictionary(seed, memory.scratch());
+  }
+
+  /** In order of creation. */
+  Collection<SharedArrangement> all() {
+    return live.values();
+  }
+
+  NavigableSet<Long> ids() {
+    return live.navigableKeySet();
+  }
+
+  @Nullable SharedArrangement get(long id) {
+    return live.get(id);
+  }
+
+  long greatestId() {
+    return nextId - 1;
+  }
+
+  int symbols() {
+    return values.size();
+  }
+
+  SharedArrangement create(ArrangementSpec spec, long floor) {
+    return open(nextId++, spec, floor);
+  }
+
+  /** Not while a checkpoint is under way, since a program in it may read the arrangement. */
+  void retire(SharedArrangement arrangement) {
+    live.remove(arrangement.id);
+    dismantling.add(arrangement.rows);
+    retiredLogs.add(arrangement.log);
+  }
+
+  /**
+   * Drops a few of the segments that are below their floors, and says whether there may be more.
+   */
+  boolean dropSome() {
+    int left = SEGMENTS_PER_STEP;
+    while (left > 0 && dismantling.peek() instanceof Arrangement rows) {
+      if (rows.dropOldest()) {
+        left--;
+      } else {
+        dismantling.remove();
+      }
+    }
+    for (SharedArrangement one : live.values()) {
+      while (left > 0 && one.rows.dropOldestBelow(one.floor)) {
+        left--;
+      }
+    }
+    account();
+    return left == 0;
+  }
+
+  /** Moves long strings and then old rows to the disk, while memory is short. */
+  void makeRoom() {
+    account();
+    if (!memory.mustSpill()) {
+      return;
+    }
+    values.spillLongStrings();
+    live.values().forEach(one -> one.rows.spillLongStrings());
+    account();
+    for (SharedArrangement one : live.values()) {
+      while (memory.mustSpill() && one.rows.spillOne()) {
+        account();
+      }
+    }
+  }
+
+  /** Whether room is running out, so that no depot should run ahead of the slowest. */
+  boolean isCrowded() {
+    return memory.isCrowded(
+        values.diskBytes() + live.values().stream().mapToLong(one -> one.rows.diskBytes()).sum());
+  }
+
+  boolean isExhausted() {
+    return memory.isExhausted() && dismantling.isEmpty();
+  }
+
+  long limitBytes() {
+    return memory.limitBytes();
+  }
+
+  /**
+   * The depots must send the rows from this clock on. A restart could go back to the saved floor.
+   */
+  long orderedFloor(SharedArrangement one) {
+    return saving == null ? one.floor : saving.getOrDefault(one, one.floor);
+  }
+
+  boolean isSaving() {
+    return saving != null;
+  }
+
+  /** Programs that are saved from now on need no row below the present floors. */
+  void beginCheckpoint() {
+    var floors = new LinkedHashMap<SharedArrangement, Long>();
+    live.values().forEach(one -> floors.put(one, one.floor));
+    saving = floors;
+  }
+
+  /** Every row that has come by now is part of the checkpoint. */
+  void save(Out out) {
+    Map<SharedArrangement, Long> floors = saving == null ? Map.of() : saving;
+    out.natural(nextId).natural(floors.size());
+    floors.forEach(
+        (one, floor) -> {
+          one.spec().write(out.natural(one.id));
+          one.log.save(floor, out.signed(floor));
+        });
+  }
+
+  /** The checkpoint has been written, so what only the one before it needed can go. */
+  void endCheckpoint() {
+    saving = null;
+    live.values().forEach(one -> one.log.trim());
+    retiredLogs.forEach(RowLog::erase);
+    retiredLogs.clear();
+  }
+
+  void restore(In in) {
+    nextId = in.natural();
+    for (int left = in.index(); left > 0; left--) {
+      SharedArrangement one = open(in.natural(), ArrangementSpec.read(in), in.signed());
+      one.log.restore(
+          in,
+          rows -> {
+            makeRoom();
+            return one.rows.append(rows);
+          });
+    }
+  }
+
+  /**
+   * Deletes the pieces of arrangements that no checkpoint names. To be called once, at the start.
+   */
+  void deleteOrphans() {
+    byte[] from = prefix;
+    for (long id : live.keySet()) {
+      RowLog.deleteIfAny(disk, from, prefixOf(id));
+      from = prefixOf(id + 1);
+    }
+    RowLog.deleteIfAny(disk, from, Space.after(prefix));
+  }
+
+  /** Gives the memory back at once, and leaves the disk as it is. */
+  void close() {
+    live.values().forEach(one -> dismantling.add(one.rows));
+    live.clear();
+    dismantling.forEach(rows -> rows.abandon());
+    dismantling.clear();
+    values.abandon();
+    memory.add(-accountedBytes);
+    accountedBytes = 0;
+  }
+
+  private SharedArrangement open(long id, ArrangementSpec spec, long floor) {
+    var arrangement =
+        new SharedArrangement(
+            id,
+            new Arrangement(schema, spec, values, limits),
+            new RowLog(disk, prefixOf(id), limits.pieceBytes()),
+            floor);
+    live.put(id, arrangement);
+    return arrangement;
+  }
+
+  private void account() {
+    long bytes = values.heapBytes();
+    for (SharedArrangement one : live.values()) {
+      bytes += one.rows.heapBytes();
+    }
+    for (Arrangement rows : dismantling) {
+      bytes += rows.heapBytes();
+    }
+    memory.add(bytes - accountedBytes);
+    accountedBytes = bytes;
+  }
+
+  private byte[] prefixOf(long id) {
+    return new Out().raw(prefix).fixed(id).toBytes();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
+
+/** Schedules the work that a twin's arrangements need between its programs' turns. */
+public final class ArrangementUpkeep {
+  /** Rows that come within this time are sifted together. A cut has them sifted at once. */
+  private static final long POLL_MILLIS = 5;
+
+  private static final long DROP_MILLIS = 1;
+  private static final long REVIEW_MILLIS = 200;
+
+  /** Polls and reviews visit every reader, so among many programs they are further apart. */
+  private static final int PROGRAMS_PER_POLL_MILLI = 100;
+
+  private static final int PROGRAMS_PER_REVIEW_MILLI = 4;
+
+  /** How long a review gives way to programs that have work, as they have at a close. */
+  private static final long PATIENCE_MILLIS = 300;
+
+  private final Arrangements arrangements;
+  private final Clock clock;
+  private final Alarm turn;
+  private long pollDue;
+  private long reviewDue;
+  private boolean dropping;
+
+  /** {@code turn} leads to a call of {@link #step}. */
+  public ArrangementUpkeep(Arrangements arrangements, Clock clock, Alarm turn) {
+    this.arrangements = arrangements;
+    this.clock = clock;
+    this.turn = turn;
+  }
+
+  public void step(int programs, boolean areAtRest) {
+    long now = clock.steadyMillis();
+    if (arrangements.intake().hasNewRows() && now >= pollDue) {
+      arrangements.poll();
+      pollDue = now + POLL_MILLIS + programs / PROGRAMS_PER_POLL_MILLI;
+    }
+    if (arrangements.intake().hasNewRows()) {
+      turn.by(pollDue);
+    }
+    if (now >= reviewDue + (areAtRest ? 0 : PATIENCE_MILLIS)) {
+      arrangements.review();
+      reviewDue = now + Math.max(REVIEW_MILLIS, programs / PROGRAMS_PER_REVIEW_MILLI);
+      dropping = true;
+    }
+    dropping = dropping && arrangements.dropSome();
+    if (dropping) {
+      turn.within(DROP_MILLIS);
+    }
+  }
+}

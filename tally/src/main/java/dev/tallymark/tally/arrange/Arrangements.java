@@ -1,0 +1,327 @@
+package dev.tallymark.tally.arrange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.engine.arrange.ArrangedInput;
+import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.RowBatch;
+import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The arrangements of one twin, and the programs that read them. Memory follows the facts, and not
+ * facts times programs: a program holds cursors, and only the few rows that pass its operators.
+ */
+public final class Arrangements {
+  /** Makes or restores an engine. */
+  public interface EngineMaker {
+    Optional<Engine> make(Engine.Setup setup) throws IOException;
+  }
+
+  /** How much is arranged. */
+  public record Census(int arrangements, int readers, long rows, long bytes, int symbols) {}
+
+  /** A resting program may sift about a thousand new rows without being woken. */
+  private static final long POLL_FUEL = 1_000;
+
+  private static final Comparator<ArrangedRead> BROADEST_FIRST =
+      Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
+          .thenComparingLong(read -> -read.windowMillis());
+
+  private final Host host;
+  private final ArrangementStore store;
+  private final RowIntake intake;
+  private final RowBatch batch;
+  private final TreeMap<Long, List<Binding>> byProgram = new TreeMap<>();
+
+  /** What each table read when the checkpoint began that is being written, or was restored. */
+  private Map<Binding.Name, Long> savedChoices = Map.of();
+
+  private long earliestKept = Time.NEVER;
+  private boolean readersChanged;
+
+  /** It owns every key of the disk that starts with the prefix. */
+  public Arrangements(
+      Host host, Schema schema, byte[] prefix, ArrangementMemory memory, ArrangementLimits limits) {
+    this.host = host;
+    store =
+        new ArrangementStore(schema, host.disk(), prefix, memory, limits, host.random().nextLong());
+    intake = new RowIntake(store);
+    batch = new RowBatch(limits);
+  }
+
+  /** Its side toward the depots. */
+  public RowIntake intake() {
+    return intake;
+  }
+
+  /** The depots may have dropped facts with a clock up to this. */
+  public void setExpiredThrough(long time) {
+    earliestKept = time == Time.NEVER ? time : Saturating.add(time, 1);
+  }
+
+  /**
+   * The engine of one stage, which reads its arranged tables from here.
+   *
+   * @param restoring whether the maker restores it from the checkpoint that was {@link #restore}d
+   */
+  public Optional<Engine> engine(
+      Planned planned, int stage, InputOwner owner, EngineMaker maker, boolean restoring)
+      throws IOException {
+    Engine.Setup setup = planned.setup(stage);
+    List<ArrangedRead> reads = ArrangedReads.of(setup.schema(), setup.stage());
+    if (reads.isEmpty()) {
+      return maker.make(setup);
+    }
+    var chosen = new HashMap<String, SharedArrangement>();
+    // The broadest tables choose first, since what they order may serve the others too.
+    for (ArrangedRead read : reads.stream().sorted(BROADEST_FIRST).toList()) {
+      var name = new Binding.Name(planned.id(), stage, read.relation());
+      SharedArrangement choice =
+          restoring ? store.get(requireNonNull(savedChoices.get(name))) : choose(planned, read);
+      requireNonNull(choice).widenFor(read);
+      chosen.put(read.relation(), choice);
+    }
+    readersChanged = true;
+    var wiring =
+        new ArrangedEngine.Wiring(
+            setup, reads, read -> requireNonNull(chosen.get(read.relation())).rows);
+    return maker
+        .make(wiring.setup())
+        .map(
+            inner -> {
+              var engine =
+                  new ArrangedEngine(wiring, inner, batch, host.clock()::wallMillis, owner);
+              for (ArrangedInput input : engine.inputs()) {
+                String relation = input.read().relation();
+                var name = new Binding.Name(planned.id(), stage, relation);
+                byProgram
+                    .computeIfAbsent(planned.id(), _ -> new ArrayList<>())
+                    .add(
+                        new Binding(
+                            name, engine, input, owner, requireNonNull(chosen.get(relation))));
+              }
+              return engine;
+            });
+  }
+
+  public void remove(long program) {
+    for (Binding binding : byProgram.getOrDefault(program, List.of())) {
+      binding.current.readers.remove(binding);
+      binding.engine.close();
+      readersChanged = true;
+    }
+    // The flows are about to be ordered anew, and should not ask for rows that only it needed.
+    if (byProgram.remove(program) != null) {
+      raiseFloors();
+    }
+  }
+
+  /**
+   * Lets resting programs look at the rows that have come, and wakes those that then have work. It
+   * must be called before they are taken to have finished a cut that covers those rows.
+   */
+  public void poll() {
+    for (SharedArrangement grown : intake.takeGrown()) {
+      for (Binding reader : grown.readers) {
+        if (reader.input.hasNewRows() && reader.owner.isAtRest() && reader.engine.poll(POLL_FUEL)) {
+          reader.owner.wake();
+        }
+      }
+    }
+    store.makeRoom();
+    if (store.isExhausted()) {
+      suspendLongestWindow();
+    }
+  }
+
+  /** Moves readers to better arrangements, and lets go of what nobody can read any more. */
+  public void review() {
+    if (readersChanged) {
+      readersChanged = false;
+      chooseSuccessors();
+    }
+    // A checkpoint has each program's choice as of its start, and the program as of later.
+    if (!store.isSaving()) {
+      bindings().forEach(Binding::moveIfReady);
+      List<SharedArrangement> unread =
+          store.all().stream().filter(one -> one.readers.isEmpty()).toList();
+      if (!unread.isEmpty()) {
+        retire(unread);
+      }
+    }
+    raiseFloors();
+  }
+
+  /** Frees a little memory, and says whether there may be more to free. */
+  public boolean dropSome() {
+    return store.dropSome();
+  }
+
+  /** The bytes that the depots have sent to the arrangements of a program since it started. */
+  public long bytesReceivedFor(long program) {
+    var byArrangement = new LinkedHashMap<SharedArrangement, Long>();
+    for (Binding binding : byProgram.getOrDefault(program, List.of())) {
+      byArrangement.merge(binding.current, binding.bytesReceived(), Math::max);
+    }
+    return byArrangement.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** A program's equal part of the arrangements that it reads, in bytes. */
+  public long shareOf(long program) {
+    return byProgram.getOrDefault(program, List.of()).stream()
+        .map(binding -> binding.current)
+        .mapToLong(one -> (one.rows.heapBytes() + one.rows.diskBytes()) / one.readers.size())
+        .sum();
+  }
+
+  public void beginCheckpoint() {
+    var choices = new LinkedHashMap<Binding.Name, Long>();
+    bindings().forEach(binding -> choices.put(binding.name, binding.current.id));
+    savedChoices = choices;
+    store.beginCheckpoint();
+  }
+
+  /**
+   * To be called after the last program has been saved. An engine's cut is then never ahead of the
+   * rows that are restored with it, or it would take their absence for a fact (I4).
+   */
+  public byte[] save() {
+    var out = new Out();
+    store.save(out);
+    intake.save(out);
+    return out.list(
+            savedChoices.entrySet(),
+            (choice, o) -> choice.getKey().write(o.natural(choice.getValue())))
+        .toBytes();
+  }
+
+  /** The checkpoint has been written. */
+  public void endCheckpoint() {
+    savedChoices = Map.of();
+    store.endCheckpoint();
+  }
+
+  /** To be called before any engine is made. */
+  public void restore(In in) {
+    store.restore(in);
+    intake.restore(in);
+    savedChoices = new HashMap<>();
+    for (int left = in.index(); left > 0; left--) {
+      long id = in.natural();
+      savedChoices.put(Binding.Name.read(in), id);
+    }
+  }
+
+  /** Deletes the rows on disk that no checkpoint names. To be called before any row is taken. */
+  public void deleteOrphans() {
+    store.deleteOrphans();
+  }
+
+  /** After the last program has been removed. */
+  public void close() {
+    store.close();
+  }
+
+  public Census census() {
+    return new Census(
+        store.all().size(),
+        (int) bindings().count(),
+        store.all().stream().mapToLong(one -> one.rows.rows()).sum(),
+        store.all().stream().mapToLong(one -> one.rows.heapBytes() + one.rows.diskBytes()).sum(),
+        store.symbols());
+  }
+
+  private SharedArrangement choose(Planned planned, ArrangedRead read) {
+    long since = planned.program().since();
+    Set<Long> backfilling = intake.backfilling();
+    return ArrangementChoice.existing(store.all(), read, since, backfilling)
+        .orElseGet(
+            () -> {
+              List<ArrangementSpec> siblings =
+                  planned.plan().stages().stream()
+                      .flatMap(stage -> stage.tables().stream())
+                      .flatMap(table -> table.arranged().stream())
+                      .toList();
+              var proposal =
+                  ArrangementChoice.propose(store.all(), read, siblings, since, earliestKept);
+              SharedArrangement created = store.create(proposal.spec(), proposal.since());
+              intake.added(created);
+              return created;
+            });
+  }
+
+  private void chooseSuccessors() {
+    store.all().forEach(one -> one.windowMillis = 0);
+    for (Binding reader : bindings().toList()) {
+      store.all().stream()
+          .filter(one -> one.spec().covers(reader.input.read().spec()))
+          .forEach(one -> one.widenFor(reader.input.read()));
+    }
+    bindings()
+        .forEach(one -> one.successor = ArrangementChoice.successor(store.all(), one).orElse(null));
+  }
+
+  private void retire(List<SharedArrangement> unread) {
+    unread.forEach(store::retire);
+    intake.removedSome();
+    chooseSuccessors();
+  }
+
+  /** A successor keeps what its future readers need, or they could never move. */
+  private void raiseFloors() {
+    var needed = new LinkedHashMap<SharedArrangement, Long>();
+    for (Binding reader : bindings().toList()) {
+      long floor = reader.input.floor();
+      needed.merge(reader.current, floor, Math::min);
+      if (reader.successor != null) {
+        needed.merge(reader.successor, floor, Math::min);
+      }
+    }
+    needed.forEach((one, floor) -> one.floor = Math.max(one.floor, floor));
+  }
+
+  /** The reader that holds the largest arrangement furthest back has to go. */
+  private void suspendLongestWindow() {
+    boolean mayShrink = store.all().stream().anyMatch(one -> one.readers.isEmpty());
+    if (mayShrink || store.dropSome()) {
+      return;
+    }
+    store.all().stream()
+        .max(Comparator.comparingLong(one -> one.rows.heapBytes()))
+        .flatMap(
+            largest ->
+                largest.readers.stream().min(Comparator.comparingLong(one -> one.input.floor())))
+        .ifPresent(
+            reader ->
+                reader.owner.stop(
+                    "the rows of its window do not fit in the %d MiB that its lane has for arrangements on this node, nor on disk; shorten its window, or add tally nodes"
+                        .formatted(store.limitBytes() >> 20)));
+  }
+
+  private Stream<Binding> bindings() {
+    return byProgram.values().stream().flatMap(List::stream);
+  }
+}

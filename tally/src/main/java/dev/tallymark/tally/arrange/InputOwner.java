@@ -1,0 +1,17 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.engine.arrange.ArrangedEngine;
+
+/** The program that an engine belongs to, as its shared inputs see it. */
+public interface InputOwner extends ArrangedEngine.Listener {
+  /** One of its engines has been given a tuple. */
+  void handed(byte[] values);
+
+  /** One of its engines has work, or waits for something else than before. */
+  void wake();
+
+  boolean isAtRest();
+
+  /** Suspends the program. The reason is for its author. */
+  void stop(String reason);
+}

@@ -1,0 +1,151 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowClaim;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.Meters;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** How much of each depot's log each arrangement of a twin has the rows of. */
+final class RowFrontier {
+  private record Chunk(long arrangement, long position, int firstFact) {}
+
+  /** Where and when a backfill began. */
+  private record Outset(long position, long millis) {}
+
+  private static final class Source {
+    final Map<Long, Outset> outsets = new HashMap<>();
+
+    /** Of the depot's log, while some arrangement is far behind it. */
+    long length;
+
+    Coverage coverage = Coverage.nothing();
+
+    /**
+     * The depot's flow was ordered when this was the greatest id, and says nothing of later ones.
+     */
+    long orderedThrough = -1;
+
+    /** Those that the last seal calls far behind, and those of which it says nothing yet. */
+    final Set<Long> backfilling = new HashSet<>();
+
+    /** What has come beyond the seals. A new flow sends it again. */
+    final Set<Chunk> unsealed = new HashSet<>();
+  }
+
+  private final Map<String, Source> sources = new TreeMap<>();
+
+  Coverage coverage(String depot) {
+    return source(depot).coverage;
+  }
+
+  /** A new arrangement has nothing of any log. */
+  void add(long arrangement) {
+    for (Source source : sources.values()) {
+      source.coverage.exceptions().put(arrangement, Reach.START);
+      source.backfilling.add(arrangement);
+    }
+  }
+
+  void retain(Collection<Long> arrangements) {
+    for (Source source : sources.values()) {
+      source.coverage.exceptions().keySet().retainAll(arrangements);
+      source.backfilling.retainAll(arrangements);
+    }
+  }
+
+  /** A flow from the depot is about to be ordered with the arrangements up to this id. */
+  void ordered(String depot, long greatestId) {
+    source(depot).orderedThrough = greatestId;
+  }
+
+  /** Whether these rows are new. Sets would make repeats harmless, but not free. */
+  boolean admit(String depot, Item.Rows rows) {
+    return source(depot)
+        .unsealed
+        .add(new Chunk(rows.arrangement(), rows.position(), rows.firstFact()));
+  }
+
+  void sealed(String depot, DepotClaim whole, Collection<Long> arrangements, long nowMillis) {
+    Source source = source(depot);
+    RowClaim claim = whole.rows();
+    var newer = new Coverage(whole.coverage().usual(), new TreeMap<>(claim.elsewhere()));
+    newer.exceptions().keySet().retainAll(arrangements);
+    newer.exceptions().putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
+    Invariant.check(
+        newer.follows(source.coverage, arrangements.size()),
+        "an arrangement's seals never go back");
+    source.coverage = newer;
+    source.backfilling.removeIf(id -> id <= source.orderedThrough);
+    claim.backfilling().stream().filter(arrangements::contains).forEach(source.backfilling::add);
+    source.length = whole.length();
+    source.outsets.keySet().retainAll(source.backfilling);
+    for (long id : claim.backfilling()) {
+      source.outsets.putIfAbsent(id, new Outset(newer.of(id).position(), nowMillis));
+    }
+    source.unsealed.removeIf(
+        chunk ->
+            chunk.position < newer.of(chunk.arrangement).position()
+                || !arrangements.contains(chunk.arrangement));
+  }
+
+  Set<Long> backfillingAt(String depot) {
+    return source(depot).backfilling;
+  }
+
+  Meters.Backfill progress(String depot, long arrangement, long nowMillis) {
+    Source source = source(depot);
+    Reach reach = source.coverage.of(arrangement);
+    Outset outset =
+        source.outsets.getOrDefault(arrangement, new Outset(reach.position(), nowMillis));
+    return new Meters.Backfill(
+        1,
+        reach.horizon(),
+        reach.position() - outset.position,
+        Math.max(0, source.length - reach.position()),
+        nowMillis - outset.millis);
+  }
+
+  Set<Long> backfilling() {
+    var all = new HashSet<Long>();
+    sources.values().forEach(source -> all.addAll(source.backfilling));
+    return all;
+  }
+
+  /** The earliest close among the depots that are heard, and are far behind for the arrangement. */
+  OptionalLong slowestBackfill(long arrangement, Predicate<String> isHeard) {
+    return sources.entrySet().stream()
+        .filter(one -> one.getValue().backfilling.contains(arrangement))
+        .filter(one -> isHeard.test(one.getKey()))
+        .mapToLong(one -> one.getValue().coverage.of(arrangement).horizon())
+        .min();
+  }
+
+  void write(Out out) {
+    out.list(sources.entrySet(), (one, o) -> one.getValue().coverage.write(o.text(one.getKey())));
+  }
+
+  void restore(In in, List<Long> arrangements) {
+    for (int left = in.index(); left > 0; left--) {
+      source(in.text()).coverage = Coverage.read(in);
+    }
+    retain(arrangements);
+  }
+
+  private Source source(String depot) {
+    return sources.computeIfAbsent(depot, _ -> new Source());
+  }
+}

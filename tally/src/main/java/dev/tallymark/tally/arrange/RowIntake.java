@@ -1,0 +1,242 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowOrder;
+import dev.tallymark.node.link.RowPace;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.exchange.Mostly;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * A twin's arrangements as the depots see them. The twin orders each from every depot, beside its
+ * programs and on the same flow. So a program that finds its arrangement there asks no depot for
+ * its history, and a program is sealed no further than the arrangements that it reads.
+ */
+public final class RowIntake {
+  private final ArrangementStore store;
+  private final RowFrontier frontier = new RowFrontier();
+  private final Set<SharedArrangement> grown = new LinkedHashSet<>();
+  private long generation;
+
+  RowIntake(ArrangementStore store) {
+    this.store = store;
+  }
+
+  /** Changes whenever an arrangement comes or goes. The flows must then be ordered anew. */
+  public long generation() {
+    return generation;
+  }
+
+  /** For a flow that is being opened. */
+  public RowOrder order(String depot) {
+    frontier.ordered(depot, store.greatestId());
+    store
+        .all()
+        .forEach(one -> one.lowestOrdered = Math.min(one.lowestOrdered, store.orderedFloor(one)));
+    return new RowOrder(
+        store.all().stream()
+            .map(
+                one ->
+                    new RowOrder.Wanted(
+                        one.id, one.spec(), store.orderedFloor(one), one.backfill.limit()))
+            .toList(),
+        frontier.coverage(depot));
+  }
+
+  /** Takes the rows among the items of one message, and says whether there were any. */
+  public boolean take(String depot, List<Item> items) {
+    // Rows are appended together, since a larger batch hides more cache misses.
+    var batches = new LinkedHashMap<SharedArrangement, Out>();
+    for (Item item : items) {
+      if (item instanceof Item.Rows rows
+          && store.get(rows.arrangement()) instanceof SharedArrangement target
+          && frontier.admit(depot, rows)) {
+        batches.computeIfAbsent(target, _ -> new Out()).raw(rows.rows());
+      }
+    }
+    batches.forEach((target, rows) -> target.append(rows.toBytes()));
+    grown.addAll(batches.keySet());
+    return !batches.isEmpty();
+  }
+
+  public boolean hasNewRows() {
+    return !grown.isEmpty();
+  }
+
+  public void sealed(String depot, DepotClaim claim, long nowMillis) {
+    frontier.sealed(depot, claim, store.ids(), nowMillis);
+  }
+
+  /** By the id of an arrangement. */
+  public Coverage coverage(String depot) {
+    return frontier.coverage(depot);
+  }
+
+  public boolean isEmpty() {
+    return store.all().isEmpty();
+  }
+
+  /** No arrangement needs the depot's log before this position again. */
+  public long leastPosition(String depot) {
+    return isEmpty() ? Long.MAX_VALUE : coverage(depot).least(store.all().size());
+  }
+
+  /**
+   * Holds each program's cut back to those of its arrangements.
+   *
+   * @param arrangements the cuts of the arrangements, by id
+   */
+  public Mostly<Cut> restrict(Mostly<Cut> programs, Mostly<Cut> arrangements) {
+    var restricted = new Mostly<>(programs.usual(), new TreeMap<>(programs.exceptions()));
+    Map<Cut, Map<Cut, Cut>> meets = new IdentityHashMap<>();
+    for (SharedArrangement one : store.all()) {
+      Cut reached = arrangements.of(one.id);
+      one.cut = reached;
+      Map<Cut, Cut> known = meets.computeIfAbsent(reached, _ -> new IdentityHashMap<>());
+      boolean isLevel =
+          known.computeIfAbsent(programs.usual(), reached::meet).equals(programs.usual());
+      for (int i = 0;
+          i < one.readers.size() && !(isLevel && restricted.exceptions().isEmpty());
+          i++) {
+        long program = one.readers.get(i).name.program();
+        if (!isLevel || restricted.exceptions().containsKey(program)) {
+          restricted
+              .exceptions()
+              .put(program, known.computeIfAbsent(restricted.of(program), reached::meet));
+        }
+      }
+    }
+    return restricted;
+  }
+
+  /**
+   * The programs that a depot's refusal concerns. Of an arrangement's readers those are only the
+   * ones that need the expired facts. Once they are gone its floor rises, and it is ordered again.
+   */
+  public List<Long> programsRefused(List<Long> readers, long keptFrom) {
+    var programs = new LinkedHashSet<Long>();
+    for (long reader : readers) {
+      OptionalLong id = RowOrder.arrangementOf(reader);
+      if (id.isEmpty()) {
+        programs.add(reader);
+      } else if (store.get(id.getAsLong()) instanceof SharedArrangement one) {
+        if (store.orderedFloor(one) > one.lowestOrdered) {
+          one.lowestOrdered = Time.FOR_EVER;
+          generation++;
+          continue;
+        }
+        one.readers.stream()
+            .filter(binding -> binding.input.floor() < keptFrom)
+            .forEach(binding -> programs.add(binding.name.program()));
+      }
+    }
+    return List.copyOf(programs);
+  }
+
+  /**
+   * While room is short, the close at which every depot must stop, by the id of an arrangement.
+   * Only the slowest depot can let rows go, so the others wait for it with their rows in their
+   * logs.
+   */
+  private SortedMap<Long, Long> stops(Collection<String> depots) {
+    var stops = new TreeMap<Long, Long>();
+    if (isCrowded()) {
+      for (SharedArrangement one : store.all()) {
+        depots.stream()
+            .map(depot -> coverage(depot).of(one.id))
+            .filter(reach -> reach.mark(one.spec().stream()).through() != Time.FOR_EVER)
+            .mapToLong(Reach::horizon)
+            .min()
+            .ifPresent(slowest -> stops.put(one.id, Saturating.add(slowest, 1)));
+      }
+    }
+    return stops;
+  }
+
+  private boolean isCrowded() {
+    return !isEmpty() && store.isCrowded();
+  }
+
+  /** How far a depot has come, if it is far behind with an arrangement that the program reads. */
+  public Optional<Meters.Backfill> backfillOf(long program, String depot, long nowMillis) {
+    return frontier.backfillingAt(depot).stream()
+        .filter(
+            id ->
+                store.get(id) instanceof SharedArrangement one
+                    && one.readers.stream().anyMatch(reader -> reader.name.program() == program))
+        .min(Comparator.comparingLong(id -> coverage(depot).of(id).position()))
+        .map(id -> frontier.progress(depot, id, nowMillis));
+  }
+
+  /** Reconsiders how far the depots may go with each arrangement. */
+  public RowPace pace(Collection<String> depots, Predicate<String> isHeard) {
+    var limits = new TreeMap<Long, Long>();
+    for (long id : frontier.backfilling()) {
+      if (store.get(id) instanceof SharedArrangement one) {
+        if (!ArrangementChoice.isSuperseded(one) && !outrunsReaders(one)) {
+          frontier.slowestBackfill(id, isHeard).ifPresent(one.backfill::follow);
+        }
+        limits.put(id, one.backfill.limit());
+      }
+    }
+    return new RowPace(limits, stops(depots));
+  }
+
+  Set<Long> backfilling() {
+    return frontier.backfilling();
+  }
+
+  void added(SharedArrangement arrangement) {
+    frontier.add(arrangement.id);
+    generation++;
+  }
+
+  void removedSome() {
+    frontier.retain(store.ids());
+    generation++;
+  }
+
+  List<SharedArrangement> takeGrown() {
+    var taken = new ArrayList<>(grown);
+    grown.clear();
+    return taken;
+  }
+
+  void save(Out out) {
+    frontier.write(out);
+  }
+
+  void restore(In in) {
+    frontier.restore(in, List.copyOf(store.ids()));
+  }
+
+  /**
+   * Whether it holds far more than a window, and all its readers are still working through that.
+   */
+  private static boolean outrunsReaders(SharedArrangement one) {
+    long span = Saturating.subtract(one.backfill.limit(), one.floor);
+    return span / 2 - 2 * one.backfill.leadMillis() > one.windowMillis
+        && one.readers.stream().noneMatch(reader -> reader.owner.isAtRest());
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tallymark.tally.arrange;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.arrange.Arrangement;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One arrangement of a twin, with its rows on disk, its readers, and how far it reaches. */
+final class SharedArrangement {
+  final long id;
+  final Arrangement rows;
+  final RowLog log;
+  final BackfillWindow backfill;
+  final List<Binding> readers = new ArrayList<>();
+
+  /** It has every row from this clock on that its cut covers. The floor only rises. */
+  long floor;
+
+  /** Null until the twin has made cuts since the arrangement was created. */
+  @Nullable Cut cut;
+
+  /** The longest window among the readers that have no more guards than it has. */
+  long windowMillis;
+
+  long bytesReceived;
+
+  /** No flow that is open has asked for rows before this clock. */
+  long lowestOrdered = Time.FOR_EVER;
+
+  SharedArrangement(long id, Arrangement rows, RowLog log, long floor) {
+    this.id = id;
+    this.rows = rows;
+    this.log = log;
+    this.floor = floor;
+    backfill = new BackfillWindow(floor);
+  }
+
+  ArrangementSpec spec() {
+    return rows.spec();
+  }
+
+  /**
+   * Whether it has the rows and columns for a reader. One that wants only some of its rows must not
+   * make it keep all of them for longer.
+   */
+  boolean suits(ArrangedRead read) {
+    return spec().covers(read.spec())
+        && (spec().hasSameRows(read.spec()) || read.windowMillis() <= windowMillis);
+  }
+
+  void widenFor(ArrangedRead read) {
+    if (spec().hasSameRows(read.spec())) {
+      windowMillis = Math.max(windowMillis, read.windowMillis());
+    }
+  }
+
+  void append(byte[] encoded) {
+    long before = rows.rows();
+    log.append(encoded, rows.append(encoded));
+    bytesReceived += encoded.length;
+    backfill.count(rows.rows() - before);
+  }
+
+  /** Whether it has every row that the other's cut covers. */
+  boolean hasCaughtUpWith(SharedArrangement other) {
+    return cut != null && other.cut != null && cut.includes(other.cut);
+  }
+}

@@ -1,2 +1,0 @@
-/** What the programs of a twin share, in front of their engines. */
-package dev.tallymark.tally.share;

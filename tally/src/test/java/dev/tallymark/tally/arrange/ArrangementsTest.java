@@ -1,0 +1,160 @@
+package dev.tallymark.tally.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.Event;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Reading arrangements in place changes no answer and delays none: see {@link SharedTwinTrial}.
+ * {@code -Darrangements.trials=N} runs more of each kind, and {@code -Darrangements.firstSeed=S}
+ * others.
+ */
+class ArrangementsTest {
+  private static final long FIRST_SEED = Long.getLong("arrangements.firstSeed", 0);
+  private static final Schema SCHEMA =
+      Language.schema(new Source("schema", RandomCases.SCHEMA)).orElseThrow();
+
+  private static final Function<RandomGenerator, List<String>> DRAWN = ArrangementsTest::drawn;
+
+  @Test
+  void programsThatDifferInTheLengthOfASilence() {
+    List<SharedTwinTrial.Use> uses = trials(150, random -> written(Variants.SILENCES, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::forgot).hasSizeGreaterThan(uses.size() / 3);
+    trials(
+        120,
+        random -> written(Variants.SILENCES, random),
+        SharedTwinTrial::runFromCheckpointToCheckpoint);
+  }
+
+  @Test
+  void narrowProgramsOverBroadExtracts() {
+    List<SharedTwinTrial.Use> uses = trials(150, random -> written(Variants.JOINS, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
+  void recursionsThatSearchTheirLinksInPlace() {
+    List<SharedTwinTrial.Use> uses = trials(120, random -> written(Variants.LINEAGES, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
+  void aLinkIsKeptForARowThatIsWantedLater() {
+    String program =
+        Variants.member(Variants.LINEAGES.getLast().replace("#", "40"), 1, new SplittableRandom(0));
+    Case blank = RandomCases.around(program, 0);
+    var history = new ArrayList<Event>();
+    history.add(new Fact("pack", "d000", 1, List.of(1L, "a", "b", "d000")));
+    history.add(new Fact("pack", "d000", 2, List.of(2L, "b", "c", "d000")));
+    for (long time = 2; time < 40; time++) {
+      for (String depot : blank.depots()) {
+        history.add(new Event.Close("pack", depot, time));
+      }
+    }
+    history.add(new Fact("move", "d000", 4, List.of("a", "d000", "d001", 4L)));
+    for (int seed = 0; seed < 30; seed++) {
+      new SharedTwinTrial(
+              blank.withHistory(history), List.of(program, program), 1, new SplittableRandom(seed))
+          .run();
+    }
+  }
+
+  @Test
+  void randomProgramsAndTheirVariants() {
+    List<SharedTwinTrial.Use> uses = trials(40, DRAWN);
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 10);
+  }
+
+  private static List<String> written(List<String> shapes, RandomGenerator random) {
+    var programs = new ArrayList<String>();
+    String shape = shapes.getFirst();
+    for (int left = 2 + random.nextInt(4); left > 0; left--) {
+      shape =
+          programs.isEmpty() || random.nextInt(5) == 0
+              ? shapes.get(random.nextInt(shapes.size()))
+              : shape;
+      programs.add(Variants.member(shape, random.nextBoolean() ? 6 : 30, random));
+    }
+    return programs;
+  }
+
+  /** One that the oracle's generator draws, and the same with other lengths of time. */
+  private static List<String> drawn(RandomGenerator random) {
+    while (true) {
+      Case subject = RandomCases.lengthy(random.nextLong());
+      var programs = new ArrayList<>(List.of(subject.program(), subject.program()));
+      for (int left = 2; left > 0; left--) {
+        programs.add(
+            Pattern.compile("(?<=[+-] )[1-9]\\b")
+                .matcher(subject.program())
+                .replaceAll(
+                    found -> random.nextBoolean() ? found.group() : "" + (1 + random.nextInt(6))));
+      }
+      programs.removeIf(
+          text ->
+              IntStream.of(1, 2)
+                  .anyMatch(
+                      n ->
+                          Compiler.compile(SCHEMA, new Source("p", text), new Layout.Fleet(n))
+                              .value()
+                              .isEmpty()));
+      if (!programs.isEmpty()) {
+        return programs;
+      }
+    }
+  }
+
+  private static List<SharedTwinTrial.Use> trials(
+      int usual, Function<RandomGenerator, List<String>> draw) {
+    return trials(usual, draw, SharedTwinTrial::run);
+  }
+
+  private static List<SharedTwinTrial.Use> trials(
+      int usual,
+      Function<RandomGenerator, List<String>> draw,
+      Function<SharedTwinTrial, SharedTwinTrial.Use> run) {
+    var uses = new ArrayList<SharedTwinTrial.Use>();
+    for (long seed = FIRST_SEED;
+        uses.size() < Integer.getInteger("arrangements.trials", usual);
+        seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> programs = draw.apply(random);
+      // In a long history parcels come and go; in a short one they meet more often.
+      String all = String.join("\n", programs);
+      Case subject =
+          seed % 3 == 0 ? RandomCases.around(all, seed) : RandomCases.lengthyAround(all, seed);
+      if (draw.equals(DRAWN)
+          && !subject
+              .withProgram(programs.getFirst())
+              .oracle()
+              .affords(subject.facts(), 120, 100_000)) {
+        continue;
+      }
+      try {
+        uses.add(run.apply(new SharedTwinTrial(subject, programs, 1 + random.nextInt(2), random)));
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
+      }
+    }
+    assertThat(uses).filteredOn(use -> use.answers() > 0).hasSizeGreaterThan(uses.size() / 3);
+
+    return uses;
+  }
+}
