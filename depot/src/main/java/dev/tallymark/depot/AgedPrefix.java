@@ -1,6 +1,7 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Entries;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.Mark;
@@ -73,10 +74,12 @@ final class AgedPrefix {
   }
 
   /** They are appended, and committed, all together. */
-  List<Entry> entries() {
+  List<Entry> entries(long salt) {
     var entries = new ArrayList<Entry>();
     carried.forEach(
-        (stream, rows) -> entries.add(new Entry.Carried(new Entry.Facts(stream, rows))));
+        (stream, rows) ->
+            entries.add(
+                new Entry.Carried(new Entry.Facts(stream, FactBatch.of(rows).salted(salt)))));
     List<Long> forgotten = log.marks().stream().map(m -> Math.min(m.through(), through)).toList();
     entries.add(new Entry.Expire(end, through, forgotten, facts, !carried.isEmpty()));
     return entries;

@@ -45,6 +45,7 @@ public final class DepotNode implements Depot {
     this.catalog = catalog;
     streams = new Streams(genesis.schema());
     log = new Log(host.disk(), streams);
+    log.index().catchUp(); // now, since a long pause later would pass for a failure
     committed =
         new Committed(
             log, () -> owner != null, point -> requireNonNull(site).member.contradictedBy(point));

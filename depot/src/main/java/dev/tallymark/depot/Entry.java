@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -8,8 +9,15 @@ import java.util.OptionalLong;
 
 /** One entry of a depot's log. */
 public sealed interface Entry {
-  /** Facts that the depot did not hold before, in the form of {@code Values}. */
-  record Facts(int stream, List<byte[]> rows) implements Entry {}
+  /**
+   * Facts that the depot did not hold before, in the form of {@code Values}. The rows are a {@link
+   * FactBatch}, whose salt keeps the log's digest from betraying a private value.
+   */
+  record Facts(int stream, List<byte[]> rows) implements Entry {
+    public Facts {
+      rows = FactBatch.of(rows);
+    }
+  }
 
   /** The marks of all streams after a close, by their numbers in the schema. */
   record Close(List<Mark> marks) implements Entry {}
@@ -44,8 +52,10 @@ public sealed interface Entry {
    *
    * @param program its {@code Deployment.mark}
    * @param earlier in the last piece, where the others are
+   * @param salt a secret random number, since the piece may hold private values
    */
-  record State(long program, long position, boolean last, List<Long> earlier, byte[] piece)
+  record State(
+      long program, long position, boolean last, List<Long> earlier, byte[] piece, long salt)
       implements Entry {}
 
   /** Facts that are not closed yet, once more, because their entry is about to expire. */

@@ -1,15 +1,15 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.depot.log.FactKeys;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides what a call adds to the log, and what its reply is. It goes by the whole log, committed
@@ -19,11 +19,11 @@ final class Intake {
   record Decision(List<Entry> entries, Depot.Reply reply) {}
 
   private final Log log;
-  private final Streams streams;
+  private final RandomGenerator secrets;
 
-  Intake(Log log, Streams streams) {
+  Intake(Log log, RandomGenerator secrets) {
     this.log = log;
-    this.streams = streams;
+    this.secrets = secrets;
   }
 
   /** {@code now} is the time of day, or {@link Time#NEVER} where closes do not follow it. */
@@ -32,35 +32,25 @@ final class Intake {
     long closed = log.marks().get(stream).through();
     // Taken for a late one, the retry of an expired fact would be kept, and counted twice.
     long forgotten = log.base().forgotten().get(stream);
-    if (forgotten != Time.NEVER) {
-      List<Integer> expired =
-          IntStream.range(0, call.rows().size())
-              .filter(line -> streams.clock(stream, call.rows().get(line)) <= forgotten)
-              .boxed()
-              .toList();
-      if (!expired.isEmpty()) {
-        return new Decision(List.of(), new Depot.Expired(expired, forgotten));
-      }
+    FactBatch rows = FactBatch.of(call.rows());
+    FactKeys keys = log.index().keys(stream, rows);
+    BitSet expired = forgotten == Time.NEVER ? new BitSet() : keys.through(forgotten);
+    if (!expired.isEmpty()) {
+      return new Decision(List.of(), new Depot.Expired(numbers(expired), forgotten));
     }
-    var seen = HashSet.<ByteBuffer>newHashSet(call.rows().size());
-    var fresh = new ArrayList<byte[]>();
+    BitSet held = log.index().held(keys);
+    BitSet late = keys.through(closed);
+    late.andNot(held);
+    var fresh = new BitSet();
+    fresh.set(0, rows.size());
+    fresh.andNot(held);
+    fresh.andNot(late);
+    fresh.andNot(keys.repeats());
+    List<Integer> lateLines = numbers(late);
     var freshLate = new ArrayList<byte[]>();
-    var lateLines = new ArrayList<Integer>();
-    BitSet held = log.index().held(stream, call.rows());
-    for (int line = 0; line < call.rows().size(); line++) {
-      byte[] row = call.rows().get(line);
-      long clock = streams.clock(stream, row);
-      if (held.get(line)) {
-        continue;
-      }
-      boolean first = seen.add(ByteBuffer.wrap(row));
-      if (clock <= closed) {
-        lateLines.add(line);
-        if (first && call.keepLate() && !log.index().keptLate(stream, clock, row)) {
-          freshLate.add(row);
-        }
-      } else if (first) {
-        fresh.add(row);
+    for (int line : call.keepLate() ? lateLines : List.<Integer>of()) {
+      if (!keys.repeats().get(line) && !log.index().keptLate(stream, rows.get(line))) {
+        freshLate.add(rows.get(line));
       }
     }
 
@@ -72,14 +62,18 @@ final class Intake {
     }
     var entries = new ArrayList<Entry>();
     if (!fresh.isEmpty()) {
-      entries.add(new Entry.Facts(stream, fresh));
+      entries.add(new Entry.Facts(stream, rows.select(fresh).salted(secrets.nextLong())));
     }
     if (!freshLate.isEmpty()) {
       long recorded = Math.max(now, floor + 1);
       freshLate.replaceAll(row -> Streams.stamped(row, recorded));
-      entries.add(new Entry.Facts(companion, freshLate));
+      entries.add(new Entry.Facts(companion, FactBatch.of(freshLate).salted(secrets.nextLong())));
     }
     return new Decision(entries, new Depot.Acked(call.rows().size(), lateLines));
+  }
+
+  private static List<Integer> numbers(BitSet lines) {
+    return lines.isEmpty() ? List.of() : lines.stream().boxed().toList();
   }
 
   Decision close(long through, List<Integer> closing) {

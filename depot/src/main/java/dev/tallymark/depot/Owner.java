@@ -52,7 +52,7 @@ final class Owner {
     this.log = log;
     this.lead = lead;
     streams = new Streams(genesis.schema());
-    intake = new Intake(log, streams);
+    intake = new Intake(log, host.random());
     reporter = new SiteReporter(host, catalog, site.depot(), lead, () -> closer != null);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     reaper = new Reaper(host, catalog, log, streams, lead, readers);

@@ -163,7 +163,7 @@ final class Reaper {
     if (safe) {
       aged = null;
       writing = true;
-      lead.append(ripe.entries());
+      lead.append(ripe.entries(host.random().nextLong()));
       lead.whenCommitted(() -> writing = false);
     } else {
       inquire();
@@ -228,7 +228,8 @@ final class Reaper {
     byte[] piece = Arrays.copyOfRange(snapshot.state(), from, to);
     List<Long> earlier = last ? List.copyOf(written) : List.of();
     written.add(log.length());
-    lead.append(List.of(new Entry.State(program, snapshot.position(), last, earlier, piece)));
+    long salt = host.random().nextLong();
+    lead.append(List.of(new Entry.State(program, snapshot.position(), last, earlier, piece, salt)));
     lead.whenCommitted(
         last ? done : () -> lead.later(0, () -> save(program, snapshot, written, done)));
   }

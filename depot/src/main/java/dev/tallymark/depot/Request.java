@@ -1,6 +1,7 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Entries;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -29,8 +30,10 @@ sealed interface Request {
   default byte[] encode() {
     var out = new Out();
     switch (this) {
-      case Append(int stream, List<byte[]> rows, boolean keepLate) ->
-          out.octet(0).natural(stream).list(rows, (row, o) -> o.bytes(row)).flag(keepLate);
+      case Append(int stream, List<byte[]> rows, boolean keepLate) -> {
+        FactBatch.of(rows).write(out.octet(0).natural(stream));
+        out.flag(keepLate);
+      }
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
       case ReadClock() -> out.octet(4);
@@ -47,7 +50,7 @@ sealed interface Request {
   static Request decode(byte[] bytes) {
     var in = new In(bytes);
     return switch (in.octet()) {
-      case 0 -> new Append(in.index(), in.list(In::bytes), in.flag());
+      case 0 -> new Append(in.index(), FactBatch.read(in), in.flag());
       case 1 -> new Close(in.signed(), in.list(In::index));
       case 2 -> new Audit(in.index(), in.bytes());
       case 3 ->

@@ -39,7 +39,7 @@ class LogTest {
       if (random.nextInt(5) == 0) {
         log.truncate(log.length() - 1);
         clocks.removeLast();
-        assertThat(log.index().holds(Scans.SCAN, clock, Scans.scan("P" + i, clock))).isFalse();
+        assertThat(log.index().holds(Scans.SCAN, Scans.scan("P" + i, clock))).isFalse();
       }
     }
     FactIndex reopened = new Log(disk, Scans.STREAMS).index();
@@ -64,12 +64,12 @@ class LogTest {
     for (int i = 0; i < 1500; i++) {
       long clock = through + 1 + random.nextInt(random.nextBoolean() ? 500 : 9000);
       byte[] row = Scans.scan("P" + i, clock);
-      assertThat(log.index().holds(Scans.SCAN, clock, row)).isFalse();
+      assertThat(log.index().holds(Scans.SCAN, row)).isFalse();
       log.append(List.of(new Entry.Facts(Scans.SCAN, List.of(row))));
       clocks.add(clock);
       int old = random.nextInt(clocks.size());
       long then = clocks.get(old);
-      assertThat(log.index().holds(Scans.SCAN, then, Scans.scan("P" + old, then))).isTrue();
+      assertThat(log.index().holds(Scans.SCAN, Scans.scan("P" + old, then))).isTrue();
       if (random.nextInt(10) == 0) {
         long until = through + 1 + random.nextInt(4000);
         var marks = new ArrayList<>(log.marks());
@@ -87,9 +87,9 @@ class LogTest {
     }
   }
 
-  /** Many facts share a moment, so pages end within one, and hashes of 16 bits collide. */
+  /** Many facts share a moment, so pages end within one, and short fingerprints collide. */
   @Property(tries = 4)
-  void knowsExactlyItsFactsOnceTheyArePacked(@ForAll long seed) {
+  void knowsExactlyItsFactsOnceTheyAreInPages(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Disk disk = new World(seed).start("a", Host::disk).node();
     var log = new Log(disk, Scans.STREAMS);
@@ -108,16 +108,11 @@ class LogTest {
     log.append(
         List.of(
             new Entry.Close(List.of(log.index().advance(Scans.SCAN, Mark.NONE, 7), Mark.NONE))));
-    assertThat(log.tidy()).as("nothing is packed under a close that may be taken back").isFalse();
-    log.commit(log.length());
-    for (boolean more = true; more; ) {
-      more = log.tidy();
-      FactIndex reopened = new Log(disk, Scans.STREAMS).index();
-      assertThat(reopened.held(Scans.SCAN, held).cardinality()).isEqualTo(held.size());
-      assertThat(reopened.held(Scans.SCAN, others).cardinality()).isZero();
-      assertThat(reopened.advance(Scans.SCAN, log.marks().getFirst(), 9).count())
-          .isEqualTo(held.size());
-    }
+    FactIndex reopened = new Log(disk, Scans.STREAMS).index();
+    assertThat(reopened.held(reopened.keys(Scans.SCAN, held)).cardinality()).isEqualTo(held.size());
+    assertThat(reopened.held(reopened.keys(Scans.SCAN, others)).cardinality()).isZero();
+    assertThat(reopened.advance(Scans.SCAN, log.marks().getFirst(), 9).count())
+        .isEqualTo(held.size());
     byte[] index = Space.FACTS.key().toBytes();
     assertThat(disk.scan(index, Space.after(index), 20_000, Integer.MAX_VALUE))
         .hasSizeLessThan(5_000);

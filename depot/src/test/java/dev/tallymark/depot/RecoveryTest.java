@@ -4,8 +4,10 @@ import static dev.tallymark.depot.Rig.acked;
 import static dev.tallymark.depot.Scans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.log.IndexLimits;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.Mark;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +99,10 @@ class RecoveryTest {
       rig.append(rig.a, scan("P", i));
       rig.close(rig.a, i);
     }
+    // A restart reads the entries after the index's last checkpoint, and these bring one.
+    byte[][] many = new byte[IndexLimits.USUAL.checkpointFacts()][];
+    Arrays.setAll(many, i -> scan("Q" + i, 20));
+    rig.append(rig.a, many);
     // With the older entries gone from both disks, any replay would end the node.
     for (var member : rig.site) {
       var copy = member.disk().copy();
@@ -107,7 +113,7 @@ class RecoveryTest {
       member.restore(copy);
       member.start();
     }
-    assertThat(rig.serving().append(rig.a, scan("P", 3), scan("P", 20))).isEqualTo(acked(2));
+    assertThat(rig.serving().append(rig.a, many[3], scan("P", 20))).isEqualTo(acked(2));
     assertThat(rig.a.starts() + rig.b.starts()).isEqualTo(4);
   }
 }

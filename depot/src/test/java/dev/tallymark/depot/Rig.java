@@ -6,17 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.depot.log.FactIndex;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.fakes.FakeCatalog;
-import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
-import dev.tallymark.node.Batch;
-import dev.tallymark.node.Disk;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
-import dev.tallymark.node.link.Item;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +21,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Depots in a seeded world. Most tests are about the first, {@code d000}. */
 final class Rig {
@@ -158,37 +153,12 @@ final class Rig {
   /** On how many of the first depot's disks the worst power cut would leave all these facts. */
   long copiesOf(List<byte[]> rows) {
     return site.stream()
-        .map(machine -> new Log(durablePart(machine.disk()), Scans.STREAMS).index())
+        .map(machine -> new Log(machine.disk().durableView(), Scans.STREAMS).index())
         .filter(index -> rows.stream().allMatch(row -> holds(index, row)))
         .count();
   }
 
   private static boolean holds(FactIndex index, byte[] row) {
-    long clock = Scans.STREAMS.clock(Scans.SCAN, row);
-    return index.holds(Scans.SCAN, clock, row) || index.keptLate(Scans.SCAN, clock, row);
-  }
-
-  private static Disk durablePart(FakeDisk disk) {
-    return new Disk() {
-      @Override
-      public byte @Nullable [] get(byte[] key) {
-        return disk.durable(key);
-      }
-
-      @Override
-      public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
-        throw new AssertionError("opening a log scans nothing");
-      }
-
-      @Override
-      public void write(Batch batch) {
-        throw new AssertionError("opening a log writes nothing");
-      }
-
-      @Override
-      public void sync(Runnable done) {
-        throw new AssertionError("opening a log syncs nothing");
-      }
-    };
+    return index.holds(Scans.SCAN, row) || index.keptLate(Scans.SCAN, row);
   }
 }

@@ -72,7 +72,16 @@ public final class Values {
 
   /** The number in one column, without decoding the others. */
   public static long number(byte[] values, int column) {
-    long zigzag = headAt(values, offset(values, column));
+    return number(values, 0, column);
+  }
+
+  /** The same, of a tuple that starts somewhere in a larger buffer. */
+  public static long number(byte[] buffer, int from, int column) {
+    int at = from;
+    for (int skipped = 0; skipped < column; skipped++) {
+      at = next(buffer, at);
+    }
+    long zigzag = headAt(buffer, at);
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 

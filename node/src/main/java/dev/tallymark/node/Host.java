@@ -6,7 +6,8 @@ import java.util.random.RandomGenerator;
  * All that a node has of the world. The server hands it real parts and the simulator fake ones.
  * Each state machine stays on one thread.
  *
- * @param random differs with each start, so a name drawn from it is fresh even on an old disk
+ * @param random differs with each start, so a name drawn from it is fresh even on an old disk. On a
+ *     real host it is unpredictable, and too slow to draw from for each fact
  */
 public record Host(
     String name,

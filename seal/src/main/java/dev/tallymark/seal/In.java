@@ -73,11 +73,17 @@ public final class In {
   }
 
   public byte[] raw(long length) {
+    int from = skip(length);
+    return Arrays.copyOfRange(bytes, from, position);
+  }
+
+  /** Passes so many bytes, and returns where they start. */
+  public int skip(long length) {
     if (length < 0 || length > bytes.length - position) {
       throw new Malformed("ends early");
     }
     position += (int) length;
-    return Arrays.copyOfRange(bytes, position - (int) length, position);
+    return position - (int) length;
   }
 
   public byte[] rest() {

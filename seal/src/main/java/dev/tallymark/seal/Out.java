@@ -8,8 +8,17 @@ import java.util.function.BiConsumer;
 
 /** Writes the compact binary form that {@link In} reads. */
 public final class Out {
-  private byte[] bytes = new byte[64];
+  private byte[] bytes;
   private int size;
+
+  public Out() {
+    this(64);
+  }
+
+  /** It grows beyond the capacity if need be. */
+  public Out(int capacity) {
+    bytes = new byte[capacity];
+  }
 
   public Out octet(int value) {
     reserve(1);
@@ -92,7 +101,13 @@ public final class Out {
 
   private void reserve(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+      grow(more);
     }
+  }
+
+  // Apart, so that the quick compiler finds the rest small enough to inline. The slack is for the
+  // few bytes that usually follow a large value.
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(size + more + 32, 2 * bytes.length));
   }
 }

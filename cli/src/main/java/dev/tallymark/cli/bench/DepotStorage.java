@@ -4,6 +4,7 @@ import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.Values;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class DepotStorage {
   private final Store store;
   private final Log log;
   private final Streams streams;
+  private final SplittableRandom salts = new SplittableRandom(1);
   private long facts;
   private long uploads;
   private long nanos;
@@ -114,8 +117,10 @@ public final class DepotStorage {
   }
 
   private void upload(int stream, List<byte[]> rows) {
-    Invariant.check(log.index().held(stream, rows).isEmpty(), "no fact is in two uploads");
-    log.append(List.of(new Entry.Facts(stream, rows)));
+    FactBatch batch = FactBatch.of(rows).salted(salts.nextLong());
+    Invariant.check(
+        log.index().held(log.index().keys(stream, batch)).isEmpty(), "no fact is in two uploads");
+    log.append(List.of(new Entry.Facts(stream, batch)));
     facts += rows.size();
     uploads++;
   }
@@ -126,7 +131,6 @@ public final class DepotStorage {
         streams.all().stream().map(s -> log.index().advance(s, last.get(s), through)).toList();
     log.append(List.of(new Entry.Close(marks)));
     log.commit(log.length());
-    while (log.tidy()) {}
   }
 
   private record Unsynced(Store store) implements Disk {

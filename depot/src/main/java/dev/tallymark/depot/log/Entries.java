@@ -15,6 +15,11 @@ public final class Entries {
   private static final int CARRIED = 4;
   private static final int EXPIRE = 5;
   private static final int CLOCK_SETTING = 6;
+  private static final int SALTED_FACTS = 32;
+  private static final int SALTED_STATE = 33;
+
+  /** Entries of older builds have no salt. They keep their form, so that they keep their digest. */
+  static final long UNSALTED = 0;
 
   /** What the heap spends on a small object. */
   private static final int OVERHEAD = 24;
@@ -23,13 +28,14 @@ public final class Entries {
 
   public static void write(Entry entry, Out out) {
     switch (entry) {
-      case Entry.Facts(int stream, List<byte[]> rows) ->
-          out.octet(FACTS).natural(stream).list(rows, (row, o) -> o.bytes(row));
+      case Entry.Facts(int stream, List<byte[]> rows) -> write(stream, FactBatch.of(rows), out);
       case Entry.Close(List<Mark> marks) -> write(marks, out.octet(CLOSE));
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
       case Entry.ClockSetting setting -> setting.write(out.octet(CLOCK_SETTING));
       case Entry.State state ->
-          out.octet(STATE)
+          (state.salt() == UNSALTED
+                  ? out.octet(STATE)
+                  : out.octet(SALTED_STATE).fixed(state.salt()))
               .natural(state.program())
               .natural(state.position())
               .flag(state.last())
@@ -48,13 +54,14 @@ public final class Entries {
 
   public static Entry read(In in) {
     return switch (in.octet()) {
-      case FACTS -> facts(in);
+      case FACTS -> facts(FACTS, in);
+      case SALTED_FACTS -> facts(SALTED_FACTS, in);
       case CLOSE -> new Entry.Close(marks(in));
       case CLOCK_SETTING -> Entry.ClockSetting.read(in);
       case JOIN -> join(in);
-      case STATE ->
-          new Entry.State(in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes());
-      case CARRIED -> new Entry.Carried(facts(expect(FACTS, in)));
+      case STATE -> state(UNSALTED, in);
+      case SALTED_STATE -> state(in.fixed(), in);
+      case CARRIED -> new Entry.Carried(facts(in.octet(), in));
       case EXPIRE ->
           new Entry.Expire(
               in.natural(), in.signed(), in.list(In::signed), in.list(In::natural), in.flag());
@@ -66,8 +73,27 @@ public final class Entries {
     return join(expect(JOIN, in));
   }
 
-  private static Entry.Facts facts(In in) {
-    return new Entry.Facts(in.index(), in.list(In::bytes));
+  private static void write(int stream, FactBatch rows, Out out) {
+    if (rows.salt() == UNSALTED) {
+      out.octet(FACTS).natural(stream).natural(rows.size()).raw(rows.buffer());
+    } else {
+      rows.write(out.octet(SALTED_FACTS).fixed(rows.salt()).natural(stream));
+    }
+  }
+
+  private static Entry.Facts facts(int kind, In in) {
+    if (kind == FACTS) {
+      return new Entry.Facts(in.index(), in.list(In::bytes));
+    } else if (kind != SALTED_FACTS) {
+      throw new In.Malformed("an entry of the wrong kind");
+    }
+    long salt = in.fixed();
+    return new Entry.Facts(in.index(), FactBatch.read(in).salted(salt));
+  }
+
+  private static Entry.State state(long salt, In in) {
+    return new Entry.State(
+        in.natural(), in.natural(), in.flag(), in.list(In::natural), in.bytes(), salt);
   }
 
   private static Entry.Join join(In in) {
@@ -108,6 +134,9 @@ public final class Entries {
   }
 
   public static long weight(List<byte[]> rows) {
+    if (rows instanceof FactBatch batch) {
+      return (OVERHEAD - 1L) * batch.size() + batch.buffer().length;
+    }
     long weight = 0;
     for (byte[] row : rows) {
       weight += OVERHEAD + row.length;

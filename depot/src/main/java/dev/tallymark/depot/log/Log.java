@@ -18,8 +18,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * One member's copy of the depot's log. Every change is one batch with its index and the head, so
- * whatever a power cut leaves is a whole log, and opening one reads only a few keys.
+ * One member's copy of the depot's log. Every change is one batch with the head, so whatever a
+ * power cut leaves is a whole log, and opening one reads only a few keys.
  *
  * <p>A prefix of it may have expired. Positions stay as they were, and a {@link Base} sums it up.
  */
@@ -53,8 +53,12 @@ public final class Log {
   private long committed;
 
   public Log(Disk disk, Streams streams) {
+    this(disk, streams, IndexLimits.USUAL);
+  }
+
+  public Log(Disk disk, Streams streams, IndexLimits limits) {
     this.disk = disk;
-    index = new FactIndex(disk, streams, this::name, this::rowsAt);
+    index = new FactIndex(disk, streams, this, limits);
     this.streams = streams;
     states = new States(disk);
     clockSettings = new ClockSettings(disk);
@@ -203,11 +207,6 @@ public final class Log {
     }
   }
 
-  /** Makes the index a little smaller, and says whether it could go on. */
-  public boolean tidy() {
-    return index.pack(marks(committed));
-  }
-
   /** Gives up all that it has, which has expired or was never committed, to go on from a base. */
   public void restart(Base from) {
     Invariant.check(
@@ -215,7 +214,7 @@ public final class Log {
     var batch = new Batch().deleteRange(key(start()), key(length));
     states.dropBefore(Long.MAX_VALUE, batch);
     clockSettings.drop(0, length, batch);
-    index.restart(from.facts(), batch);
+    index.restart(from.prefix().position(), from.facts(), batch);
     joins.clear();
     expiries.clear();
     length = from.prefix().position();
@@ -235,12 +234,12 @@ public final class Log {
     var batch = new Batch().deleteRange(key(start()), key(expiry.start()));
     states.dropBefore(expiry.start(), batch);
     clockSettings.drop(0, expiry.start(), batch);
-    index.forget(expiry.forgotten(), batch);
     for (long at = position - 1;
         at >= expiry.start() && read(at) instanceof Entry.Carried(var facts);
         at--) {
-      index.move(facts, at, batch);
+      index.move(facts, at, expiry.start());
     }
+    index.forget(expiry.forgotten(), batch);
     joins.headMap(expiry.start()).clear();
     rebase(next, batch);
   }
@@ -257,19 +256,6 @@ public final class Log {
   /** Adds all of the entries or, after a power cut, perhaps none. */
   public void append(List<Entry> entries) {
     Invariant.check(name != UNNAMED, "a log is created before it is written");
-    // The index looks carried facts up, so it must have been told of all that comes before them.
-    int from = 0;
-    for (int to = 1; to <= entries.size(); to++) {
-      if (to == entries.size()
-          || (entries.get(to) instanceof Entry.Carried
-              && !(entries.get(to - 1) instanceof Entry.Carried))) {
-        appendAtOnce(entries.subList(from, to));
-        from = to;
-      }
-    }
-  }
-
-  private void appendAtOnce(List<Entry> entries) {
     var batch = new Batch();
     long digest = end().digest();
     long closed = closed(length);
@@ -284,10 +270,10 @@ public final class Log {
       } else if (entry instanceof Entry.Join join) {
         joins.put(length, join);
         putJoins(batch);
-      } else if (entry instanceof Entry.Facts(int stream, List<byte[]> rows)) {
-        for (byte[] row : rows) {
-          newest = Math.max(newest, streams.clock(stream, row));
-        }
+      } else if (entry instanceof Entry.Facts facts) {
+        newest = Math.max(newest, index.count(facts, batch));
+      } else if (entry instanceof Entry.Carried(Entry.Facts facts)) {
+        index.noteCarried(facts, batch);
       } else if (entry instanceof Entry.State state
           && state.last()
           && state.position() >= start()) {
@@ -305,8 +291,8 @@ public final class Log {
       batch.put(key(length), stored.encode(length, encoded));
       recent.put(length++, stored);
     }
-    index.add(length - entries.size(), entries, batch);
     write(batch);
+    index.catchUp();
   }
 
   /**
@@ -328,7 +314,7 @@ public final class Log {
     Invariant.check(newLength >= committed, "what is committed stays");
     while (length > newLength) {
       var batch = new Batch().delete(key(length - 1));
-      index.remove(read(length - 1), batch);
+      index.removeLast(batch);
       if (read(length - 1) instanceof Entry.State state) {
         states.remove(state, length - 1, batch);
       }
@@ -352,14 +338,6 @@ public final class Log {
             && second instanceof Entry.Facts late
             && Streams.isCompanion(late.stream())
             && late.stream() == Streams.companionOf(onTime.stream()));
-  }
-
-  private List<byte[]> rowsAt(long position) {
-    return switch (position < start() ? null : read(position)) {
-      case Entry.Facts facts -> facts.rows();
-      case Entry.Carried carried -> carried.facts().rows();
-      case null, default -> List.of();
-    };
   }
 
   private boolean holdsAt(long position, Entry entry) {

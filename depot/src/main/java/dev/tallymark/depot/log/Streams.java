@@ -38,6 +38,10 @@ public final class Streams {
     return IntStream.range(0, count()).boxed().toList();
   }
 
+  int clockColumn(int stream) {
+    return clockColumns[stream];
+  }
+
   public long clock(int stream, byte[] row) {
     return Values.number(row, clockColumns[stream]);
   }

@@ -2,7 +2,6 @@ package dev.tallymark.depot.pair;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
-import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.LogPoint;
@@ -36,7 +35,6 @@ public final class Member {
   private final Silence outOfStep;
   private final Orientation orientation;
   private final Failover failover;
-  private final Alarm tidying;
   private final Listener listener;
   private final Steps steps = new Steps();
   private @Nullable Session session;
@@ -50,7 +48,6 @@ public final class Member {
     peers = new Peers(site, host);
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
-    tidying = new Alarm(host.clock(), this::tidy);
     failover = new Failover(self, peers, outOfStep, steps);
   }
 
@@ -304,7 +301,6 @@ public final class Member {
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {
       enter(null);
     }
-    tidy();
     orientation.tick();
     open();
     failover.tick();
@@ -316,12 +312,6 @@ public final class Member {
     long wall = self.host.clock().wallMillis();
     long delay = period - Math.floorMod(wall + period / 2, period) + period / 2;
     self.host.clock().after(delay, () -> tick(delay));
-  }
-
-  private void tidy() {
-    if (self.log.tidy()) {
-      tidying.within(1);
-    }
   }
 
   private void beat(Peers.Peer to) {

@@ -12,7 +12,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -222,8 +221,9 @@ public final class Supervisor<R> {
         });
   }
 
-  private static SplittableRandom freshRandom() {
-    return new SplittableRandom(new SecureRandom().nextLong());
+  /** Secrets are drawn from it as well as public names, so one draw must not betray the next. */
+  private static SecureRandom freshRandom() {
+    return new SecureRandom();
   }
 
   private void drop(Store store, List<SideThread> sides, Failure failure) {

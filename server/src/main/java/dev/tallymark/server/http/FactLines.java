@@ -2,13 +2,13 @@ package dev.tallymark.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class FactLines {
   private final PlainFactParser plain;
   private final FactParser parser;
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
-  private final List<byte[]> rows = new ArrayList<>();
+  private FactBatch.Builder rows = new FactBatch.Builder();
   private final IntArrayList lines = new IntArrayList();
   private final Out partial = new Out();
   private CharBuffer text = CharBuffer.allocate(256);
@@ -81,7 +81,7 @@ final class FactLines {
 
   private void refuse(Problem problem) {
     firstProblem = problem;
-    rows.clear();
+    rows = new FactBatch.Builder();
   }
 
   /** All the facts, or else it throws the first {@link Problem}. */
@@ -92,7 +92,7 @@ final class FactLines {
     if (firstProblem != null) {
       throw firstProblem;
     }
-    return rows;
+    return rows.build();
   }
 
   /** The lines that these facts were on. Blank lines count, as they do in the sender's file. */

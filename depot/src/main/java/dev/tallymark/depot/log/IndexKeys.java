@@ -1,0 +1,35 @@
+package dev.tallymark.depot.log;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.Out;
+
+/** The kinds of key in the index of facts. A kind's number is the second byte of its keys. */
+enum IndexKeys {
+  KEPT_LATE(1),
+  CHECKPOINT(5),
+  PAGE(6);
+
+  /** The kinds that only version 1 of the stored format has, when each fact had its own key. */
+  private static final int[] RETIRED = {0, 2, 3, 4};
+
+  private final int number;
+
+  IndexKeys(int number) {
+    this.number = number;
+  }
+
+  Out key() {
+    return Space.FACTS.key().octet(number);
+  }
+
+  Out key(int stream) {
+    return key().octet(stream >>> Byte.SIZE).octet(stream);
+  }
+
+  static void deleteRetired(Batch batch) {
+    for (int kind : RETIRED) {
+      batch.deletePrefix(Space.FACTS.key().octet(kind).toBytes());
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tallymark.depot.log;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.seal.Out;
+import java.util.function.LongSupplier;
+
+/**
+ * The late facts that were kept in a companion stream, so that their retries are not kept again.
+ * Late facts are few, so each has a key of its own: the stream and the clock that it came with, and
+ * 80 bits of a hash.
+ */
+final class KeptLateFacts {
+  private static final byte[] NOTHING = {};
+
+  private final Disk disk;
+  private final Streams streams;
+  private final LongSupplier seed;
+
+  KeptLateFacts(Disk disk, Streams streams, LongSupplier seed) {
+    this.disk = disk;
+    this.streams = streams;
+    this.seed = seed;
+  }
+
+  boolean contains(int stream, byte[] row) {
+    return disk.get(key(stream, row)) != null;
+  }
+
+  /** Takes the facts of any stream, and notes those of a companion. */
+  void add(int stream, FactBatch rows, Batch batch) {
+    if (Streams.isCompanion(stream)) {
+      rows.forEach(row -> batch.put(key(stream - 1, streams.unstamped(stream, row)), NOTHING));
+    }
+  }
+
+  void remove(int stream, FactBatch rows, Batch batch) {
+    if (Streams.isCompanion(stream)) {
+      rows.forEach(row -> batch.delete(key(stream - 1, streams.unstamped(stream, row))));
+    }
+  }
+
+  void dropThrough(int stream, long time, Batch batch) {
+    batch.deleteRange(
+        prefix(stream, Long.MIN_VALUE).toBytes(), Space.after(prefix(stream, time).toBytes()));
+  }
+
+  private byte[] key(int stream, byte[] row) {
+    Hasher.Hash hash = new Hasher().hash(seed.getAsLong(), row);
+    return prefix(stream, streams.clock(stream, row))
+        .fixed(hash.first())
+        .octet((int) (hash.second() >>> Byte.SIZE))
+        .octet((int) hash.second())
+        .toBytes();
+  }
+
+  private static Out prefix(int stream, long time) {
+    return IndexKeys.KEPT_LATE.key(stream).fixed(time ^ Long.MIN_VALUE);
+  }
+}
