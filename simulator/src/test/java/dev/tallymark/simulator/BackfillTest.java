@@ -26,6 +26,12 @@ class BackfillTest {
   private static final String SEEN =
       ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.";
 
+  /**
+   * It has the answers of {@code missing}. Its test of a private column keeps its candidates out of
+   * the arrangement, so that they have to be backfilled.
+   */
+  private static final String MISSING_BY_EXTRACT = example("missing").replace("status: s},", "status: s, signer: n}, n != \"nobody\",");
+
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final Deployment live = fleet.deploy("live", example("missing"));
   private final List<Envelope> sent = new ArrayList<>();
@@ -56,7 +62,7 @@ class BackfillTest {
   @Test
   void aBackfillThatStandsStillHoldsUpNoLiveProgramOfItsLane() {
     Runnable mend = fleet.world.network().lose(BackfillTest::isBackfill);
-    Deployment late = add("late", example("missing"));
+    Deployment late = add("late", MISSING_BY_EXTRACT);
     fleet.close(200 * HOUR, "d000", "d001");
     assertThat(fleet.answers("t0", live)).hasSize(HOURS);
     assertThat(fleet.answers("t0", late)).isEmpty();
@@ -73,7 +79,7 @@ class BackfillTest {
             .world
             .network()
             .lose(one -> isBackfill(one) && !LinkText.isSeal(one.topic(), one.body()));
-    Deployment late = add("late", example("missing"));
+    Deployment late = add("late", MISSING_BY_EXTRACT);
     fleet.world.run(1_000);
     mend.run();
     fleet.world.run(20_000);
@@ -94,7 +100,7 @@ class BackfillTest {
             .world
             .network()
             .lose(one -> isBackfill(one) && LinkText.isSeal(one.topic(), one.body()));
-    Deployment late = add("late", example("missing"));
+    Deployment late = add("late", MISSING_BY_EXTRACT);
     fleet.settle();
     fleet.member("d000-a").crash();
     mend.run();

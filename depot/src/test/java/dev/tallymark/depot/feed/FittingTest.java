@@ -73,7 +73,7 @@ class FittingTest {
     run(plan.stages().getFirst(), statics, depot, facts, (n, t) -> expected.add(sent(n, t)));
 
     Outline outline = FindExtracts.in(plan);
-    // The rows of arranged tables are no part of the outline. RowFeedTest covers them.
+    // The rows of arranged tables are no part of the outline. The simulator covers them.
     List<String> arranged =
         plan.stages().stream()
             .flatMap(stage -> stage.tables().stream())

@@ -1,0 +1,119 @@
+package dev.tallymark.engine.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.RowSource;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** An arrangement against a plain list of the same rows. */
+class ArrangementTest {
+  private static final Schema SCHEMA =
+      Language.schema(new Source("schema",
+                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, weight: number)"))
+          .orElseThrow();
+  private static final ArrangementSpec SPEC = new ArrangementSpec(0, 0, List.of(0, 1, 2, 3), List.of());
+
+  private final class Disk implements SpillPages {
+    @Override
+    public Optional<MemorySegment> take() {
+      pagesTaken++;
+      return Optional.of(Pages.HEAP.take());
+    }
+
+    @Override
+    public void give(MemorySegment page) {
+      pagesTaken--;
+    }
+  }
+
+  private final ValueDictionary values = new ValueDictionary(1, new Disk());
+  private int pagesTaken;
+
+  @Test
+  void aSearchFindsExactlyTheRowsOfItsKeyAndTimesWhileRowsComeAndGoAndSpill() {
+    var random = new SplittableRandom(1);
+    var rows = new Arrangement(SCHEMA, SPEC, values, new ArrangementLimits(6, 20, 8, 8, 8, 8));
+    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
+    var model = new ArrayList<List<Object>>();
+    long[] extremes = {Long.MIN_VALUE, Long.MAX_VALUE, 0, 7};
+    for (long now = 0; now < 30_000; now++) {
+      String key = key(random, now);
+      List<Object> row = List.of(key, "d" + now / 50, now + random.nextInt(100), extremes[random.nextInt(now % 999 < 99 ? 4 : 1)]);
+      rows.append(Values.encode(row));
+      model.add(row);
+      long floor = now - 5_000;
+      rows.dropOldestBelow(floor);
+      if (now % 500 == 0) {
+        rows.spillLongStrings();
+        while (rows.spillOne()) {}
+        model.removeIf(old -> (long) old.get(2) < floor);
+      }
+      if (now % 20 == 0) {
+        long from = floor + random.nextInt(5_000);
+        long through = from + random.nextInt(5_000);
+        search.start(Values.encode(List.of(key)), from, through);
+        assertThat(drain(search))
+            .containsExactlyInAnyOrderElementsOf(
+                model.stream().filter(one -> one.getFirst().equals(key) && from <= (long) one.get(2) && (long) one.get(2) <= through).toList());
+      }
+    }
+    assertThat(rows.rows()).isBetween(5_000L, 5_300L);
+    assertThat(pagesTaken).isPositive();
+
+    while (rows.dropOldest()) {}
+    assertThat(List.of(rows.rows(), (long) values.size(), (long) pagesTaken)).containsOnly(0L);
+  }
+
+  @Test
+  void aSearchOfAHotKeyLooksOnlyAtTheRowsInItsTimes() {
+    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
+    for (long at = 0; at < 100_000; at++) {
+      rows.append(Values.encode(List.of("hot", "d000", at, 1L)));
+    }
+    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
+    search.start(Values.encode(List.of("hot")), 500, 509);
+
+    assertThat(drain(search)).hasSize(10);
+    assertThat(search.steps()).isEqualTo(10);
+  }
+
+  @Test
+  void aRowTakesOnlyTheBytesThatItsSegmentsValuesNeed() {
+    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
+    int count = 1 << 20;
+    for (long i = 0; i < count; i++) {
+      rows.append(Values.encode(List.of("NG" + (10_000_000_000_000L + i % (count / 8)), "d" + i % 600, 1_800_000_000_000L + i, i % 200)));
+    }
+    assertThat(rows.heapBytes() / count).isLessThanOrEqualTo(16);
+  }
+
+  /** A hot key, ordinary ones that come and go, and long ones. */
+  private static String key(SplittableRandom random, long now) {
+    long serial = now / 10 + random.nextInt(100);
+    return switch (random.nextInt(5)) {
+      case 0 -> "hot";
+      case 1 -> serial + " is long.".repeat(8 + (int) (serial % 40));
+      default -> "p".repeat(1 + (int) (serial % 30)) + serial;
+    };
+  }
+
+  private static List<List<Object>> drain(RowSource.Search search) {
+    var found = new ArrayList<List<Object>>();
+    while (search.next() instanceof byte[] row) {
+      found.add(Values.decode(row));
+    }
+    return found;
+  }
+}
