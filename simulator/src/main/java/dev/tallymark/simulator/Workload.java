@@ -48,7 +48,7 @@ final class Workload {
   /** The naive evaluator is slow, so in a large fleet most depots only close. */
   private static final int BUSY_DEPOTS = 8;
 
-  /** In so many runs the programs are variants of one, so that they share shelves and sieves. */
+  /** In so many runs the programs are variants of one, so that they share arrangements. */
   private static final int VARIANTS_PERCENT = 20;
 
   private static final String BULKY = "c".repeat(40_000);

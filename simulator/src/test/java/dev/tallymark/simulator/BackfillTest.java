@@ -30,7 +30,8 @@ class BackfillTest {
    * It has the answers of {@code missing}. Its test of a private column keeps its candidates out of
    * the arrangement, so that they have to be backfilled.
    */
-  private static final String MISSING_BY_EXTRACT = example("missing").replace("status: s},", "status: s, signer: n}, n != \"nobody\",");
+  private static final String MISSING_BY_EXTRACT =
+      example("missing").replace("status: s},", "status: s, signer: n}, n != \"nobody\",");
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final Deployment live = fleet.deploy("live", example("missing"));

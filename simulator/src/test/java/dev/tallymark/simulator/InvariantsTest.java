@@ -141,7 +141,7 @@ class InvariantsTest {
     aWitnessIsKeptFor(example("missing"));
   }
 
-  /** A test of the witness's depot keeps the program out of a sieve. */
+  /** The batch operators cannot evaluate this test, so the engine sees every candidate. */
   @Test
   void anEngineKeepsAWitnessForADepotThatIsCutOff() {
     aWitnessIsKeptFor(

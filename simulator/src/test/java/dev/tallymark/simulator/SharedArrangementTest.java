@@ -5,7 +5,12 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -88,6 +93,36 @@ class SharedArrangementTest {
     fleet.world.network().heal();
     fleet.world.run(15_000);
     assertThat(fleet.answers("t0", late)).hasSize(HOURS + 1);
+  }
+
+  @Test
+  void aNewJoinSkipsOldRowsButNotOneThatComesLate() {
+    String source =
+        """
+        .decl moved(parcel: symbol, at: time)
+        .output moved
+        moved(p, u) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: e, at: u}, d != e, t < u, u <= t + 12h.""";
+    fleet.scan("old", "d000", 81 * HOUR, "depart");
+    fleet.scan("old", "d001", 82 * HOUR, "arrive");
+    fleet.scan("under way", "d000", 83 * HOUR, "depart");
+    fleet.settle();
+    LookBack lookBack =
+        Compiler.compile(
+                ScriptedFleet.SCHEMA,
+                new Source("moved", source),
+                new Layout.Fleet(1),
+                StartPoint.at(90 * HOUR))
+            .orElseThrow()
+            .lookBack();
+    fleet.catalog.apply(new Change.AddProgram("moved", source, 0, true).with(lookBack));
+    fleet.settle();
+    fleet.scan("under way", "d001", 91 * HOUR, "arrive");
+    fleet.scan("overtaken", "d001", 92 * HOUR, "arrive");
+    fleet.settle();
+    fleet.scan("overtaken", "d000", 84 * HOUR, "depart");
+
+    assertThat(fleet.answers("t0", requireNonNull(fleet.catalog.fleet().programs().get("moved"))))
+        .containsExactly(List.of("under way", 91 * HOUR), List.of("overtaken", 92 * HOUR));
   }
 
   @Test

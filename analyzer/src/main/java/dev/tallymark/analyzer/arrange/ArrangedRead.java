@@ -20,13 +20,15 @@ import java.util.Set;
  * @param retention a row is of no more use once all of these are met
  * @param triggers one for each atom of a join that reads the table
  * @param delay present if the rows are candidates that may be left unread for a time
+ * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables alone
  */
 public record ArrangedRead(
     String relation,
     ArrangementSpec spec,
     List<Lag> retention,
     List<Trigger> triggers,
-    Optional<Delay> delay) {
+    Optional<Delay> delay,
+    boolean onlyAnswers) {
 
   /** A row passes if it matches the atom, and satisfies the filters and every lookup. */
   public record Trigger(Atom atom, List<Comparison> filters, List<Lookup> lookups) {}

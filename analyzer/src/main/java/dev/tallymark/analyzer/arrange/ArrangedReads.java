@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -65,6 +66,7 @@ public final class ArrangedReads {
 
   private ArrangedRead read(Table table) {
     String name = table.relation().name();
+    boolean onlyAnswers = true;
     var triggers = new ArrayList<Trigger>();
     var delays = new ArrayList<Optional<Delay>>();
     for (Step step : steps) {
@@ -73,6 +75,7 @@ public final class ArrangedReads {
           if (atom.relation().equals(name)) {
             triggers.add(trigger(join, atom));
             delays.add(delay(join, atom));
+            onlyAnswers &= givesOnlyAnswers(join);
           }
         }
       }
@@ -82,7 +85,16 @@ public final class ArrangedReads {
         table.arranged().orElseThrow(),
         retention(schema, table),
         triggers,
-        delays.size() == 1 ? delays.getFirst() : Optional.empty());
+        delays.size() == 1 ? delays.getFirst() : Optional.empty(),
+        onlyAnswers);
+  }
+
+  private boolean givesOnlyAnswers(Step.Join join) {
+    String head = join.head().relation();
+    return atomsOf(join.body()).stream().allMatch(atom -> isArranged(atom) || isFixed(atom))
+        && steps.stream().noneMatch(step -> Steps.inputs(step).contains(head))
+        && stage.sends().stream()
+            .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(head));
   }
 
   private Trigger trigger(Step.Join join, Atom atom) {

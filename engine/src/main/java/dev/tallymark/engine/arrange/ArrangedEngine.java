@@ -32,6 +32,7 @@ public final class ArrangedEngine implements Engine {
     private final Setup setup;
     private final Map<String, ArrangedTable> tables = new LinkedHashMap<>();
     private final List<ArrangedRead> reads;
+    private long start = Time.NEVER;
 
     public Wiring(
         Setup plain, List<ArrangedRead> reads, Function<ArrangedRead, Arrangement> choice) {
@@ -49,6 +50,14 @@ public final class ArrangedEngine implements Engine {
                       .flatMap(read -> read.delay().stream())
                       .map(ArrangedRead.Delay::candidates)
                       .collect(Collectors.toSet())));
+    }
+
+    /**
+     * For a new engine only. Answers that follow from the facts up to this time may be left out.
+     */
+    public Wiring startingAt(long time) {
+      start = time;
+      return this;
     }
 
     public Setup setup() {
@@ -80,6 +89,7 @@ public final class ArrangedEngine implements Engine {
 
   private final Wiring wiring;
   private final List<ArrangedInput> inputs;
+  private final HistorySkip history;
   private final Engine engine;
   private final RowBatch batch;
   private final Listener listener;
@@ -97,9 +107,13 @@ public final class ArrangedEngine implements Engine {
     this.engine = engine;
     this.batch = batch;
     this.listener = listener;
+    history = new HistorySkip(wiring.start);
     inputs =
         wiring.reads.stream()
-            .map(read -> new ArrangedInput(wiring.setup.schema(), read, wiring.tables, wallMillis))
+            .map(
+                read ->
+                    new ArrangedInput(
+                        wiring.setup.schema(), read, wiring.tables, history, wallMillis))
             .toList();
     settle();
     inputs.forEach(ArrangedInput::open);
@@ -181,6 +195,9 @@ public final class ArrangedEngine implements Engine {
 
   /** Sifts the rows that are due, earliest first, and says whether that was all. */
   private boolean handOver(long fuel) {
+    for (ArrangedInput input : inputs) {
+      history.beforeSifting(input.table().arrangement());
+    }
     long until = work + fuel;
     while (earliestDue() instanceof ArrangedInput input) {
       if (work >= until || isPartDue()) {

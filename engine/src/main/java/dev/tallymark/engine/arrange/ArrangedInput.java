@@ -47,6 +47,7 @@ public final class ArrangedInput {
   private final ArrangedRead read;
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable table;
+  private final HistorySkip history;
   private final LongSupplier wallMillis;
   private final @Nullable Delay delay;
   private @Nullable TriggerCursor cursor;
@@ -61,7 +62,9 @@ public final class ArrangedInput {
       Schema schema,
       ArrangedRead read,
       Map<String, ArrangedTable> tables,
+      HistorySkip history,
       LongSupplier wallMillis) {
+    this.history = history;
     this.schema = schema;
     this.read = read;
     this.tables = tables;
@@ -96,7 +99,7 @@ public final class ArrangedInput {
   void open() {
     close();
     if (!read.triggers().isEmpty()) {
-      cursor = new TriggerCursor(table.arrangement(), newSifter(), firstUnsifted());
+      cursor = new TriggerCursor(table.arrangement(), newSifter(), pastHistory(firstUnsifted()));
       openAheadCursor();
     }
   }
@@ -124,7 +127,7 @@ public final class ArrangedInput {
 
   void queueNewRows() {
     if (cursor != null) {
-      cursor.queueNewRows(firstIncomplete());
+      cursor.queueNewRows(pastHistory(firstIncomplete()));
     }
     if (aheadCursor != null) {
       aheadCursor.queueNewRows(firstIncomplete());
@@ -241,6 +244,10 @@ public final class ArrangedInput {
       aheadCursor.close();
       aheadCursor = null;
     }
+  }
+
+  private long pastHistory(long clock) {
+    return read.onlyAnswers() ? Math.max(clock, history.firstClock()) : clock;
   }
 
   private Sifter newSifter() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArrangedTable implements RowSource {
   private final ArrangementSpec spec;
+  private final int keyColumn;
   private final int clockColumn;
   private final long since;
   private final Out out = new Out();
@@ -23,6 +24,7 @@ final class ArrangedTable implements RowSource {
     this.spec = spec;
     this.since = since;
     this.arrangement = arrangement;
+    keyColumn = spec.keyIndex();
     clockColumn = spec.clockIndex(schema);
     bind(arrangement);
   }
@@ -55,7 +57,7 @@ final class ArrangedTable implements RowSource {
 
   @Override
   public int keyColumn() {
-    return spec.keyIndex();
+    return keyColumn;
   }
 
   @Override

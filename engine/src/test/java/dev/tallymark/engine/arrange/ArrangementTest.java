@@ -20,10 +20,13 @@ import org.junit.jupiter.api.Test;
 /** An arrangement against a plain list of the same rows. */
 class ArrangementTest {
   private static final Schema SCHEMA =
-      Language.schema(new Source("schema",
+      Language.schema(
+              new Source(
+                  "schema",
                   ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, weight: number)"))
           .orElseThrow();
-  private static final ArrangementSpec SPEC = new ArrangementSpec(0, 0, List.of(0, 1, 2, 3), List.of());
+  private static final ArrangementSpec SPEC =
+      new ArrangementSpec(0, 0, List.of(0, 1, 2, 3), List.of());
 
   private final class Disk implements SpillPages {
     @Override
@@ -50,7 +53,12 @@ class ArrangementTest {
     long[] extremes = {Long.MIN_VALUE, Long.MAX_VALUE, 0, 7};
     for (long now = 0; now < 30_000; now++) {
       String key = key(random, now);
-      List<Object> row = List.of(key, "d" + now / 50, now + random.nextInt(100), extremes[random.nextInt(now % 999 < 99 ? 4 : 1)]);
+      List<Object> row =
+          List.of(
+              key,
+              "d" + now / 50,
+              now + random.nextInt(100),
+              extremes[random.nextInt(now % 999 < 99 ? 4 : 1)]);
       rows.append(Values.encode(row));
       model.add(row);
       long floor = now - 5_000;
@@ -66,7 +74,13 @@ class ArrangementTest {
         search.start(Values.encode(List.of(key)), from, through);
         assertThat(drain(search))
             .containsExactlyInAnyOrderElementsOf(
-                model.stream().filter(one -> one.getFirst().equals(key) && from <= (long) one.get(2) && (long) one.get(2) <= through).toList());
+                model.stream()
+                    .filter(
+                        one ->
+                            one.getFirst().equals(key)
+                                && from <= (long) one.get(2)
+                                && (long) one.get(2) <= through)
+                    .toList());
       }
     }
     assertThat(rows.rows()).isBetween(5_000L, 5_300L);
@@ -94,7 +108,13 @@ class ArrangementTest {
     var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
     int count = 1 << 20;
     for (long i = 0; i < count; i++) {
-      rows.append(Values.encode(List.of("NG" + (10_000_000_000_000L + i % (count / 8)), "d" + i % 600, 1_800_000_000_000L + i, i % 200)));
+      rows.append(
+          Values.encode(
+              List.of(
+                  "NG" + (10_000_000_000_000L + i % (count / 8)),
+                  "d" + i % 600,
+                  1_800_000_000_000L + i,
+                  i % 200)));
     }
     assertThat(rows.heapBytes() / count).isLessThanOrEqualTo(16);
   }

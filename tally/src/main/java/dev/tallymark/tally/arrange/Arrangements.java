@@ -107,7 +107,8 @@ public final class Arrangements {
     readersChanged = true;
     var wiring =
         new ArrangedEngine.Wiring(
-            setup, reads, read -> requireNonNull(chosen.get(read.relation())).rows);
+                setup, reads, read -> requireNonNull(chosen.get(read.relation())).rows)
+            .startingAt(restoring ? Time.NEVER : planned.program().startPoint().start());
     return maker
         .make(wiring.setup())
         .map(
