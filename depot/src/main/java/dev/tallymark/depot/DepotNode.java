@@ -203,7 +203,7 @@ public final class DepotNode implements Depot {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
-      feeds = new LaneFeeds(host, genesis, catalog, depot, committed);
+      feeds = new LaneFeeds(host, genesis, catalog, depot, log, committed);
     }
 
     Optional<String> trouble() {

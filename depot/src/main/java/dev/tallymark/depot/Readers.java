@@ -2,6 +2,7 @@ package dev.tallymark.depot;
 
 import dev.tallymark.node.link.Saved;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Those who read a depot's log in one lane, as one who wants to shorten it sees them. */
 public interface Readers {
@@ -20,6 +21,6 @@ public interface Readers {
   /** Whether a program keeps state at this depot. If that is not known yet, it does. */
   boolean keepsState(long program);
 
-  /** Empty if it cannot be had just now. */
-  Optional<Snapshot> snapshot(long program);
+  /** Calls back later, with nothing if it cannot be had just now. */
+  void snapshot(long program, Consumer<Optional<Snapshot>> done);
 }

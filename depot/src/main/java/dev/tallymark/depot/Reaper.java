@@ -35,7 +35,6 @@ final class Reaper {
   private static final int PROPOSERS = 8;
 
   private static final int PIECE_BYTES = 256 << 10;
-  private static final int EMPTY_STATES_AT_ONCE = 256;
 
   private final Host host;
   private final Catalog catalog;
@@ -201,22 +200,31 @@ final class Reaper {
 
   private void saveNext(Deque<Deployment> programs, long atLeast) {
     writing = !programs.isEmpty();
-    Runnable next = () -> lead.later(1, () -> saveNext(programs, atLeast));
-    // Most have no state at all, and those share a commit.
-    for (int left = EMPTY_STATES_AT_ONCE; left > 0 && !programs.isEmpty(); left--) {
-      Deployment program = programs.remove();
-      Readers.Snapshot snapshot =
-          lanes.apply(program.priority()).snapshot(program.id()).orElse(null);
-      if (snapshot != null && snapshot.position() >= atLeast) {
-        boolean empty = snapshot.state().length == 0;
-        save(program.mark(), snapshot, new ArrayList<>(), empty ? () -> {} : next);
-        if (!empty) {
-          return;
-        }
-      }
+    if (programs.poll() instanceof Deployment program) {
+      Runnable next = () -> saveNext(programs, atLeast);
+      lanes
+          .apply(program.priority())
+          .snapshot(
+              program.id(),
+              made ->
+                  lead.later(
+                      0,
+                      () ->
+                          made.filter(snapshot -> snapshot.position() >= atLeast)
+                              .ifPresentOrElse(
+                                  snapshot ->
+                                      saveState(program, snapshot, programs.isEmpty(), next),
+                                  next)));
     }
-    if (writing) {
-      lead.whenCommitted(next);
+  }
+
+  /** Most programs have no state at all, and those share a commit. */
+  private void saveState(
+      Deployment program, Readers.Snapshot snapshot, boolean last, Runnable next) {
+    boolean waits = last || snapshot.state().length > 0;
+    save(program.mark(), snapshot, new ArrayList<>(), waits ? next : () -> {});
+    if (!waits) {
+      next.run();
     }
   }
 

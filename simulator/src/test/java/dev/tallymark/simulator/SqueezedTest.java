@@ -18,7 +18,8 @@ import org.junit.jupiter.api.TestFactory;
 
 /**
  * The simulator under the tiny limits of {@code squeezes.txt}. {@code -Dsqueezed.seeds=N} and
- * {@code -Dsqueezed.firstSeed=S} run more, or replay one.
+ * {@code -Dsqueezed.firstSeed=S} run more, or replay one, and {@code -Dsqueezed.only=WORDS} picks
+ * by name.
  */
 class SqueezedTest {
   private static final long FIRST_SEED = Long.getLong("squeezed.firstSeed", 0);
@@ -30,6 +31,7 @@ class SqueezedTest {
   @TestFactory
   Stream<DynamicTest> everyPromiseIsKept() throws IOException {
     return Mutant.read("squeezes.txt").stream()
+        .filter(squeeze -> squeeze.name().contains(System.getProperty("squeezed.only", "")))
         .map(
             squeeze ->
                 dynamicTest(

@@ -103,11 +103,6 @@ final class BackfillFlows {
     flows.values().forEach(flow -> flow.link.restart());
   }
 
-  void stopAll() {
-    flows.values().forEach(flow -> flow.link.stop());
-    flows.clear();
-  }
-
   private void expire() {
     long now = host.clock().steadyMillis();
     for (Flow flow : List.copyOf(flows.values())) {

@@ -5,7 +5,6 @@ import dev.tallymark.depot.Readers;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
-import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -27,22 +26,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that leaves a depot in one lane. While this member leads, it runs the depot's part of each
- * plan over the committed log, and serves a flow to each twin of each shard.
+ * All that leaves a depot in one lane. It lives while this member leads, runs the depot's part of
+ * each plan over the committed log, and serves a flow to each twin of each shard.
  */
 final class Feed {
+  /** What stays the same from one life of the feed to the next. */
+  record Setup(Genesis genesis, String depot, Lane lane, Kennel kennel) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
   private static final long FILL_MILLIS = 1;
 
   private final Host host;
 
-  private final Catalog catalog;
   private final String depot;
   private final Lane lane;
   private final Kennel kennel;
@@ -60,10 +62,10 @@ final class Feed {
   /** Where the log started when the parts last looked. */
   private long start;
 
-  /** Null while it does not lead. */
+  /** Null until the next turn makes them. */
   private @Nullable Parts parts;
 
-  /** The version of the catalog that parts and links follow, or none while it does not lead. */
+  /** The version of the catalog that parts and links follow, if they follow any yet. */
   private OptionalLong following = OptionalLong.empty();
 
   /** What each twin last ordered. */
@@ -77,47 +79,52 @@ final class Feed {
   /** Every twin orders the same programs, nearly always, so they are decoded once. */
   private ProgramSet lastOrdered = ProgramSet.NONE;
 
+  /** The newest version of the catalog, with the programs of every lane. */
+  private Fleet catalog;
+
+  /** The last inquiry about what may expire. */
+  private @Nullable Tenants tenants;
+
   private int nextLink = -1;
 
-  Feed(
-      Host host,
-      Genesis genesis,
-      Catalog catalog,
-      String depot,
-      Lane lane,
-      Kennel kennel,
-      CommittedLog log) {
-    this.lane = lane;
-    this.kennel = kennel;
+  Feed(Host host, Setup setup, Fleet catalog, CommittedLog log) {
     this.host = host;
-
     this.catalog = catalog;
-    this.depot = depot;
     this.log = log;
+    genesis = setup.genesis;
+    depot = setup.depot;
+    lane = setup.lane;
+    kennel = setup.kennel;
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
     backfills = new BackfillFlows(host, lane, this::openBackfill);
-    this.genesis = genesis;
-
-    catalog.watch(_ -> turn.within(0));
     log.watch(this::logChanged);
+  }
+
+  void follow(Fleet newer) {
+    catalog = newer;
     turn.within(0);
   }
 
-  /** For expiry. */
-  Readers readers() {
-    return new Tenants(links.values(), () -> Optional.ofNullable(parts).filter(Parts::isReady));
+  /** Asks the twins what they have saved. The listener is told now, and as they answer. */
+  void inquire(Consumer<Tenants.Report> listener) {
+    boolean current = following.equals(OptionalLong.of(catalog.version()));
+    tenants = current && parts().isReady() ? new Tenants(links.values(), parts(), listener) : null;
+    Optional.ofNullable(tenants).ifPresent(Tenants::report);
+  }
+
+  Optional<Readers.Snapshot> snapshot(long program) {
+    return Optional.ofNullable(parts).filter(Parts::isReady).flatMap(all -> all.snapshot(program));
+  }
+
+  /** Gives its memory back. Its host runs none of its timers after this. */
+  void stop() {
+    dropParts();
   }
 
   private void logChanged() {
-    if (!log.leads()) {
-      links.values().forEach(Outlink::stop);
-      links.clear();
-      readers.clear();
-      backfills.stopAll();
-      dropParts();
-    } else if (parts != null && log.start() != start) {
+    if (parts != null && log.start() != start) {
       start = log.start();
       List.copyOf(links.keySet()).forEach(this::restart);
       backfills.restartAll();
@@ -133,6 +140,7 @@ final class Feed {
       parts.stop();
       parts = null;
     }
+    tenants = null;
     following = OptionalLong.empty();
   }
 
@@ -147,7 +155,7 @@ final class Feed {
 
   void receive(String from, Route route, Reply reply) {
     var twin = new TwinName(route.to(), from);
-    if (!log.leads() || !(links.get(twin) instanceof Outlink link)) {
+    if (!(links.get(twin) instanceof Outlink link)) {
       return;
     }
     if (route.isBackfill()) {
@@ -155,14 +163,15 @@ final class Feed {
     } else {
       link.receive(reply);
     }
+    if (reply instanceof Reply.Durable && tenants != null) {
+      tenants.report();
+    }
   }
 
   private void turn() {
-    if (!log.leads()) {
-      return;
-    }
-    if (!following.equals(OptionalLong.of(catalog.current().version()))) {
-      Fleet fleet = catalog.current().inLane(lane);
+
+    if (!following.equals(OptionalLong.of(catalog.version()))) {
+      Fleet fleet = catalog.inLane(lane);
       following = OptionalLong.of(fleet.version());
       parts().follow(fleet);
       followTwins(fleet);
@@ -250,8 +259,8 @@ final class Feed {
 
   private void followTwins(Fleet fleet) {
     var twins = new ArrayList<TwinName>();
-    boolean connected = lane.isAlwaysConnected() || !fleet.programs().isEmpty();
-    for (int shard = 0; connected && shard < fleet.shards().size(); shard++) {
+
+    for (int shard = 0; shard < fleet.shards().size(); shard++) {
       for (String node : fleet.shards().get(shard)) {
         twins.add(new TwinName(shard, node));
       }
@@ -321,7 +330,7 @@ final class Feed {
 
     @Override
     public long rank() {
-      return catalog.current().sites().get(depot) instanceof Site site ? site.epoch() : 0;
+      return catalog.sites().get(depot) instanceof Site site ? site.epoch() : 0;
     }
   }
 }

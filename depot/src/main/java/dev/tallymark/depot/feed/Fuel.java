@@ -4,8 +4,8 @@ import dev.tallymark.node.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one turn may still do before the thread goes back to acknowledging facts. Ask before and
- * spend after, so that any makes progress.
+ * What one turn may still do before the lane's thread turns to its other work. Ask before and spend
+ * after, so that any makes progress.
  *
  * <p>A unit is about a step of the engine, a tenth of a microsecond. On cold code or a crowded
  * machine it is ten times that, so the clock has a say too. The units make the simulator, whose

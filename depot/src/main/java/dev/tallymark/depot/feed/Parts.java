@@ -1,6 +1,7 @@
 package dev.tallymark.depot.feed;
 
 import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.depot.Readers;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
@@ -13,8 +14,10 @@ import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -86,6 +89,23 @@ final class Parts {
 
   boolean isSuspended(long program) {
     return suspended.containsKey(program);
+  }
+
+  /** The programs that keep no state here, suspended ones included. */
+  Set<Long> stateless() {
+    var stateless = new HashSet<>(suspended.keySet());
+    running.values().stream()
+        .filter(one -> one.stateful() == null)
+        .forEach(one -> stateless.add(one.id()));
+    return stateless;
+  }
+
+  /** Empty if it cannot be had just now. */
+  Optional<Readers.Snapshot> snapshot(long program) {
+    return Optional.ofNullable(running(program))
+        .filter(one -> one.stopped().isEmpty())
+        .map(Program::stateful)
+        .flatMap(dispatcher::snapshot);
   }
 
   /** The log's start has moved. False if they must all be made anew, from what is on disk. */

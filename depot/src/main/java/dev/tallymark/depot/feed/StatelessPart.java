@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An extract that is too heavy to share, evaluated for one program and on its leash. It keeps
  * nothing: a slow receiver makes it read the log again (I6). An entry that takes long is left to
- * {@link #work}, because this is the thread that acknowledges facts.
+ * {@link #work}, because the lane's other programs share this thread.
  */
 final class StatelessPart {
   private static final long WORK_A_TURN = 32_000;

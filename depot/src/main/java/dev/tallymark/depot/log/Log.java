@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's copy of the depot's log. Every change is one batch with the head, so whatever a
@@ -47,7 +48,9 @@ public final class Log {
   /** The positions of the expiries that this process does not know to be committed. */
   private final TreeSet<Long> expiries = new TreeSet<>();
 
-  private Base base;
+  /** Followers read it on their threads. It changes before any entry is deleted. */
+  private volatile Base base;
+
   private long name = UNNAMED;
   private long length;
   private long committed;
@@ -106,6 +109,16 @@ public final class Log {
   /** How much of it this process knows to be committed. That part is never cut off. */
   public long committed() {
     return committed;
+  }
+
+  /** What a {@link LogFollower} goes by. */
+  public LogFollower.Head head() {
+    return new LogFollower.Head(committed, base, new TreeMap<>(joins.headMap(committed)));
+  }
+
+  /** From any thread. */
+  @Nullable Stored cached(long position) {
+    return recent.get(position);
   }
 
   public FactIndex index() {
@@ -393,7 +406,7 @@ public final class Log {
     return out.toBytes();
   }
 
-  private static byte[] key(long position) {
+  static byte[] key(long position) {
     return Space.LOG.key().octet(ENTRY).fixed(position).toBytes();
   }
 }

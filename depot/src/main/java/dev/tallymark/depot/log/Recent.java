@@ -4,7 +4,7 @@ import dev.tallymark.depot.Entry;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The entries that were last written or read, within a fixed amount of memory. */
+/** The entries that were last written or read, within a fixed amount of memory. For any thread. */
 final class Recent {
   private static final int MAX_ENTRIES = 256;
   private static final long MAX_WEIGHT = 4 << 20;
@@ -17,11 +17,11 @@ final class Recent {
   private final LinkedHashMap<Long, Stored> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long weight;
 
-  @Nullable Stored get(long position) {
+  synchronized @Nullable Stored get(long position) {
     return entries.get(position);
   }
 
-  void put(long position, Stored stored) {
+  synchronized void put(long position, Stored stored) {
     entries.put(position, stored);
     weight += Entries.weight(stored.entry());
     while (entries.size() > MAX_ENTRIES || (weight > MAX_WEIGHT && entries.size() > MIN_ENTRIES)) {
@@ -30,18 +30,18 @@ final class Recent {
   }
 
   /** An entry is about to be written, which takes several times its weight in a small heap. */
-  void makeRoomFor(Entry entry) {
+  synchronized void makeRoomFor(Entry entry) {
     if (weight > MAX_WEIGHT && Entries.weight(entry) > LARGE_WEIGHT) {
       clear();
     }
   }
 
-  void clear() {
+  synchronized void clear() {
     entries.clear();
     weight = 0;
   }
 
-  void remove(long position) {
+  synchronized void remove(long position) {
     Stored removed = entries.remove(position);
     if (removed != null) {
       weight -= Entries.weight(removed.entry());

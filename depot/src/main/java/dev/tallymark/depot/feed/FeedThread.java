@@ -1,0 +1,209 @@
+package dev.tallymark.depot.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.Readers;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.LogFollower;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Saved;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Reply;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one lane's {@link Feed} on a thread of its own, so that no program runs on the thread that
+ * acknowledges facts and closes, and no lane waits for another. Its methods are for that first
+ * thread. The two hand each other only what is immutable.
+ */
+final class FeedThread implements Readers {
+  /** What the feed goes by. {@code term} changes whenever the member takes or loses the lead. */
+  private record News(long term, Optional<LogFollower.Head> head, Fleet fleet) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(FeedThread.class);
+
+  private final Clock node;
+  private final Host host;
+  private final Feed.Setup setup;
+  private final Log log;
+  private final Consumer<LogPoint> contradicted;
+
+  /** The news that the lane's thread has yet to take. A busy lane skips to the newest. */
+  private final AtomicReference<@Nullable News> unread = new AtomicReference<>();
+
+  // Touched on the first thread only.
+  private boolean running;
+  private long inquiries;
+  private Tenants.Report report = Tenants.Report.NOTHING;
+  private List<List<String>> shards = List.of();
+  private long term;
+
+  /** Touched on the lane's thread only. */
+  private @Nullable Run run;
+
+  FeedThread(Host first, Feed.Setup setup, Log log, Consumer<LogPoint> contradicted) {
+    node = first.clock();
+    host = first.threads().start("feed-" + setup.lane().word());
+    this.setup = setup;
+    this.log = log;
+    this.contradicted = point -> node.after(0, () -> contradicted.accept(point));
+  }
+
+  /** The head is empty unless this member leads, and the lane has something to do. */
+  void follow(long newTerm, Optional<LogFollower.Head> head, Fleet fleet) {
+    if (newTerm != term || !fleet.shards().equals(shards)) {
+      // What the twins said is about another term, or leaves a twin out.
+      inquiries++;
+      report = Tenants.Report.NOTHING;
+    }
+    term = newTerm;
+    shards = fleet.shards();
+    if ((running || head.isPresent()) && unread.getAndSet(new News(term, head, fleet)) == null) {
+      host.clock().after(0, () -> take(requireNonNull(unread.getAndSet(null))));
+    }
+    running = head.isPresent();
+  }
+
+  void receive(String from, Route route, Reply reply) {
+    hand(
+        feed -> {
+          try {
+            feed.receive(from, route, reply);
+          } catch (In.Malformed e) {
+            LOG.warn("dropped a malformed message from {}", from, e);
+          }
+        });
+  }
+
+  @Override
+  public void inquire() {
+    long inquiry = ++inquiries;
+    report = Tenants.Report.NOTHING;
+    hand(
+        feed ->
+            feed.inquire(
+                newer -> node.after(0, () -> report = inquiry == inquiries ? newer : report)));
+  }
+
+  @Override
+  public Saved saved() {
+    return report.saved();
+  }
+
+  @Override
+  public long position() {
+    return report.position();
+  }
+
+  @Override
+  public boolean keepsState(long program) {
+    return !report.stateless().contains(program);
+  }
+
+  @Override
+  public void snapshot(long program, Consumer<Optional<Snapshot>> done) {
+    host.clock()
+        .after(
+            0,
+            () -> {
+              Optional<Snapshot> made =
+                  Optional.ofNullable(run).flatMap(it -> it.feed.snapshot(program));
+              node.after(0, () -> done.accept(made));
+            });
+  }
+
+  private void hand(Consumer<Feed> task) {
+    if (running) {
+      host.clock()
+          .after(
+              0,
+              () -> Optional.ofNullable(run).ifPresent(it -> it.enter(() -> task.accept(it.feed))));
+    }
+  }
+
+  private void take(News news) {
+    if (run != null && (run.term != news.term || news.head.isEmpty())) {
+      run.end();
+      if (news.fleet.inLane(setup.lane()).programs().isEmpty()) {
+        Space.dropRemoved(
+            host.disk(), Space.FEED.key(setup.lane()).toBytes(), news.fleet.removed());
+      }
+    }
+    if (news.head.isPresent()) {
+      LogFollower.Head head = news.head.get();
+      Run current = run == null ? new Run(news.term, head, news.fleet) : run;
+      run = current;
+      current.enter(
+          () -> {
+            current.feed.follow(news.fleet);
+            current.followed.follow(head);
+          });
+    }
+  }
+
+  /** One life of the feed. It is the feed's clock, so that no timer outlives it. */
+  private final class Run implements Clock {
+    final long term;
+    final FollowedLog followed;
+    final Feed feed;
+    private boolean ended;
+
+    Run(long term, LogFollower.Head head, Fleet fleet) {
+      this.term = term;
+      followed = new FollowedLog(new LogFollower(host.disk(), log, head), contradicted);
+      var own =
+          new Host(
+              host.name(),
+              this,
+              host.random(),
+              host.network(),
+              host.disk(),
+              host.threads(),
+              host.watchdog());
+      feed = new Feed(own, setup, fleet, followed);
+    }
+
+    void enter(Runnable task) {
+      try {
+        if (!ended) {
+          task.run();
+        }
+      } catch (LogFollower.Overtaken _) {
+        // It is as if the feed had crashed. The head that is on its way starts another.
+        end();
+      }
+    }
+
+    void end() {
+      ended = true;
+      feed.stop();
+      run = null;
+    }
+
+    @Override
+    public long wallMillis() {
+      return host.clock().wallMillis();
+    }
+
+    @Override
+    public long steadyMillis() {
+      return host.clock().steadyMillis();
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {
+      host.clock().after(millis, () -> enter(task));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.Readers;
+import dev.tallymark.depot.log.LogFollower;
+import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The committed log as one lane's thread sees it, during one term of its member's leadership. */
+final class FollowedLog implements CommittedLog {
+  private final LogFollower follower;
+  private final Consumer<LogPoint> contradicted;
+  private final List<Runnable> watchers = new ArrayList<>();
+
+  FollowedLog(LogFollower follower, Consumer<LogPoint> contradicted) {
+    this.follower = follower;
+    this.contradicted = contradicted;
+  }
+
+  void follow(LogFollower.Head head) {
+    follower.follow(head);
+    watchers.forEach(Runnable::run);
+  }
+
+  @Override
+  public boolean leads() {
+    return true;
+  }
+
+  @Override
+  public long length() {
+    return follower.length();
+  }
+
+  @Override
+  public long start() {
+    return follower.start();
+  }
+
+  @Override
+  public boolean hasAllSince(long since) {
+    return follower.base().hasAllSince(since);
+  }
+
+  @Override
+  public long carriedAt() {
+    return follower.base().carriedAt();
+  }
+
+  @Override
+  public long firstFor(long since) {
+    return follower.firstFor(since);
+  }
+
+  @Override
+  public Optional<Readers.Snapshot> state(long program) {
+    return follower
+        .state(program)
+        .map(
+            last -> {
+              var whole = new Out();
+              last.earlier().forEach(at -> whole.raw(((Entry.State) follower.read(at)).piece()));
+              return new Readers.Snapshot(last.position(), whole.raw(last.piece()).toBytes());
+            });
+  }
+
+  @Override
+  public boolean repeats(long position) {
+    return follower.read(position) instanceof Entry.Carried;
+  }
+
+  @Override
+  public Entry read(long position) {
+    Entry entry = follower.read(position);
+    return entry instanceof Entry.Carried carried ? carried.facts() : entry;
+  }
+
+  @Override
+  public Prefix prefix(long position) {
+    return follower.prefix(position);
+  }
+
+  @Override
+  public void contradictedBy(LogPoint point) {
+    contradicted.accept(point);
+  }
+
+  @Override
+  public void watch(Runnable watcher) {
+    watchers.add(watcher);
+  }
+}
