@@ -44,6 +44,9 @@ public interface Tally {
    * A place in a program's answers. It holds no backlog: a slow subscriber reads the disk later.
    */
   interface Subscription {
+    /** How many events to ask for at once. The node shares its time out on that assumption. */
+    int EVENTS_A_POLL = 256;
+
     /**
      * The next events, about {@code max} at most. The subscriber is woken when there may be more.
      */

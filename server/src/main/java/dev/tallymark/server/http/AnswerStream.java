@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * slow subscriber costs one batch of memory and nobody else's time.
  */
 final class AnswerStream {
-  private static final int BATCH_EVENTS = 256;
 
   /** A stream that spoke just after one look is silent for two periods, and 15 s is promised. */
   private static final int KEEP_ALIVE_MILLIS = 5_000;
@@ -62,7 +61,8 @@ final class AnswerStream {
   private void wake() {
     if (!scheduled) {
       scheduled = true;
-      exchange.after(0, this::pump);
+      // The tally has chosen this moment, and lets the sockets be read between its wakes.
+      exchange.later(this::pump);
     }
   }
 
@@ -77,7 +77,7 @@ final class AnswerStream {
     if (exchange.response().writeQueueFull()) {
       return;
     }
-    List<Tally.Event> events = session.ask(_ -> source.poll(BATCH_EVENTS));
+    List<Tally.Event> events = session.ask(_ -> source.poll(Tally.Subscription.EVENTS_A_POLL));
     if (!events.isEmpty()) {
       spoke = true;
       exchange.response().write(Events.text(schema, since, events));

@@ -29,12 +29,20 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes the answers of one lane from the twins of every shard, and adds them to their programs'
  * logs. It has its own places in the twins' outboxes, so it waits for no other lane.
  */
 public final class AnswerLane {
+  private static final Logger LOG = LoggerFactory.getLogger(AnswerLane.class);
+
+  // For guessing what a message will cost: a seal may move the progress of every program.
+  private static final int BYTES_AN_ANSWER = 64;
+  private static final int PROGRAMS_AN_ANSWER = 32;
+
   private static final String LOST = Lacks.reason("no node has all of its answers");
 
   /** A lane with no programs repeats its receipts only once in so many times. */
@@ -100,7 +108,7 @@ public final class AnswerLane {
   }
 
   public void receive(int shard, String from, Forward message) {
-    inbox.receive(shard, from, message);
+    clerk.deliveries.receive(lane, new Arrival(shard, from, message));
   }
 
   public List<Tally.Stop> stops(long program) {
@@ -135,6 +143,7 @@ public final class AnswerLane {
   /** The answers that the lane's twins send under this id go to this log. */
   void attach(long id, AnswerLog log) {
     logs.put(id, log);
+    log.setLane(lane);
     reports.clear();
   }
 
@@ -226,6 +235,36 @@ public final class AnswerLane {
         .map(program -> fleet.retention().resumable(program.since()))
         .findFirst()
         .orElse("");
+  }
+
+  private final class Arrival implements DeliveryQueue.Task {
+    private final int shard;
+    private final String from;
+    private final Forward message;
+
+    Arrival(int shard, String from, Forward message) {
+      this.shard = shard;
+      this.from = from;
+      this.message = message;
+    }
+
+    @Override
+    public int answers() {
+      return switch (message) {
+        case Forward.Data data -> data.body().length / BYTES_AN_ANSWER;
+        case Forward.Seal _ -> logs.size() / PROGRAMS_AN_ANSWER;
+        default -> 0;
+      };
+    }
+
+    @Override
+    public void run() {
+      try {
+        inbox.receive(shard, from, message);
+      } catch (In.Malformed e) {
+        LOG.warn("dropped a malformed message from {}", from, e);
+      }
+    }
   }
 
   private final class FromTwins implements Inbox.Receiver {

@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.In;
@@ -15,8 +16,10 @@ import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +50,13 @@ final class AnswerLog {
   private final long name;
   private final long[] progressByShard;
   private final Tail tail;
-  private final Sleepers sleepers;
+
   private final Clerk clerk;
+
+  /** The subscribers that have read it all, and those whose turn has not come yet. */
+  private final Set<DeliveryQueue.Task> sleepers = new LinkedHashSet<>();
+
+  private Lane lane = Lane.NORMAL;
   private long progress = Time.NEVER;
   private long expiredThrough;
   private boolean removed;
@@ -63,7 +71,7 @@ final class AnswerLog {
     this.plan = plan;
     this.name = name;
     tail = new Tail(clerk, this::keyOf);
-    sleepers = new Sleepers(clerk.usher);
+
     expiredThrough =
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
             ? new In(time).signed()
@@ -105,7 +113,7 @@ final class AnswerLog {
 
   /** Both twins send each answer, and a restarted one sends some again. */
   void add(List<Item.Derived> answers) {
-    int added = 0;
+    boolean added = false;
     for (Item.Derived answer : answers) {
       if (hasExpired(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
         continue;
@@ -113,11 +121,11 @@ final class AnswerLog {
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       if (offer(output, answer.tuple())) {
         checkIsAboveProgress(answer.tuple().stamp());
-        added++;
+        added = true;
       }
     }
-    if (added > 0) {
-      sleepers.wake(added);
+    if (added) {
+      wake();
     }
   }
 
@@ -274,12 +282,21 @@ final class AnswerLog {
         .toList();
   }
 
-  /** Runs the task once, when there is something new. */
-  void await(Runnable sleeper) {
+  void setLane(Lane newer) {
+    lane = newer;
+  }
+
+  /** Runs the task when its lane's turn comes. */
+  void wake(DeliveryQueue.Task subscriber) {
+    clerk.deliveries.wake(lane, subscriber);
+  }
+
+  /** The same, each time that there is something new, until it is forgotten. */
+  void await(DeliveryQueue.Task sleeper) {
     sleepers.add(sleeper);
   }
 
-  void forget(Runnable sleeper) {
+  void forget(DeliveryQueue.Task sleeper) {
     sleepers.remove(sleeper);
   }
 
@@ -292,7 +309,7 @@ final class AnswerLog {
   }
 
   private void wake() {
-    sleepers.wake(0);
+    sleepers.forEach(this::wake);
   }
 
   private byte[] identityOf(int output, Tuple tuple) {

@@ -2,7 +2,6 @@ package dev.tallymark.tally.answers;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
@@ -101,7 +100,7 @@ public final class Answers {
                 Bookmark.parse(text)
                     .orElseThrow(
                         () -> new IllegalArgumentException("no tally node made this cursor")));
-    return new Subscriber(logOf(program), bookmark, new Alarm(host.clock(), wake));
+    return new Subscriber(logOf(program), bookmark, wake);
   }
 
   public Tally.Evidence evidence(String seal) {

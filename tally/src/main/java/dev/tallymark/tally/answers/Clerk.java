@@ -27,7 +27,7 @@ final class Clerk {
   private record Promise(Set<Tail> tails, Runnable then) {}
 
   final Disk disk;
-  final Usher usher;
+  final DeliveryQueue deliveries;
   final Recent recent = new Recent();
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
   private final LinkedHashSet<Tail> dirty = new LinkedHashSet<>();
@@ -41,7 +41,7 @@ final class Clerk {
   Clerk(Host host) {
     disk = host.disk();
     clock = host.clock();
-    usher = new Usher(host.clock());
+    deliveries = new DeliveryQueue(host.clock());
     step = new Alarm(host.clock(), this::step);
   }
 

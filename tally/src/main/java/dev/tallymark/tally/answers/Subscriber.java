@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.node.Alarm;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -10,7 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's place in an answer log. */
-final class Subscriber implements Tally.Subscription {
+final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   /** Progress that holds for a subscriber that has the first {@code length} answers. */
   private record Goal(long length, long through, boolean onTheWay) {}
 
@@ -20,8 +19,7 @@ final class Subscriber implements Tally.Subscription {
   private static final long MAX_READ_AGAIN = 8L * Ahead.MAX;
 
   private final AnswerLog log;
-  private final Alarm wake;
-  private final Runnable sleeper;
+  private final Runnable wake;
 
   /** It had every answer stamped up to this time before it came. */
   private final long had;
@@ -36,6 +34,7 @@ final class Subscriber implements Tally.Subscription {
   /** It came with this many of the log's answers. */
   private final long sent;
 
+  private boolean cancelled;
   private long positionWhenTold;
   private long position;
   private long through;
@@ -44,10 +43,10 @@ final class Subscriber implements Tally.Subscription {
   private @Nullable Goal goal;
   private Optional<String> suspended = Optional.empty();
 
-  Subscriber(AnswerLog log, Optional<Bookmark> resumed, Alarm wake) {
+  Subscriber(AnswerLog log, Optional<Bookmark> resumed, Runnable wake) {
     this.log = log;
     this.wake = wake;
-    sleeper = () -> wake.within(0);
+
     // A bookmark from an earlier program of the same name says nothing of this one.
     Optional<Bookmark> bookmark = resumed.filter(mark -> mark.program() == log.program());
     had = bookmark.map(Bookmark::through).orElse(Time.NEVER);
@@ -104,9 +103,9 @@ final class Subscriber implements Tally.Subscription {
     }
 
     if (next.onTheWay || position < log.length() || log.progress() > next.through) {
-      wake.within(0);
+      log.wake(this);
     } else {
-      log.await(sleeper);
+      log.await(this);
     }
     return events;
   }
@@ -118,8 +117,21 @@ final class Subscriber implements Tally.Subscription {
 
   @Override
   public void cancel() {
-    wake.stop();
-    log.forget(sleeper);
+    cancelled = true;
+    log.forget(this);
+  }
+
+  @Override
+  public int answers() {
+    return Math.clamp(log.length() - position, 0, EVENTS_A_POLL);
+  }
+
+  @Override
+  public void run() {
+    log.forget(this);
+    if (!cancelled) {
+      wake.run();
+    }
   }
 
   private Goal nextGoal() {

@@ -1,0 +1,114 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Lane;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * Orders the work that answers cause on a node's first thread: taking them from the twins, and
+ * handing them to subscribers. Critical work is done at once. The rest is done in short turns, and
+ * the thread reads its sockets between turns, so a critical answer waits for one turn at most.
+ */
+final class DeliveryQueue {
+  /** In answers. It is about half a millisecond. */
+  private static final int WORK_A_TURN = 128;
+
+  /** What a write to a socket or a message counts as, beside its answers. */
+  private static final int WORK_A_TASK = 8;
+
+  /** The background lane goes first in one turn of so many. */
+  private static final int TURNS_A_BACKGROUND_ONE = 8;
+
+  /** Something to do, and about how many answers it concerns. */
+  interface Task extends Runnable {
+    int answers();
+  }
+
+  /** One lane's work. Its three kinds take turns, so that none starves another. */
+  private static final class Backlog {
+    final LinkedHashSet<Task> messages = new LinkedHashSet<>();
+    final LinkedHashSet<Task> withAnswers = new LinkedHashSet<>();
+    final LinkedHashSet<Task> withProgress = new LinkedHashSet<>();
+
+    /** A close gives thousands of subscribers only progress to hear, which is least urgent. */
+    private final List<LinkedHashSet<Task>> rota =
+        List.of(messages, withAnswers, messages, withAnswers, withProgress);
+
+    private int next;
+
+    boolean isEmpty() {
+      return messages.isEmpty() && withAnswers.isEmpty() && withProgress.isEmpty();
+    }
+
+    Task remove() {
+      do {
+        next = (next + 1) % rota.size();
+      } while (rota.get(next).isEmpty());
+      return rota.get(next).removeFirst();
+    }
+  }
+
+  private final Clock clock;
+  private final Alarm turn;
+  private final LinkedHashSet<Task> critical = new LinkedHashSet<>();
+  private final Backlog normal = new Backlog();
+  private final Backlog background = new Backlog();
+  private long turns;
+
+  DeliveryQueue(Clock clock) {
+    this.clock = clock;
+    turn = new Alarm(clock, this::turn);
+  }
+
+  /** Messages of one lane keep their order. The flows' windows bound how many can wait. */
+  void receive(Lane lane, Task message) {
+    if (lane == Lane.CRITICAL) {
+      message.run();
+    } else {
+      backlogOf(lane).messages.add(message);
+      turn.within(0);
+    }
+  }
+
+  /**
+   * A subscriber that is waiting here already keeps its place, and gets more with its one write.
+   */
+  void wake(Lane lane, Task subscriber) {
+    if (lane == Lane.CRITICAL) {
+      if (critical.add(subscriber)) {
+        clock.after(0, () -> critical.removeFirst().run());
+      }
+      return;
+    }
+    Backlog backlog = backlogOf(lane);
+    if (subscriber.answers() > 0) {
+      backlog.withProgress.remove(subscriber);
+      backlog.withAnswers.add(subscriber);
+    } else if (!backlog.withAnswers.contains(subscriber)) {
+      backlog.withProgress.add(subscriber);
+    }
+    turn.within(0);
+  }
+
+  private void turn() {
+    boolean backgroundFirst = ++turns % TURNS_A_BACKGROUND_ONE == 0;
+    int left = WORK_A_TURN;
+    for (Backlog backlog :
+        backgroundFirst ? List.of(background, normal) : List.of(normal, background)) {
+      while (left > 0 && !backlog.isEmpty()) {
+        Task task = backlog.remove();
+        left -= WORK_A_TASK + task.answers();
+        task.run();
+      }
+    }
+    if (!normal.isEmpty() || !background.isEmpty()) {
+      turn.within(0);
+    }
+  }
+
+  private Backlog backlogOf(Lane lane) {
+    return lane == Lane.BACKGROUND ? background : normal;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tallymark.tally.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Lane;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DeliveryQueueTest {
+  private final Deque<Runnable> loop = new ArrayDeque<>();
+  private final DeliveryQueue queue = new DeliveryQueue(new Loop());
+  private final List<String> done = new ArrayList<>();
+
+  @Test
+  void aCriticalAnswerWaitsForOneTurnOfTheOthersAtMost() {
+    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Lane.NORMAL, task("normal", 500)));
+    queue.wake(Lane.CRITICAL, task("critical", 1));
+    drain();
+    assertThat(done).hasSize(1_001);
+    assertThat(done.indexOf("critical")).isEqualTo(1);
+  }
+
+  @Test
+  void aFloodOfMessagesStarvesNeitherSubscribersNorTheBackground() {
+    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Lane.NORMAL, task("message", 500)));
+    queue.wake(Lane.NORMAL, task("progress", 0));
+    queue.wake(Lane.NORMAL, task("answers", 1));
+    queue.wake(Lane.BACKGROUND, task("background", 1));
+    drain();
+    assertThat(done.subList(0, 12)).containsSubsequence("answers", "progress", "background");
+  }
+
+  @Test
+  void aSubscriberThatIsWokenOftenRunsOnce() {
+    DeliveryQueue.Task subscriber = task("subscriber", 1);
+    IntStream.range(0, 10).forEach(_ -> queue.wake(Lane.NORMAL, subscriber));
+    drain();
+    assertThat(done).containsExactly("subscriber");
+  }
+
+  private void drain() {
+    while (!loop.isEmpty()) {
+      loop.remove().run();
+    }
+  }
+
+  private DeliveryQueue.Task task(String name, int answers) {
+    return new DeliveryQueue.Task() {
+      @Override
+      public int answers() {
+        return answers;
+      }
+
+      @Override
+      public void run() {
+        done.add(name);
+      }
+    };
+  }
+
+  private final class Loop implements Clock {
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public long steadyMillis() {
+      return 0;
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {
+      loop.add(task);
+    }
+  }
+}
