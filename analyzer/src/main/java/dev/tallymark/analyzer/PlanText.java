@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -25,7 +26,8 @@ public final class PlanText {
       Stream.of(
               stage.tables().stream().filter(t -> !t.complete().isEmpty()).map(PlanText::of),
               stage.strata().stream().flatMap(List::stream).map(PlanText::of),
-              stage.sends().stream().map(PlanText::of))
+              stage.sends().stream().map(PlanText::of),
+              stage.compactions().stream().map(PlanText::of))
           .flatMap(lines -> lines)
           .forEach(line -> text.append("  ").append(line).append('\n'));
     }
@@ -51,6 +53,15 @@ public final class PlanText {
     return waits.stream().map(PlanText::of).collect(Collectors.joining("; ", "[", "]"));
   }
 
+  public static String of(Compaction compaction) {
+    return switch (compaction) {
+      case Compaction.Superseded(var relation, _, var by, var after) ->
+          "supersede " + relation + " by " + by + " after " + of(after);
+      case Compaction.Recent(var relation, int rows) ->
+          "keep the latest " + rows + " of " + relation;
+    };
+  }
+
   private static String of(Table table) {
     return "%s %s(%s) complete %s spent %s"
         .formatted(
@@ -63,8 +74,14 @@ public final class PlanText {
 
   private static String of(Send send) {
     return switch (send) {
-      case Send.ByKey(var relation, int stage, var key) ->
-          "send " + relation + " to " + stage + " by " + key;
+      case Send.ByKey(var relation, int stage, var key, int home) ->
+          "send "
+              + relation
+              + " to "
+              + stage
+              + " by "
+              + key
+              + (home == 0 ? "" : " at shard " + home);
       case Send.Broadcast(var relation, int stage) -> "broadcast " + relation + " to " + stage;
       case Send.Answer(var relation, _) -> "answer " + relation;
     };

@@ -10,6 +10,7 @@ import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.privacy.LeakCheck;
 import dev.tallymark.analyzer.privacy.Privacy;
 import dev.tallymark.analyzer.rewrite.AlignWindows;
+import dev.tallymark.analyzer.rewrite.AnyInsertBefore;
 import dev.tallymark.analyzer.rewrite.AskBackwards;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Draft;
@@ -62,7 +63,8 @@ public final class Planner {
     Draft monotone = StreamThresholds.apply(draft, analysis, names);
     Draft linear = LinearizeClosures.apply(monotone, names);
     Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);
-    Draft searched = LatestBefore.apply(demanded, analysis.needs(), names);
+    Draft searched =
+        AnyInsertBefore.apply(LatestBefore.apply(demanded, analysis.needs(), names), names);
     var steps = new ArrayList<>(SplitAtPoints.apply(searched, analysis.needs(), names));
     var answers = new ArrayList<String>();
     for (String output : program.outputs()) {

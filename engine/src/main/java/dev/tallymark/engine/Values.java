@@ -2,7 +2,9 @@ package dev.tallymark.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
@@ -215,8 +217,14 @@ public final class Values {
   }
 
   /** The shard that a tuple belongs to. With no key it is the first, which gathers. */
+  public static int shardOf(byte[] values, Send.ByKey send, int shards) {
+    return send.key().isEmpty() ? send.home() % shards : shardOf(values, send.key(), shards);
+  }
+
+  /** The same for a key of one column or more. */
   public static int shardOf(byte[] values, List<Integer> key, int shards) {
-    if (shards == 1 || key.isEmpty()) {
+    Invariant.check(!key.isEmpty(), "tuples without a key go to their program's home");
+    if (shards == 1) {
       return 0;
     }
     long hash = 0;

@@ -64,4 +64,20 @@ class KeptStateTest {
     assertThat(peakBytes(rig, SCANS)).isLessThan(LITTLE);
     assertThat(rig.answers()).containsExactly(List.of("d0", 0L));
   }
+
+  @Test
+  void aStateKeepsOnlyWhatCanStillBeRead() throws IOException {
+    var rig =
+        new Rig(
+            """
+            .state inside(parcel: symbol)
+            +inside(p) @ t :- scan(p, "d0", t).
+            -inside(p) @ t :- scan(p, "d1", t).
+            .decl left(parcel: symbol, at: time)
+            .output left
+            left(p, t) :- scan(p, _, t), inside(p) @ t.
+            """);
+    assertThat(peakBytes(rig, 100)).isLessThan(LITTLE);
+    assertThat(rig.answers()).hasSize(SCANS / 2);
+  }
 }

@@ -141,9 +141,9 @@ final class Fleet implements Runner {
         case Send.Answer(_, int output) ->
             answers.accept(Answer.of(plan.outputs().get(output), tuple));
         case Send.Broadcast(String relation, int to) -> send(relation, tuple, n -> n.stage == to);
-        case Send.ByKey(String relation, int to, List<Integer> key) -> {
-          int shard = Values.shardOf(tuple.values(), key, shards);
-          send(relation, tuple, n -> n.stage == to && n.place == shard);
+        case Send.ByKey byKey -> {
+          int shard = Values.shardOf(tuple.values(), byKey, shards);
+          send(byKey.relation(), tuple, n -> n.stage == byKey.stage() && n.place == shard);
         }
       }
     }

@@ -3,14 +3,17 @@ package dev.tallymark.oracle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,7 +22,11 @@ class HardPlacementsTest {
   private static final int SEEDS = Integer.getInteger("tallymark.cases", 12);
 
   static Stream<Named<String>> programs() throws IOException {
-    try (InputStream in = HardPlacementsTest.class.getResourceAsStream("/hard-placements.dl")) {
+    return read("/hard-placements.dl");
+  }
+
+  private static Stream<Named<String>> read(String resource) throws IOException {
+    try (InputStream in = HardPlacementsTest.class.getResourceAsStream(resource)) {
       return Stream.of(new String(requireNonNull(in).readAllBytes(), UTF_8).split("\n\n"))
           .map(program -> Named.of(program.lines().findFirst().orElseThrow(), program));
     }
@@ -28,9 +35,31 @@ class HardPlacementsTest {
   @ParameterizedTest
   @MethodSource("programs")
   void keepsEveryPromiseOnAnyNumberOfShards(String program) {
+    judge(seed -> RandomCases.around(program, seed));
+  }
+
+  @Test
+  void supersededRowsAreDroppedAndEveryPromiseIsKept() throws IOException {
+    for (Named<String> named : read("/compacted.dl").toList()) {
+      String program = named.getPayload();
+      Plan plan = Judge.compile(RandomCases.around(program, 0), new Layout.Fleet(2)).orElseThrow();
+      assertThat(plan.stages()).as(named.getName()).anyMatch(stage -> !stage.compacted().isEmpty());
+      assertThatCode(
+              () ->
+                  judge(
+                      seed ->
+                          seed % 3 == 0
+                              ? RandomCases.lengthyAround(program, seed)
+                              : RandomCases.around(program, seed)))
+          .as(named.getName())
+          .doesNotThrowAnyException();
+    }
+  }
+
+  private static void judge(LongFunction<Case> cases) {
     int answers = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      Case subject = RandomCases.around(program, seed);
+      Case subject = cases.apply(seed);
       Layout layout = seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(seed % 4);
       Plan plan = Judge.compile(subject, layout).orElseThrow();
       try {

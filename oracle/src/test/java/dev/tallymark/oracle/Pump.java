@@ -1,6 +1,8 @@
 package dev.tallymark.oracle;
 
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
@@ -29,12 +31,26 @@ final class Pump {
         .statics()
         .forEach((name, rows) -> statics.put(name, rows.stream().map(Values::encode).toList()));
     this.setup =
-        new Engine.Setup(plan.schema(), plan.stages().get(stage), statics, subject.since());
+        new Engine.Setup(
+            plan.schema(), forgetful(plan.stages().get(stage)), statics, subject.since());
     this.sink = sink;
     this.random = random;
     fuel = List.of(1L, 7L, 100_000L).get(random.nextInt(3));
     restorePercent = List.of(0, 0, 2, 15).get(random.nextInt(4));
     engine = Engines.create(setup, sink);
+  }
+
+  /** No case is large enough to fill a table of recent rows, so those are made tiny. */
+  private static Stage forgetful(Stage stage) {
+    List<Compaction> compactions =
+        stage.compactions().stream()
+            .map(
+                one ->
+                    one instanceof Compaction.Recent
+                        ? new Compaction.Recent(one.relation(), 2)
+                        : one)
+            .toList();
+    return new Stage(stage.tables(), stage.strata(), stage.sends(), stage.stateless(), compactions);
   }
 
   Engine engine() {

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.place.Whereabouts;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -86,7 +88,7 @@ final class PlanReports {
             waits = Stream.concat(waits, delayOf(table, reads));
             where += ", in an arrangement that programs share";
           }
-          state.add(kept(table, where, waits.toList()));
+          state.add(compacted(table, where, plan.stages().get(stage)).orElse(kept(table, where, waits.toList())));
         }
       }
       for (Step step : steps(stage)) {
@@ -126,6 +128,49 @@ final class PlanReports {
                     delay.stream(),
                     new Wait.Every(),
                     List.of(Linear.of(clock).plus(delay.millis()).toTerm())));
+}
+
+  /** A table in which each key's latest row stays for ever still counts as growing without end. */
+  private static Optional<Kept> compacted(Table table, String where, Stage stage) {
+    String name = table.relation().name();
+    Optional<Kept> kept = Optional.empty();
+    for (Compaction compaction : stage.compactions()) {
+      if (compaction instanceof Compaction.Recent(var relation, int rows)
+          && relation.equals(name)) {
+        kept =
+            Optional.of(
+                new Kept(
+                    name,
+                    columns(table),
+                    where,
+                    "at most the latest %d rows, to tell repeats".formatted(rows),
+                    false));
+      } else if (compaction instanceof Compaction.Superseded(var relation, _, var by, _)) {
+        boolean deleted = !by.equals(relation);
+        if (relation.equals(name)) {
+          kept =
+              Optional.of(
+                  new Kept(
+                      name,
+                      columns(table),
+                      where,
+                      deleted
+                          ? "until it is deleted or replaced, and no read can still see it"
+                          : "for ever, but only the latest row of each key",
+                      !deleted));
+        } else if (by.equals(name)) {
+          kept =
+              Optional.of(
+                  new Kept(
+                      name,
+                      columns(table),
+                      where,
+                      "until no read can still see what it deletes",
+                      false));
+        }
+      }
+    }
+    return kept;
   }
 
   private Kept kept(Table table, String where, List<Wait> waits) {
@@ -194,8 +239,8 @@ final class PlanReports {
 
   private static String destination(Send send, Table table) {
     return switch (send) {
-      case Send.ByKey(_, _, var key) when key.isEmpty() -> "gathered on one shard";
-      case Send.ByKey(_, _, var key) ->
+      case Send.ByKey(_, _, var key, _) when key.isEmpty() -> "gathered on one shard";
+      case Send.ByKey(_, _, var key, _) ->
           key.stream()
               .map(columns(table)::get)
               .collect(Collectors.joining(", ", "on a shard, by ", ""));

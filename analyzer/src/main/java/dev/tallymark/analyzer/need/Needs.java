@@ -119,6 +119,15 @@ public final class Needs {
     return invariants.context(body, Set.of())::above;
   }
 
+  /**
+   * Terms over the known variables that are each at least this one, in every binding of the body.
+   */
+  public List<Term> upperBounds(List<Literal> body, Set<Variable> known, Term term) {
+    return invariants.context(body, ordered(known)).above(Linear.of(term)).stream()
+        .map(Linear::toTerm)
+        .toList();
+  }
+
   InvariantTable invariants() {
     return invariants;
   }

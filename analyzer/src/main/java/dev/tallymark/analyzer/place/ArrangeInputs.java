@@ -204,7 +204,7 @@ final class ArrangeInputs {
     String table = rows.head().relation();
     depots.steps.add(rows);
     depots.sends.remove(input.send);
-    depots.sends.add(new Send.ByKey(table, input.send.stage(), List.of(spec.keyIndex())));
+    depots.sends.add(new Send.ByKey(table, input.send.stage(), List.of(spec.keyIndex()), 0));
 
     Outline stage = outlines.get(input.send.stage());
     stage.received.remove(relation);

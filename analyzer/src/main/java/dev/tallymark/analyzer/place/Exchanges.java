@@ -30,6 +30,7 @@ final class Exchanges {
   private final Division division;
   private final Feeds feeds;
   private final Namespace names;
+
   private final Partitioner partitioner;
   private final List<Unit> units = new ArrayList<>();
   private final Map<String, Unit> unitOf = new HashMap<>();
@@ -161,7 +162,7 @@ final class Exchanges {
         .sends
         .add(
             route instanceof Route.Keyed(var columns)
-                ? new Send.ByKey(table, to, columns)
+                ? new Send.ByKey(table, to, columns, 0)
                 : new Send.Broadcast(table, to));
     outline(to).received.add(table);
   }

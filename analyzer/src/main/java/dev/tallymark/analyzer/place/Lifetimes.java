@@ -11,7 +11,12 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +30,7 @@ import java.util.Optional;
  */
 final class Lifetimes {
   /** An atom of a step, and what has to be settled before the step is done with a tuple of it. */
-  private record Use(Atom atom, List<Literal> others) {}
+  record Use(Step step, Atom atom, List<Literal> others) {}
 
   private final Namespace names;
   private final NeedLiterals needLiterals;
@@ -58,27 +63,47 @@ final class Lifetimes {
     return new Table(names.relation(relation), received, row, complete, spent, spec);
   }
 
-  private List<Wait> spent(Use use, List<Variable> row) {
-    var overRow =
-        Substitution.by(
-            variable -> {
-              int column = use.atom().arguments().indexOf(variable);
-              return column >= 0
-                  ? row.get(column)
-                  : new Variable(variable.name() + "'", variable.type());
-            });
-    return needs.settle(overRow.body(use.others()), new LinkedHashSet<>(row));
+  /**
+   * What settles a use for all the rows that agree with this one, but for the time in one column.
+   *
+   * @param limited a term of the step, which is taken to be at most the row's time
+   */
+  List<Wait> settledUpTo(Use use, Term limited, int column, List<Variable> row) {
+    var keys = new ArrayList<>(use.atom().arguments());
+    keys.set(column, new Term.Numeric(0, Type.TIME));
+    Substitution overRow = overRow(keys, row);
+    var body = new ArrayList<>(overRow.body(use.others()));
+    body.add(
+        new Comparison(
+            Operator.LESS_OR_EQUAL, overRow.apply(limited), row.get(column), Span.NOWHERE));
+    return needs.settle(body, new LinkedHashSet<>(row));
   }
 
-  private List<Use> uses(Step step) {
+  private List<Wait> spent(Use use, List<Variable> row) {
+    return needs.settle(
+        overRow(use.atom().arguments(), row).body(use.others()), new LinkedHashSet<>(row));
+  }
+
+  private static Substitution overRow(List<Term> arguments, List<Variable> row) {
+    return Substitution.by(
+        variable -> {
+          int column = arguments.indexOf(variable);
+          return column >= 0
+              ? row.get(column)
+              : new Variable(variable.name() + "'", variable.type());
+        });
+  }
+
+  List<Use> uses(Step step) {
     var uses = new ArrayList<Use>();
     switch (step) {
-      case Step.Join join -> addUses(join.body(), List.of(), uses);
-      case Step.Rank rank -> uses.add(new Use(rank.members(), Steps.count(rank).body()));
+      case Step.Join join -> addUses(step, join.body(), List.of(), uses);
+      case Step.Rank rank -> uses.add(new Use(step, rank.members(), Steps.count(rank).body()));
       // The engine holds pending candidates apart, so the candidate atom is no use at all. A
       // witness that cancels at once has done its work as soon as the candidates have arrived.
       case Step.Decide decide ->
           addUses(
+              step,
               decide.point().body(),
               decide.cancelsAtOnce() && !searchesInPlace(decide)
                   ? List.of(decide.candidate())
@@ -95,7 +120,7 @@ final class Lifetimes {
   }
 
   /** Points are left out of {@code others}: they are static, or a need already waits for them. */
-  private static void addUses(List<Literal> body, List<Literal> around, List<Use> uses) {
+  private static void addUses(Step step, List<Literal> body, List<Literal> around, List<Use> uses) {
     for (int i = 0; i < body.size(); i++) {
       Literal literal = body.get(i);
       if (literal instanceof Atom || literal instanceof Literal.Point) {
@@ -106,9 +131,9 @@ final class Lifetimes {
           }
         }
         if (literal instanceof Literal.Point point) {
-          addUses(point.body(), others, uses);
+          addUses(step, point.body(), others, uses);
         } else {
-          uses.add(new Use((Atom) literal, others));
+          uses.add(new Use(step, (Atom) literal, others));
         }
       }
     }

@@ -67,6 +67,7 @@ final class Partitioner {
           key.filter(step.head().arguments()::containsAll)
               .map(variables -> keyed(step.head(), variables).columns()));
     }
+
     if (steps.stream().allMatch(Partitioner::summarizes)) {
       small.add(relation);
     }
@@ -87,6 +88,7 @@ final class Partitioner {
     if (atoms.size() == 1 && !(step instanceof Step.Rank)) {
       return lyingBy(atoms.getFirst());
     }
+
     Set<Variable> common = common(step, atoms);
     if (common.isEmpty()) {
       List<Atom> large = atoms.stream().filter(atom -> !copiable(step, atom)).toList();

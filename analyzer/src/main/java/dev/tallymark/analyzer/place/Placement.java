@@ -36,7 +36,7 @@ public final class Placement {
     var placement = new Placement(outputs, names);
     return switch (layout) {
       case Layout.OneProcess _ -> placement.inOneProcess(steps);
-      case Layout.Fleet(int shards) -> placement.inFleet(steps, shards);
+      case Layout.Fleet(int shards) -> placement.bestInFleet(steps, shards);
     };
   }
 
@@ -47,6 +47,28 @@ public final class Placement {
     only.steps.addAll(division.onShards());
     answerFrom(only);
     return build(List.of(only), division, Map.of(), false);
+  }
+
+  /** What is gathered is reduced first, unless some table would then be kept for ever. */
+  private List<Stage> bestInFleet(List<Step> steps, int shards) {
+    Namespace trial = names.copy();
+    List<Step> reduced = shards == 1 ? steps : ReduceBeforeGathering.apply(steps, trial);
+    List<Stage> plain = inFleet(steps, shards);
+    if (reduced.equals(steps)) {
+      return plain;
+    }
+    List<Stage> spread = new Placement(outputs, trial).inFleet(reduced, shards);
+    return lasting(spread) <= lasting(plain) ? spread : plain;
+  }
+
+  private static long lasting(List<Stage> stages) {
+    return stages.stream()
+        .flatMap(
+            stage ->
+                stage.tables().stream()
+                    .filter(table -> !stage.compacted().contains(table.relation().name())))
+        .filter(table -> table.spent().stream().anyMatch(wait -> wait.through().isEmpty()))
+        .count();
   }
 
   private List<Stage> inFleet(List<Step> steps, int shards) {
@@ -62,7 +84,9 @@ public final class Placement {
       return arrangeAndBuild(forOneShard(division), division, shards);
     }
     Division lifted = divide(LiftBaseCases.apply(division, names));
-    return arrangeAndBuild(Exchanges.lay(lifted, outputs, names), lifted, shards);
+    List<Outline> outlines = Exchanges.lay(lifted, outputs, names);
+    ChooseHome.apply(outlines, shards);
+    return arrangeAndBuild(outlines, lifted, shards);
   }
 
   private List<Outline> forOneShard(Division division) {
@@ -75,7 +99,7 @@ public final class Placement {
     shard.steps.forEach(step -> read.addAll(Steps.inputs(step)));
     for (String relation : read) {
       if (division.begunAtDepots(relation)) {
-        depots.sends.add(new Send.ByKey(relation, 1, List.of()));
+        depots.sends.add(new Send.ByKey(relation, 1, List.of(), 0));
         shard.received.add(relation);
       }
     }
@@ -111,7 +135,8 @@ public final class Placement {
       for (Arranged one : arranged) {
         if (keepsForEver(tablesNamed(one.table(), stages.get(one.stage())))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
-          if (tablesNamed(one.selection(), plain.get(one.stage())).allMatch(Placement::forgets)) {
+          Stage own = plain.get(one.stage());
+if (own.compacted().contains(one.selection()) || tablesNamed(one.selection(), own).allMatch(Placement::forgets)) {
             excluded.add(one.selection());
           }
         }
@@ -149,7 +174,7 @@ public final class Placement {
     SendOnce.sendRemainders(outlines, division.ambient(), arranged.keySet(), names);
     var builder = new StageBuilder(outlines, division.ambient(), arranged, names);
     return IntStream.range(0, outlines.size())
-        .mapToObj(stage -> builder.build(outlines.get(stage), fleet && stage == 0))
+        .mapToObj(stage -> builder.build(outlines.get(stage), fleet, fleet && stage == 0))
         .toList();
   }
 }

@@ -54,6 +54,7 @@ final class SendOnce {
       List<Outline> outlines, List<Step> ambient, Set<String> arranged, Namespace names) {
     for (SendOnce pass : passes(outlines, ambient, arranged, names)) {
       pass.joins().stream().filter(pass::onlySent).forEach(pass::sendTheRest);
+      pass.joins().stream().filter(pass::onlySent).forEach(pass::seedFromTheLinks);
     }
   }
 
@@ -88,6 +89,11 @@ final class SendOnce {
    * have.
    */
   private boolean moveToReceivers(Step.Join join) {
+    return moveToReceivers(join, join);
+  }
+
+  /** The same, where the receivers derive the results of {@code original} by another join. */
+  private boolean moveToReceivers(Step.Join original, Step.Join join) {
     List<Literal> changing = join.body().stream().filter(l -> !feeds.fixed(l)).toList();
     if (changing.isEmpty()
         || !changing.stream()
@@ -99,7 +105,7 @@ final class SendOnce {
       outlines.get(send.stage()).received.remove(send.relation());
       outlines.get(send.stage()).steps.add(join);
     }
-    sender.steps.remove(join);
+    sender.steps.remove(original);
     return true;
   }
 
@@ -135,6 +141,35 @@ final class SendOnce {
           for (Send.ByKey send : keyed(join.head().relation())) {
             outlines.get(send.stage()).steps.add(new Step.Join(join.head(), List.of(passed)));
           }
+          return;
+        }
+      }
+    }
+  }
+
+  /** A recursion whose base case and step read the same facts gets them once, for the step. */
+private void seedFromTheLinks(Step.Join base) {
+    if (base.body().size() != 1
+        || !(base.body().getFirst() instanceof Atom all)
+        || !plain(all)
+        
+        || !feeds.dependencies().reads(base.head().relation()).contains(base.head().relation())) {
+      return;
+    }
+    for (Step.Join other : joins()) {
+      if (!other.equals(base)
+          && other.body().size() == 1
+          && other.body().getFirst() instanceof Atom same
+          && same.relation().equals(all.relation())
+          && plain(same)
+          && plain(other.head())
+          && onlySent(other) && !arranged.contains(other.head().relation())
+          && !derivedElsewhere(other.head().relation())) {
+        Atom link =
+            Substitution.by(v -> all.arguments().get(same.arguments().indexOf(v)))
+                .apply(other.head());
+        if (Variables.of(link).containsAll(Variables.of(base.head()))
+            && moveToReceivers(base, new Step.Join(base.head(), List.of(link)))) {
           return;
         }
       }

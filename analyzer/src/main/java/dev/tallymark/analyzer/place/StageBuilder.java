@@ -41,7 +41,7 @@ final class StageBuilder {
     this.ambient = byHead(ambient);
   }
 
-  Stage build(Outline outline, boolean atDepot) {
+  Stage build(Outline outline, boolean inFleet, boolean atDepot) {
     var steps = new ArrayList<>(outline.steps);
     var relations = new LinkedHashSet<>(outline.received);
     for (Step step : outline.steps) {
@@ -66,11 +66,13 @@ final class StageBuilder {
         }
       }
     }
-    return new Stage(
-        List.copyOf(tables.values()),
-        strata(steps),
-        List.copyOf(outline.sends),
-        atDepot && stateless(outline.steps));
+    var stage =
+        new Stage(
+            List.copyOf(tables.values()),
+            strata(steps),
+            List.copyOf(outline.sends),
+            atDepot && stateless(outline.steps));
+    return Compactions.addTo(stage, lifetimes, inFleet);
   }
 
   private void include(List<String> wanted, Set<String> relations, List<Step> steps) {

@@ -12,8 +12,13 @@ public sealed interface Send {
         || (this instanceof Broadcast broadcast && broadcast.stage() == stage);
   }
 
-  /** To the table of the same name in a later stage, on the shard that the key columns hash to. */
-  record ByKey(String relation, int stage, List<Integer> key) implements Send {}
+  /**
+   * To the table of the same name in a later stage, on the shard that the key columns hash to.
+   *
+   * @param home the shard that gets every tuple if there are no key columns. It is the same
+   *     throughout a plan, and differs between programs. With a key it is 0.
+   */
+  record ByKey(String relation, int stage, List<Integer> key, int home) implements Send {}
 
   /** To the table of the same name in a later stage, on every shard. */
   record Broadcast(String relation, int stage) implements Send {}

@@ -1,6 +1,8 @@
 package dev.tallymark.analyzer.plan;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What one engine runs. It computes for itself whatever follows from static relations and ticks.
@@ -10,4 +12,25 @@ import java.util.List;
  *     nothing, sends repeats as they come, and may be started anywhere in a depot's log.
  */
 public record Stage(
-    List<Table> tables, List<List<Step>> strata, List<Send> sends, boolean stateless) {}
+    List<Table> tables,
+    List<List<Step>> strata,
+    List<Send> sends,
+    boolean stateless,
+    List<Compaction> compactions) {
+
+  /** A stage that drops rows only when they are complete and spent. */
+  public Stage(List<Table> tables, List<List<Step>> strata, List<Send> sends, boolean stateless) {
+    this(tables, strata, sends, stateless, List.of());
+  }
+
+  /** The tables that lose rows to a {@link Compaction.Superseded}. */
+  public Set<String> compacted() {
+    var names = new LinkedHashSet<String>();
+    for (Compaction compaction : compactions) {
+      if (compaction instanceof Compaction.Superseded(var relation, _, var by, _)) {
+        names.addAll(List.of(relation, by));
+      }
+    }
+    return names;
+  }
+}

@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Turns {@code r(k, a), a < t, !{ r(k, b), a < b, b < t }} into {@code a = max b : { r(k, b), b < t
@@ -77,32 +76,23 @@ public final class LatestBefore {
 
   private Optional<List<Literal>> withMaximum(
       List<Literal> body, List<Variable> given, Negation negation) {
-    if (negation.body().size() != 3
-        || !(negation.body().get(0) instanceof Atom later
-            && negation.body().get(1) instanceof Comparison(var above, Variable a, Variable b, _)
-            && negation.body().get(2) instanceof Comparison bound)) {
+    if (!(NoneBetween.of(negation).orElse(null) instanceof NoneBetween none)) {
       return Optional.empty();
     }
-    List<Term> earlier = later.arguments().stream().map(term -> term.equals(b) ? a : term).toList();
+    Atom later = none.atom();
+    Variable a = none.from();
+    Variable b = none.time();
     var rest = new ArrayList<>(body);
     rest.remove(negation);
     List<Variable> outer = negation.outer().stream().filter(v -> !v.equals(a)).toList();
-    Set<Variable> others = Variables.of(later);
     boolean fits =
-        above == Literal.Operator.LESS
-            && a.type() == Type.TIME
-            && isLess(bound, b, bound.right())
-            && negation.outer().contains(a)
-            && !outer.contains(b)
-            && others.remove(b)
-            && outer.containsAll(others)
-            && outer.containsAll(Variables.of(bound.right()))
+        a.type() == Type.TIME
             && rest.removeIf(
                 l ->
                     l instanceof Atom atom
                         && atom.relation().equals(later.relation())
-                        && atom.arguments().equals(earlier))
-            && rest.removeIf(l -> l instanceof Comparison test && isLess(test, a, bound.right()))
+                        && none.hasTheKeyOf(atom, a))
+            && rest.removeIf(l -> l instanceof Comparison test && isLess(test, a, none.to()))
             && !given.contains(a)
             && bindsWithout(rest, given, outer, a)
             && needs.need(draft.asWritten(negation)).stream().allMatch(wait -> isFreeOf(wait, a));
@@ -116,7 +106,7 @@ public final class LatestBefore {
             Optional.of(b),
             List.of(b),
             outer,
-            List.of(later, bound),
+            List.of(later, negation.body().getLast()),
             negation.span());
     written.put(latest, negation);
     rest.add(latest);

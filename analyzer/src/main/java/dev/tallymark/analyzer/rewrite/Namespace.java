@@ -37,6 +37,14 @@ public final class Namespace {
     this.relations = new LinkedHashMap<>(source.relations());
   }
 
+  /** The same names so far, for a trial whose own names must not use up these. */
+  public Namespace copy() {
+    var copy = new Namespace(source);
+    copy.relations.putAll(relations);
+    copy.variables = variables;
+    return copy;
+  }
+
   public Relation relation(String name) {
     return requireNonNull(relations.get(name), name);
   }

@@ -165,14 +165,19 @@ public final class SplitAtPoints {
     return candidate;
   }
 
-  /** Points on a cycle come last, to keep it short. Negations come first, to thin out the rest. */
+  /**
+   * Points on a cycle come last, to keep it short. Negations come first, to thin out the rest, and
+   * first among them a state's, whose old rows would have to be kept for candidates that wait
+   * elsewhere.
+   */
   private Point next(String head, Schedule schedule) {
     return schedule.rest().stream()
         .filter(literal -> waits(literal) && schedule.ready(literal))
         .map(Point.class::cast)
         .min(
             Comparator.comparing((Point point) -> feeds.recurses(head, point))
-                .thenComparing(point -> point instanceof Literal.Aggregate))
+                .thenComparing(point -> point instanceof Literal.Aggregate)
+                .thenComparing(point -> NoneBetween.of(point).isEmpty()))
         .orElseThrow();
   }
 

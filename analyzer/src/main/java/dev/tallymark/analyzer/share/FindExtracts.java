@@ -3,6 +3,7 @@ package dev.tallymark.analyzer.share;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -136,6 +137,13 @@ public final class FindExtracts {
             .map(all -> all.stream().filter(s -> needed.containsKey(s.head().relation())).toList())
             .filter(steps -> !steps.isEmpty())
             .toList();
-    return Form.of(new Stage(List.copyOf(needed.values()), strata, sends, stateless));
+    List<Compaction> compactions =
+        stage.compactions().stream()
+            .filter(one -> !stateless && needed.containsKey(one.relation()))
+            .filter(
+                one ->
+                    !(one instanceof Compaction.Superseded later) || needed.containsKey(later.by()))
+            .toList();
+    return Form.of(new Stage(List.copyOf(needed.values()), strata, sends, stateless, compactions));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.share;
 
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -47,7 +48,18 @@ final class FormReader {
       tables.add(new Table(relation, false, variables(), waits(), waits()));
     }
     return new Stage(
-        List.copyOf(tables), in.list(_ -> in.list(_ -> step())), in.list(_ -> send()), in.flag());
+        List.copyOf(tables),
+        in.list(_ -> in.list(_ -> step())),
+        in.list(_ -> send()),
+        in.flag(),
+        in.hasMore() ? in.list(_ -> compaction()) : List.of());
+  }
+
+  private Compaction compaction() {
+    String relation = name();
+    return in.octet() == 0
+        ? new Compaction.Recent(relation, in.index())
+        : new Compaction.Superseded(relation, in.index(), name(), waits());
   }
 
   private Relation relation(String madeUp) {
@@ -76,9 +88,11 @@ final class FormReader {
 
   private Send send() {
     String relation = name();
-    return in.flag()
-        ? new Send.ByKey(relation, 1, in.list(In::index))
-        : new Send.Broadcast(relation, 1);
+    return switch (in.octet()) {
+      case 0 -> new Send.Broadcast(relation, 1);
+      case 1 -> new Send.ByKey(relation, 1, in.list(In::index), 0);
+      default -> new Send.ByKey(relation, 1, List.of(), in.index());
+    };
   }
 
   private Step step() {

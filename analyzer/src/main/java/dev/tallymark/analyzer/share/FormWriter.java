@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.share;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -36,7 +37,31 @@ final class FormWriter {
     stage.tables().forEach(writer::lifetime);
     writer.each(stage.strata(), stratum -> writer.each(stratum, writer::step));
     writer.each(stage.sends(), writer::send);
-    return writer.out.flag(stage.stateless()).toBytes();
+    writer.out.flag(stage.stateless());
+    // A stage without these is written as it was before they existed.
+    if (!stage.compactions().isEmpty()) {
+      writer.each(stage.compactions(), one -> writer.compaction(one, stage));
+    }
+    return writer.out.toBytes();
+  }
+
+  private void compaction(Compaction compaction, Stage stage) {
+    name(compaction.relation());
+    switch (compaction) {
+      case Compaction.Recent recent -> out.octet(0).natural(recent.rows());
+      case Compaction.Superseded(_, int timeColumn, var by, var after) -> {
+        out.octet(1).natural(timeColumn);
+        name(by);
+        // The waits must number their variables as the table's row does.
+        variables.clear();
+        stage
+            .tables()
+            .get(requireNonNull(relations.get(by)))
+            .row()
+            .forEach(v -> variables.put(v.name(), variables.size()));
+        each(after, this::waitFor);
+      }
+    }
   }
 
   private void relation(Relation relation) {
@@ -63,8 +88,9 @@ final class FormWriter {
   private void send(Send send) {
     name(send.relation());
     switch (send) {
-      case Send.ByKey byKey -> out.flag(true).list(byKey.key(), (column, o) -> o.natural(column));
-      case Send.Broadcast _ -> out.flag(false);
+      case Send.ByKey byKey when byKey.home() > 0 -> out.octet(2).natural(byKey.home());
+      case Send.ByKey byKey -> out.octet(1).list(byKey.key(), (column, o) -> o.natural(column));
+      case Send.Broadcast _ -> out.octet(0);
       case Send.Answer _ -> throw new IllegalArgumentException("a depot sends no answers");
     }
   }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.language.core.Rule;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -52,7 +55,9 @@ class PlacementTest {
   @Test
   void aWitnessThatGoesElsewhereTooIsSentInFull() {
     String both =
-        Analyzed.example("missing_unless_contained").text() + Analyzed.example("reached").text();
+        Analyzed.example("missing").text()
+            + Analyzed.example("reached").text()
+            + ".decl lull(t: time) .output lull lull(t) :- missing(_, _, t), !{ scan{parcel: p, at: u}, t + strlen(p) < u, u < t + 1s }.";
     assertThat(Plans.steps(Plans.plan(both, Plans.SHARDED), 0))
         .contains("join scan/parcel,at(p, u) :- scan(p, _, u, _, _, _, _).");
   }
@@ -72,15 +77,47 @@ class PlacementTest {
   @Test
   void recursionWithoutSuchAColumnIsGathered() {
     assertThat(Plans.sends(example("missing_unless_contained"), 0))
-        .contains(
-            "inside(item, container, from, linked) to 1 by []",
-            "packed/item,container,at(item, container, at) to 1 by []");
+        .filteredOn(send -> send.endsWith("by []"))
+        .containsExactly("packed/item,container,at(item, container, at) to 2 by []");
+  }
+
+  @Test
+  void onlyTheSurvivorsOfTheFirstNegationFollowContainers() {
+    Plan plan = example("missing_unless_contained");
+    assertThat(Plans.sends(plan, 0))
+        .filteredOn(send -> send.startsWith("scan/") || send.startsWith("missing/"))
+        .isNotEmpty()
+        .allMatch(send -> send.endsWith("by [parcel]"));
+    assertThat(Plans.sends(plan, 1))
+        .containsExactlyInAnyOrder(
+            "missing/passed(parcel, at) to 2 by []", "scan/linked(parcel, at) to 2 by []");
   }
 
   @Test
   void aStreamThatIsGatheredWholeIsNotSpreadAsWell() {
-    assertThat(Plans.sends(example("missing_unless_contained"), 0))
-        .allMatch(send -> send.endsWith("to 1 by []"));
+    Plan plan =
+        plan(
+            "r(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u < t + 1h }, !{ scan{at: v}, t < v, v < t + 1s }.");
+    assertThat(Plans.sends(plan, 0)).allMatch(send -> send.endsWith("to 1 by []"));
+  }
+
+  @Test
+  void programsThatMustGatherDoSoOnDifferentShards() {
+    var homes = new HashSet<Integer>();
+    for (int seconds = 1; seconds <= 40; seconds++) {
+      Plan plan =
+          plan(
+              "r(p) :- scan{parcel: p, at: t}, !{ scan{at: u}, t < u, u < t + %ds }."
+                  .formatted(seconds));
+      List<Integer> own =
+          plan.stages().getFirst().sends().stream()
+              .map(send -> ((Send.ByKey) send).home())
+              .distinct()
+              .toList();
+      assertThat(own).hasSize(1);
+      homes.addAll(own);
+    }
+    assertThat(homes).containsExactlyInAnyOrder(0, 1, 2, 3);
   }
 
   @Test

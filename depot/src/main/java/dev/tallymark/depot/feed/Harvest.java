@@ -123,7 +123,7 @@ final class Harvest {
     void add(Send send, Tuple tuple) {
       bytes += TUPLE_BYTES + tuple.values().length;
       if (send instanceof Send.ByKey byKey) {
-        add(Values.shardOf(tuple.values(), byKey.key(), shards), tuple);
+        add(Values.shardOf(tuple.values(), byKey, shards), tuple);
       } else {
         IntStream.range(0, shards).forEach(shard -> add(shard, tuple));
       }

@@ -3,6 +3,7 @@ package dev.tallymark.engine.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -22,6 +23,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Point;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Invariant;
@@ -99,7 +101,14 @@ final class Circuit implements QueryBuilder.Sources {
         case Step.Decide decide -> wire(decide);
       }
     }
-    keepSets(stage.stateless());
+    var recent = new HashMap<String, Integer>();
+    for (Compaction compaction : stage.compactions()) {
+      switch (compaction) {
+        case Compaction.Superseded superseded -> wire(superseded);
+        case Compaction.Recent(String relation, int rows) -> recent.put(relation, rows);
+      }
+    }
+    keepSets(stage, recent);
     for (int stratum = -1; stratum < stage.strata().size(); stratum++) {
       int current = stratum;
       schedule(head -> isFixed(head) && shape.stratum(head) == current, stratum, true);
@@ -204,6 +213,21 @@ final class Circuit implements QueryBuilder.Sources {
     }
   }
 
+  private void wire(Compaction.Superseded compaction) {
+    LiveTable by = table(compaction.by());
+    List<Variable> row = by.table().row();
+    var compactor =
+        new Compactor(
+            machine,
+            table(compaction.relation()),
+            compaction.timeColumn(),
+            by,
+            store -> requireNonNull(expiry(store, row, compaction.after(), List.of())));
+    hold(compaction.relation(), compactor);
+    var whole = new Atom(compaction.by(), List.copyOf(row), Span.NOWHERE);
+    react(compaction.relation(), List.of(whole), whole.arguments(), compactor::add);
+  }
+
   /** The point, or an equal one over totals that are folded as its rows come. */
   private Literal folded(String head, Point point) {
     if (!(point instanceof Aggregate aggregate)
@@ -264,16 +288,27 @@ final class Circuit implements QueryBuilder.Sources {
   }
 
   // Fixed tables come last, since the waits of the others may ask them for indexes.
-  private void keepSets(boolean stateless) {
-    Set<String> sets = stateless ? Set.of() : shape.mustBeSets();
+  private void keepSets(Stage stage, Map<String, Integer> recent) {
+    Set<String> sets = stage.stateless() ? Set.of() : shape.mustBeSets();
+    Set<String> compacted = stage.compacted();
     tables.forEach(
         (name, live) -> {
+          if (isFixed(name)) {
+            return;
+          }
           boolean probed = live.store().isProbed();
-          if (!isFixed(name)
-              && (probed
-                  || counted.contains(name)
-                  || (sets.contains(name) && !inPlace.delayed().contains(name)))) {
-            Invariant.check(!stateless, "a stateless stage looks nothing up but fixed relations");
+          boolean delayed = inPlace.delayed().contains(name);
+boolean exact = probed || (sets.contains(name) && !delayed) || counted.contains(name);
+          Invariant.check(
+              !(exact && stage.stateless()),
+              "a stateless stage looks nothing up but fixed relations");
+          boolean sent = !stage.stateless() && shape.isSent(name) && !delayed;
+          if (compacted.contains(name)) {
+            expiries.add(Expiry.guarding(context, cuts, live.store(), live.table()));
+            live.keep(expiries.getLast());
+          } else if (sent && !exact && recent.get(name) instanceof Integer rows) {
+            live.keepLatest(rows);
+          } else if (sent || exact) {
             // Where no query looks, a tuple is held only to tell its repeats.
             List<Wait> spent = probed ? live.table().spent() : List.of();
             live.keep(expiry(live.store(), live.table(), spent));

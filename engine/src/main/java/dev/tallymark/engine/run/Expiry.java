@@ -1,5 +1,6 @@
 package dev.tallymark.engine.run;
 
+import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
@@ -20,9 +21,12 @@ final class Expiry {
   private final Waiting waiting;
   private final int completeWaits;
   private final IntConsumer forget;
+  private final boolean forgets;
+  private IntConsumer beforeForgetting = _ -> {};
   private final IntArrayList spent = new IntArrayList();
 
-  private Expiry(Store store, Cuts cuts, Waiting waiting, int completeWaits) {
+  private Expiry(Store store, Cuts cuts, Waiting waiting, int completeWaits, boolean forgets) {
+    this.forgets = forgets;
     this.store = store;
     this.cuts = cuts;
     this.waiting = waiting;
@@ -42,7 +46,26 @@ final class Expiry {
     if (complete.isEmpty() || waits.stream().anyMatch(wait -> wait.through().isEmpty())) {
       return null;
     }
-    return new Expiry(store, cuts, new Waiting(context, store, row, waits), complete.size());
+    return new Expiry(store, cuts, new Waiting(context, store, row, waits), complete.size(), true);
+  }
+
+  /** One that only turns repeats away, for a store from which a {@link Compactor} removes rows. */
+  static Expiry guarding(Waiting.Context context, Cuts cuts, Store store, Table table) {
+    return new Expiry(
+        store,
+        cuts,
+        new Waiting(context, store, table.row(), table.complete()),
+        table.complete().size(),
+        false);
+  }
+
+  void beforeForgetting(IntConsumer action) {
+    beforeForgetting = action;
+  }
+
+  /** For one that is {@link #guarding}: whether the row would be turned away if it came again. */
+  boolean isComplete(int row) {
+    return cuts.chain != null && waiting.watch(row, cuts.chain, 0) == Waiting.MET;
   }
 
   /**
@@ -50,7 +73,9 @@ final class Expiry {
    * one that was forgotten (I5): then it is removed, and the result is false.
    */
   boolean admit(int row) {
-    if (waiting.watch(row, cuts.chain, completeWaits) < completeWaits) {
+    if (forgets
+        ? waiting.watch(row, cuts.chain, completeWaits) < completeWaits
+        : !isComplete(row)) {
       return true;
     }
     store.remove(row);
@@ -58,7 +83,9 @@ final class Expiry {
   }
 
   void restore(int row) {
-    waiting.watch(row, null, Waiting.MET);
+    if (forgets) {
+      waiting.watch(row, null, Waiting.MET);
+    }
   }
 
   /** False if the fuel ran out. */
@@ -69,6 +96,7 @@ final class Expiry {
   }
 
   private void forget(int row) {
+    beforeForgetting.accept(row);
     spent.add(row);
     if (spent.size() == BATCH) {
       removeSpent();

@@ -1,6 +1,7 @@
 package dev.tallymark.engine.run;
 
 import static dev.tallymark.engine.store.Rows.NONE;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.query.Machine;
@@ -10,6 +11,7 @@ import dev.tallymark.engine.wait.Waiting;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +44,8 @@ final class LiveTable implements Agenda.Task, Holder {
   private @Nullable Expiry expiry;
   private @Nullable Predicate<long[]> ignored;
   private boolean kept;
+  private final IntArrayFIFOQueue recent = new IntArrayFIFOQueue();
+  private int mostRecent;
   private int task;
   private int row = NONE;
   private int nextTrigger;
@@ -82,6 +86,30 @@ final class LiveTable implements Agenda.Task, Holder {
     kept = true;
     expiry = until;
     store.makeSet();
+  }
+
+  /** Makes this a set of its latest rows alone. An older tuple that comes again passes for new. */
+  void keepLatest(int rows) {
+    keep(null);
+    mostRecent = rows;
+  }
+
+  /** Removes a row unless it would pass for new if it came again, and says whether it did. */
+  boolean removeIfComplete(int superseded) {
+    boolean complete = requireNonNull(expiry).isComplete(superseded);
+    if (complete) {
+      store.remove(superseded);
+    }
+    return complete;
+  }
+
+  private void noteRecent(int done) {
+    if (mostRecent > 0) {
+      recent.enqueue(done);
+      if (recent.size() > mostRecent) {
+        store.remove(recent.dequeueInt());
+      }
+    }
   }
 
   /** Turns away the tuples that can no longer change anything, so that they are not kept. */
@@ -151,7 +179,9 @@ final class LiveTable implements Agenda.Task, Holder {
           return false;
         }
       }
-      if (!kept) {
+      if (kept) {
+        noteRecent(row);
+      } else {
         store.remove(row);
       }
       row = NONE;
@@ -203,5 +233,6 @@ final class LiveTable implements Agenda.Task, Holder {
     if (expiry != null) {
       expiry.restore(added);
     }
+    noteRecent(added);
   }
 }

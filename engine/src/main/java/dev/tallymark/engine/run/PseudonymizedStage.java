@@ -62,7 +62,8 @@ final class PseudonymizedStage {
             plain.tables().stream().map(this::table).toList(),
             plain.strata().stream().map(all -> all.stream().map(this::step).toList()).toList(),
             plain.sends(),
-            plain.stateless());
+            plain.stateless(),
+            plain.compactions());
   }
 
   /** A stateless stage stores no private value, so it has no order of them to show. */

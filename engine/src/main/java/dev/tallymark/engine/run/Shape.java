@@ -75,7 +75,7 @@ final class Shape {
   }
 
   /**
-   * The relations whose repeats would be sent, counted, decided or recursed on again.
+   * The relations whose repeats would be counted, decided or recursed on again.
    *
    * <p>Facts are turned away once they are closed over. So a candidate that follows from facts
    * alone repeats only while it could be new, and its witnesses are still there to cancel it again.
@@ -84,7 +84,7 @@ final class Shape {
   Set<String> mustBeSets() {
     boolean receives = stage.tables().stream().anyMatch(Table::received);
     var sets = new HashSet<String>();
-    stage.sends().forEach(send -> sets.add(send.relation()));
+
     for (Step step : steps) {
       String head = step.head().relation();
       if (atoms(body(step)).anyMatch(atom -> stratum(atom.relation()) >= stratum(head))) {
@@ -125,7 +125,7 @@ final class Shape {
         .filter(atom -> atom.relation().equals(relation));
   }
 
-  private boolean isSent(String relation) {
+  boolean isSent(String relation) {
     return stage.sends().stream().anyMatch(send -> send.relation().equals(relation));
   }
 

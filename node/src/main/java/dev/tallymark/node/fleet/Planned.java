@@ -96,7 +96,7 @@ public record Planned(
 
   public static void route(Send send, Tuple tuple, int shards, IntConsumer shard) {
     switch (send) {
-      case Send.ByKey byKey -> shard.accept(Values.shardOf(tuple.values(), byKey.key(), shards));
+      case Send.ByKey byKey -> shard.accept(Values.shardOf(tuple.values(), byKey, shards));
       case Send.Broadcast _ -> IntStream.range(0, shards).forEach(shard);
       case Send.Answer _ -> {}
     }

@@ -1,0 +1,230 @@
+package dev.tallymark.analyzer.place;
+
+import dev.tallymark.analyzer.bound.ValueRanges;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Homes;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.analyzer.rewrite.Schedule;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Literal.Point;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spares a point that must be gathered on one shard most of a stream, by a semi-join on all shards.
+ *
+ * <p>In {@code !{ inside(p, c, l), scan{parcel: c, at: u}, l < u }} only the scans of containers
+ * matter. They are picked out where they lie by parcel, and only they go on to the one shard, with
+ * the survivors of the rule's earlier points.
+ */
+final class ReduceBeforeGathering {
+  private final Namespace names;
+  private final List<Step> all;
+  private final Homes homes;
+  private final Feeds feeds;
+  private final List<Step> steps = new ArrayList<>();
+  private @Nullable Needs needs;
+
+  private ReduceBeforeGathering(List<Step> all, Homes homes, Namespace names) {
+    this.names = names;
+    this.all = all;
+    this.homes = homes;
+    feeds = homes.feeds();
+  }
+
+  static List<Step> apply(List<Step> steps, Namespace names) {
+    Division division = Division.of(steps, names);
+    var onShards = new HashSet<>(division.onShards());
+    var pass = new ReduceBeforeGathering(steps, division.homes(), names);
+    for (Step step : steps) {
+      Step reduced =
+          step instanceof Step.Decide decide
+                  && onShards.contains(step)
+                  && pass.gathersSurvivors(decide)
+              ? pass.reduce(decide)
+              : step;
+      pass.steps.add(reduced);
+    }
+    return List.copyOf(pass.steps);
+  }
+
+  /** If the candidates are a whole stream themselves, there is little to be saved. */
+  private boolean gathersSurvivors(Step.Decide decide) {
+    var common = new HashSet<>(decide.point().outer());
+    Steps.atoms(decide).stream()
+        .filter(atom -> !feeds.fixed(atom))
+        .forEach(atom -> common.retainAll(Variables.of(atom)));
+    return common.isEmpty()
+        && !feeds.recurses(decide.head().relation(), decide.point())
+        && definitions(decide.candidate().relation()).stream()
+            .allMatch(Step.Decide.class::isInstance)
+        ;
+  }
+
+  private Step reduce(Step.Decide decide) {
+    Point point = decide.point();
+    List<Atom> atoms =
+        point.body().stream()
+            .flatMap(
+                l ->
+                    l instanceof Atom atom && !feeds.fixed(atom) ? Stream.of(atom) : Stream.empty())
+            .toList();
+    for (Atom broad : atoms) {
+      for (Atom link : atoms) {
+        if (homes.local(broad.relation())
+            && !sharesASymbol(broad, point.outer())
+            && sharesASymbol(link, point.outer())
+            && sharesASymbol(broad, Variables.of(link))
+            && reducer(decide, broad, link).orElse(null) instanceof Atom reducer) {
+          var body = new ArrayList<>(point.body());
+          body.set(body.indexOf(broad), semiJoin(decide, broad, reducer));
+          return new Step.Decide(
+              decide.head(),
+              decide.candidate(),
+              Points.with(point, body),
+              decide.then(),
+              decide.need(),
+              decide.order());
+        }
+      }
+    }
+    return decide;
+  }
+
+  private static boolean sharesASymbol(Atom atom, Collection<Variable> variables) {
+    return Variables.of(atom).stream()
+        .anyMatch(v -> v.type() == Type.SYMBOL && variables.contains(v));
+  }
+
+  /**
+   * An atom that depots derive, and that holds for all the values by which the link meets the broad
+   * atom. For a recursion it is what the rules give without their recursive atoms.
+   */
+  private Optional<Atom> reducer(Step.Decide decide, Atom broad, Atom link) {
+    if (homes.local(link.relation())) {
+      return Optional.of(link);
+    }
+    Set<Variable> meeting = Variables.of(broad);
+    meeting.addAll(
+        Variables.of(
+            decide.point().body().stream()
+                .filter(
+                    l ->
+                        l instanceof Comparison
+                            && !Collections.disjoint(Variables.of(l), Variables.of(broad)))
+                .toList()));
+    meeting.retainAll(Variables.of(link));
+    var rules = new LinkedHashMap<String, Step.Join>();
+    for (Step step : definitions(link.relation())) {
+      if (!(step instanceof Step.Join(var head, var body))) {
+        return Optional.empty();
+      }
+      var schedule = new Schedule(body);
+      List<Literal> base =
+          schedule.takeAll(
+              l -> !(l instanceof Atom atom) || feeds.fixed(atom) || homes.local(atom.relation()));
+      List<Term> values =
+          meeting.stream().map(v -> head.arguments().get(link.arguments().indexOf(v))).toList();
+      if (!homes.local(base) || !schedule.bound().containsAll(Variables.ofTerms(values))) {
+        return Optional.empty();
+      }
+      var rule = new Step.Join(new Atom("", values, head.span()), List.copyOf(base));
+      rules.putIfAbsent(shape(rule), rule);
+    }
+    Atom reducer = names.declare(link.relation() + "/ends", meeting, List.of(link), link.span());
+    rules
+        .values()
+        .forEach(
+            rule ->
+                steps.add(Steps.withHead(rule, Steps.renamed(rule.head(), reducer.relation()))));
+    return Optional.of(reducer);
+  }
+
+  /** The same for rules that differ only in their variables' names. */
+  private static String shape(Step rule) {
+    var numbered = new HashMap<Variable, Variable>();
+    return Printer.print(
+        Substitution.by(
+                v ->
+                    numbered.computeIfAbsent(
+                        v, _ -> new Variable(v.type().name() + numbered.size(), v.type())))
+            .apply(Steps.asRule(rule)));
+  }
+
+  /**
+   * Derives the rows of the broad atom that the reducer has a partner for, and returns their atom.
+   */
+  private Atom semiJoin(Step.Decide decide, Atom broad, Atom reducer) {
+    Point point = decide.point();
+    var body = new ArrayList<Literal>(List.of(broad, reducer));
+    Set<Variable> known = Variables.of(body);
+    point.body().stream()
+        .filter(l -> l instanceof Comparison && known.containsAll(Variables.of(l)))
+        .forEach(body::add);
+    body.addAll(impliedLimits(decide, broad, reducer));
+    Set<Variable> used = Variables.of(point.body().stream().filter(l -> !l.equals(broad)).toList());
+    used.addAll(Points.read(point));
+    used.addAll(Points.counted(point));
+    List<Variable> row = Variables.of(broad).stream().filter(used::contains).toList();
+    Atom head = names.declare(broad.relation() + "/linked", row, body, decide.head().span());
+    steps.add(new Step.Join(head, List.copyOf(body)));
+    return head;
+  }
+
+  /** How long after a row of the reducer its partners can come, going by the whole point. */
+  private List<Literal> impliedLimits(Step.Decide decide, Atom broad, Atom reducer) {
+    if (needs == null) {
+      var needLiterals = new NeedLiterals(names);
+      needs = Needs.of(names.program(all.stream().map(needLiterals::timing).toList()));
+    }
+    var body = new ArrayList<>(decide.point().body());
+    body.add(decide.candidate());
+    ValueRanges ranges = needs.ranges().within(body);
+    var limits = new ArrayList<Literal>();
+    for (Variable time : Variables.of(broad)) {
+      if (time.type() == Type.TIME) {
+        needs.upperBounds(body, Variables.of(reducer), time).stream()
+            .filter(limit -> neverOverflows(limit, ranges))
+            .forEach(
+                limit ->
+                    limits.add(new Comparison(Operator.LESS_OR_EQUAL, time, limit, Span.NOWHERE)));
+      }
+    }
+    return limits;
+  }
+
+  private static boolean neverOverflows(Term term, ValueRanges ranges) {
+    return !(term instanceof Term.Call call)
+        || (List.of(Functor.ADD, Functor.SUBTRACT, Functor.BUCKET).contains(call.functor())
+            && ranges.unwrapped(call, true).fits()
+            && call.arguments().stream().allMatch(argument -> neverOverflows(argument, ranges)));
+  }
+
+  private List<Step> definitions(String relation) {
+    return all.stream().filter(step -> step.head().relation().equals(relation)).toList();
+  }
+}

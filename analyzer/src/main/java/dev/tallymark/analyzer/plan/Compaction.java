@@ -1,0 +1,30 @@
+package dev.tallymark.analyzer.plan;
+
+import java.util.List;
+
+/**
+ * A way to drop rows of a table that no close makes {@linkplain Table#spent spent}. An engine that
+ * ignores one gives the same answers, and keeps more.
+ */
+public sealed interface Compaction {
+  String relation();
+
+  /**
+   * Steps only ever want the latest row before some time, as a read of a state does. So a row goes
+   * when a later one has taken its place for every read that is still to come.
+   *
+   * @param timeColumn rows that agree in every other column take each other's place
+   * @param by the table of the later rows: the relation itself, or one with the same columns whose
+   *     rows delete it. A row of such another table goes with the rows that it deletes.
+   * @param after over the {@linkplain Table#row row} of that table: once met, all earlier rows have
+   *     arrived, and nothing will look at them again
+   */
+  record Superseded(String relation, int timeColumn, String by, List<Wait> after)
+      implements Compaction {}
+
+  /**
+   * No step looks a row up, and whoever gets it next can tell a repeat. So the table holds only so
+   * many of its latest rows, which spares the network most repeats.
+   */
+  record Recent(String relation, int rows) implements Compaction {}
+}
