@@ -15,6 +15,9 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Placing steps on shards](placing-steps-on-shards.md): where a candidate may be, so that it meets all its witnesses.
 - [Counts: ranks where an answer must stream, shares where a window closes](counting-by-rank-and-by-shares.md): exact counts, though private columns stay at home.
 - [A recursion sends its inputs once](a-recursion-sends-its-inputs-once.md): what recursion really sent, once it was counted.
+- [Aggregates are folded as their rows come](aggregates-are-folded-as-rows-come.md): running totals, and exact partial minima, maxima, means and panes.
+- [A later row supersedes an earlier one](a-later-row-supersedes-an-earlier-one.md): what a `.state` keeps, and who remembers answers.
+- [Only the scans of containers are gathered](only-containers-scans-are-gathered.md): a semi-join against a chain of joins, and which shard gathers.
 
 ## The engine
 - [One index for sets, ranges and hot keys](one-index-for-sets-ranges-and-hot-keys.md): one structure to find repeats and ranges, at any skew.

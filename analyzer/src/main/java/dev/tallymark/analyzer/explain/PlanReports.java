@@ -88,7 +88,9 @@ final class PlanReports {
             waits = Stream.concat(waits, delayOf(table, reads));
             where += ", in an arrangement that programs share";
           }
-          state.add(compacted(table, where, plan.stages().get(stage)).orElse(kept(table, where, waits.toList())));
+          state.add(
+              compacted(table, where, plan.stages().get(stage))
+                  .orElse(kept(table, where, waits.toList())));
         }
       }
       for (Step step : steps(stage)) {
@@ -128,7 +130,7 @@ final class PlanReports {
                     delay.stream(),
                     new Wait.Every(),
                     List.of(Linear.of(clock).plus(delay.millis()).toTerm())));
-}
+  }
 
   /** A table in which each key's latest row stays for ever still counts as growing without end. */
   private static Optional<Kept> compacted(Table table, String where, Stage stage) {

@@ -1,11 +1,10 @@
 package dev.tallymark.analyzer.place;
 
-import dev.tallymark.analyzer.plan.Send;
-import java.util.List;
 import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.rewrite.Steps;
-
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.zip.CRC32;
 
 /**
@@ -17,14 +16,20 @@ final class ChooseHome {
 
   static void apply(List<Outline> outlines, int shards) {
     var hash = new CRC32();
-    outlines.stream().flatMap(outline -> outline.steps.stream())
-        .forEach(step -> hash.update(Printer.print(Steps.asRule(step)).getBytes(StandardCharsets.UTF_8)));
+    outlines.stream()
+        .flatMap(outline -> outline.steps.stream())
+        .forEach(
+            step ->
+                hash.update(Printer.print(Steps.asRule(step)).getBytes(StandardCharsets.UTF_8)));
     int home = (int) (hash.getValue() % shards);
     for (Outline outline : outlines) {
       List<Send> sends = List.copyOf(outline.sends);
       outline.sends.clear();
       for (Send send : sends) {
-        outline.sends.add(send instanceof Send.ByKey(var relation, int stage, var key, _) && key.isEmpty() ? new Send.ByKey(relation, stage, key, home) : send);
+        outline.sends.add(
+            send instanceof Send.ByKey(var relation, int stage, var key, _) && key.isEmpty()
+                ? new Send.ByKey(relation, stage, key, home)
+                : send);
       }
     }
   }

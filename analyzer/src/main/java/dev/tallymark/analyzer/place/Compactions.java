@@ -79,7 +79,9 @@ final class Compactions {
 
   /** A row that has been dropped must be known for a repeat if it comes again. */
   private static boolean isCompactable(Table table) {
-    return table.relation().kind() instanceof Relation.Derived && table.arranged().isEmpty() && !table.complete().isEmpty()
+    return table.relation().kind() instanceof Relation.Derived
+        && table.arranged().isEmpty()
+        && !table.complete().isEmpty()
         && !isForEver(table.complete())
         && isForEver(table.spent());
   }
@@ -92,7 +94,8 @@ final class Compactions {
             .filter(all -> all.stream().anyMatch(s -> s.head().relation().equals(name)))
             .flatMap(List::stream)
             .toList();
-    return table.spent().isEmpty() && table.arranged().isEmpty()
+    return table.spent().isEmpty()
+        && table.arranged().isEmpty()
         && own.stream().noneMatch(step -> Steps.inputs(step).contains(name))
         && steps.stream()
             .allMatch(step -> step instanceof Step.Join || !Steps.inputs(step).contains(name));

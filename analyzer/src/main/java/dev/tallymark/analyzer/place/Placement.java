@@ -136,7 +136,8 @@ public final class Placement {
         if (keepsForEver(tablesNamed(one.table(), stages.get(one.stage())))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
           Stage own = plain.get(one.stage());
-if (own.compacted().contains(one.selection()) || tablesNamed(one.selection(), own).allMatch(Placement::forgets)) {
+          if (own.compacted().contains(one.selection())
+              || tablesNamed(one.selection(), own).allMatch(Placement::forgets)) {
             excluded.add(one.selection());
           }
         }

@@ -81,8 +81,7 @@ final class ReduceBeforeGathering {
     return common.isEmpty()
         && !feeds.recurses(decide.head().relation(), decide.point())
         && definitions(decide.candidate().relation()).stream()
-            .allMatch(Step.Decide.class::isInstance)
-        ;
+            .allMatch(Step.Decide.class::isInstance);
   }
 
   private Step reduce(Step.Decide decide) {

@@ -148,11 +148,10 @@ final class SendOnce {
   }
 
   /** A recursion whose base case and step read the same facts gets them once, for the step. */
-private void seedFromTheLinks(Step.Join base) {
+  private void seedFromTheLinks(Step.Join base) {
     if (base.body().size() != 1
         || !(base.body().getFirst() instanceof Atom all)
         || !plain(all)
-        
         || !feeds.dependencies().reads(base.head().relation()).contains(base.head().relation())) {
       return;
     }
@@ -163,7 +162,8 @@ private void seedFromTheLinks(Step.Join base) {
           && same.relation().equals(all.relation())
           && plain(same)
           && plain(other.head())
-          && onlySent(other) && !arranged.contains(other.head().relation())
+          && onlySent(other)
+          && !arranged.contains(other.head().relation())
           && !derivedElsewhere(other.head().relation())) {
         Atom link =
             Substitution.by(v -> all.arguments().get(same.arguments().indexOf(v)))

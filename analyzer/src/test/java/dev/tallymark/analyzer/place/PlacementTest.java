@@ -9,7 +9,6 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.language.core.Rule;
 import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {

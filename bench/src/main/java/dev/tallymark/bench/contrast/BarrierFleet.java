@@ -163,7 +163,11 @@ final class BarrierFleet implements Script.Audience {
       case Send.Answer _ -> arrivals.add(tuple.values(), tuple.need(), world.now());
       case Send.Broadcast(String relation, int stage) ->
           shards.forEach(twins -> deliver(twins, stage, relation, tuple));
-      case Send.ByKey byKey -> deliver( shards.get(Values.shardOf(tuple.values(), byKey, shards.size())), byKey.stage(), byKey.relation(),
+      case Send.ByKey byKey ->
+          deliver(
+              shards.get(Values.shardOf(tuple.values(), byKey, shards.size())),
+              byKey.stage(),
+              byKey.relation(),
               tuple);
     }
   }

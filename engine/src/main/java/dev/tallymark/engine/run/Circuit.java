@@ -298,7 +298,7 @@ final class Circuit implements QueryBuilder.Sources {
           }
           boolean probed = live.store().isProbed();
           boolean delayed = inPlace.delayed().contains(name);
-boolean exact = probed || (sets.contains(name) && !delayed) || counted.contains(name);
+          boolean exact = probed || (sets.contains(name) && !delayed) || counted.contains(name);
           Invariant.check(
               !(exact && stage.stateless()),
               "a stateless stage looks nothing up but fixed relations");
