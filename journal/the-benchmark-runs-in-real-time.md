@@ -49,3 +49,30 @@ of the full traffic: the shapes that list parcels come to 1,530 answers a second
 - The history is in the logs as batches of up to 2,000 facts, with a close every ten minutes. A real log has a small batch and a close each second, and takes longer to read back.
 - The traffic is even, with no night wave. `--peak` adds one by hand.
 - Uploads are at most 3 s late, apart from one in 500 that is hours late and is refused.
+
+## The old design on it
+
+This is 8e78b66 with only the clock call added, one run each, with seed 1 and one shard. It has no `start`, so each program was given a `since` that goes back
+by its spans. That is kind to it: `reached` and `moved_while_held` read no history at all.
+
+| | 12 depots, a fiftieth of the fleet | 60 depots, a tenth |
+| --- | --- | --- |
+| machines | 6 cores of one busy machine, two tally heaps of 7 GB | three of 8 cores for depots, two of 4 for the hub, two of 8 with tally heaps of 24 GB; TLS |
+| facts stored; in the window | 39.7 million; 19.0 million | 203.6 million; 97.1 million |
+| programs | 11 and 60 | 11 and 300 |
+| backfill of `missing` | 394 s | **no headway in 13 minutes** |
+| backfill of the slowest program | 591 s | 131 programs were still behind after 13 minutes |
+| wait for `missing`, p50 and p99 | 29 and 219 ms | it gave no answer |
+| close to progress, narrow analysts, p50 and p99 | 29 and 314 ms | 6.5 s and never |
+| ack p99 | 64 ms | 163 ms |
+| cores at depots; at tally nodes | 1.8; 1.3 | 9.4; 2.4 |
+| tally nodes' memory; disk | 18.0 GiB; 8.9 GiB | 35.4 GiB; 15.0 GiB |
+| answers checked, none wrong or missing | 4,635 | 3,683 |
+
+So the old design finishes a fiftieth of the target, and already needs 9 GiB a twin for it. The cores are mostly those of backfills, since ten programs are replaced each minute.
+On the separate machines the clocks were up to 45 ms apart, which is half of the budget of `missing`: without the correction, a wait there means little.
+
+```sh
+bin/tallymark bench --cluster ... --seed 1 --depots 12 --from ... --patience 900 --seconds 120
+bin/tallymark bench --cluster ... --seed 1 --depots 60 --from ... --patience 600 --seconds 60
+```

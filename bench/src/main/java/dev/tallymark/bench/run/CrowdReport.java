@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param programs all that ran, the replaced ones too
  * @param checked how many of them had an answer checked
- * @param answersByShape in the measured seconds
+ * @param answersByShape of live programs, in the measured seconds
  * @param backfill from the PUT of each of the first programs until it was live
  * @param live the same for the programs that were added in the measured seconds
  */

@@ -29,7 +29,13 @@ public record Report(
     String text() {
       return count == 0
           ? "%9s".formatted("none")
-          : String.format(Locale.ROOT, "%9d %9.1f %9.1f %9.1f", count, p50Ms, p99Ms, maxMs);
+          : "%9d %9s %9s %9s".formatted(count, cell(p50Ms), cell(p99Ms), cell(maxMs));
+    }
+
+    private static String cell(double millis) {
+      return millis * 1000 >= Latency.FOR_EVER
+          ? "never"
+          : String.format(Locale.ROOT, "%.1f", millis);
     }
   }
 

@@ -36,7 +36,10 @@ final class WaitRecorder implements Analyst.Observer {
   @Override
   public void answered(Analyst analyst, Heard answer) {
     answers.increment();
-    if (analyst.role() == Analyst.Role.CROWD && timetable.measures(answer.arrival())) {
+    // A new program first gives answers from the past, which are no part of the steady rate.
+    if (analyst.role() == Analyst.Role.CROWD
+        && analyst.live().isPresent()
+        && timetable.measures(answer.arrival())) {
       answersByShape
           .computeIfAbsent(analyst.program().shape().name(), _ -> new LongAdder())
           .increment();

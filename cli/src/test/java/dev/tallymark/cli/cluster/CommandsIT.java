@@ -102,6 +102,18 @@ class CommandsIT {
     String network =
         "127." + (1 + new Random().nextInt(250)) + "." + new Random().nextInt(250) + ".";
     var hosts = List.of(network + 1, network + 2);
+    assertRefused(
+        "two nodes of d001 on one host",
+        tallymark(
+            "configure",
+            "--dir",
+            office,
+            "--schema",
+            Cluster.SCHEMA,
+            "--depots",
+            2,
+            "--hosts",
+            "a,b,c,c"));
     succeed(
         tallymark(
             "configure",
