@@ -339,6 +339,30 @@ paths:
           description: 'As this node sees it.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Fleet'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/fleet/lateness:
+    get:
+      operationId: lateness
+      tags: [fleet]
+      summary: 'How late facts reach each depot'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: keep, in: query, schema: {type: number, default: 0.999}, description: 'The share of facts to keep.'}
+      responses:
+        '200':
+          description: 'For each depot that closes by the clock.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Lateness'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/snapshot:
+    post:
+      operationId: snapshot
+      tags: [any node]
+      summary: 'Leave a snapshot of the store in the node''s data directory, for `tallymark backup`'
+      description: Takes this depot's token, or the admin's at a tally node.
+      responses:
+        '200':
+          description: 'It is there for a minute.'
+          content: {application/json: {schema: {type: object, required: [taken], properties: {taken: {$ref: '#/components/schemas/Time'}}}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/fleet/programs:
     get:
       operationId: costs
@@ -712,6 +736,9 @@ components:
         behind_ms: {$ref: '#/components/schemas/TimeOrNull'}
         silent_ms: {type: integer, format: int64}
         late_facts: {type: integer, format: int64}
+        closed_ahead_through: {$ref: '#/components/schemas/Time'}
+        allowance_ms: {type: integer, format: int64}
+        allowance_needed_ms: {type: integer, format: int64}
         backfilling: {type: integer, format: int64}
     Troubles:
       description: 'The sites that need an operator.'
@@ -859,12 +886,30 @@ components:
       properties:
         through: {$ref: '#/components/schemas/Time'}
         already: {$ref: '#/components/schemas/Time'}
+        may_switch_off: {type: boolean, description: 'Only with `ahead`: the catalog and every twin have saved the close.'}
     Close:
       type: object
       required: [through]
       properties:
         through: {$ref: '#/components/schemas/TimeIn'}
         streams: {type: array, items: {type: string}}
+        ahead: {type: boolean, description: 'Allows a time in the future. It takes the admin''s token.'}
+    Lateness:
+      type: object
+      required: [keep, depots]
+      properties:
+        keep: {type: number}
+        depots:
+          type: array
+          items:
+            type: object
+            required: [depot, allowance_ms, facts, within_allowance]
+            properties:
+              depot: {type: string}
+              allowance_ms: {type: integer, format: int64}
+              facts: {type: integer, format: int64}
+              within_allowance: {type: integer, format: int64}
+              allowance_needed_ms: {type: integer, format: int64}
     Count:
       type: object
       properties:

@@ -18,7 +18,7 @@ groups:
           summary: "{{ $labels.depot }} needs an operator. `tallymark status` says why."
           runbook: docs/runbook.md#a-site-in-trouble
       - alert: TallymarkDepotUnserved
-        expr: max by (depot) (tallymark_owner) == 0 or max by (depot) (up{job="tallymark", role="depot"}) == 0
+        expr: (max by (depot) (tallymark_owner) == 0 or max by (depot) (up{job="tallymark", role="depot"}) == 0) unless on (depot) tallymark_depot_excused
         for: 1m
         labels:
           severity: page
@@ -42,7 +42,7 @@ groups:
           summary: "No program has progress from the last minute."
           runbook: docs/runbook.md#a-silent-depot
       - alert: TallymarkNodeDown
-        expr: up{job="tallymark"} == 0
+        expr: up{job="tallymark"} == 0 unless on (depot) tallymark_depot_excused
         for: 2m
         labels:
           severity: ticket

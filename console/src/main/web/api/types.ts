@@ -72,6 +72,9 @@ export type Depot = {
   behind_ms?: number | null;
   silent_ms?: number;
   late_facts?: number;
+  closed_ahead_through?: number;
+  allowance_ms?: number;
+  allowance_needed_ms?: number;
   backfilling?: number;
 };
 export type TallyNode = {

@@ -17,6 +17,7 @@ const COLUMNS: TableColumn<Depot>[] = [
 ];
 
 export function LinkBadge({ depot }: { depot: Depot }) {
+  if (depot.closed_ahead_through !== undefined) return <Badge tone="plain">closed ahead</Badge>;
   if (depot.silent_ms === undefined)
     return <Badge tone="plain">{depot.admitted ? "not known" : "joining"}</Badge>;
   return isSilent(depot) ? (
@@ -127,6 +128,12 @@ function Closes({ depot, onClose }: { depot: Depot; onClose: () => void }) {
           Back
         </button>
       </div>
+      {depot.allowance_needed_ms !== undefined && (
+        <p className="muted">
+          It closes {duration(depot.allowance_ms ?? 0)} behind its clock. An allowance of{" "}
+          {duration(depot.allowance_needed_ms)} would keep 99.9% of its recent facts.
+        </p>
+      )}
       <Table
         label="Closes"
         rows={closes}

@@ -15,13 +15,15 @@ export const BANDS = {
   hours: "1 h or more",
   silent: "silent",
   unknown: "not known",
-  retired: "closed for ever",
+  retired: "closed ahead or for ever",
 };
 export type Band = keyof typeof BANDS;
 
 export const isSilent = (depot: Depot) => (depot.silent_ms ?? 0) > SILENT_MS && !isRetired(depot);
-const isRetired = ({ closes }: Depot) =>
-  !!closes && Object.values(closes).every((close) => isForEver(close.through));
+/** No answer waits for such a depot, so it may be switched off. */
+const isRetired = ({ closes, closed_ahead_through }: Depot) =>
+  closed_ahead_through !== undefined ||
+  (!!closes && Object.values(closes).every((close) => isForEver(close.through)));
 
 /** One that has never closed what others have is furthest behind of all. */
 export const lagOf = (depot: Depot) =>

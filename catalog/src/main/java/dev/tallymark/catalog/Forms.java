@@ -3,14 +3,15 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.TaggedFields;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,8 +21,7 @@ import java.util.function.BiConsumer;
 final class Forms {
   private static final int BY_CALLER = 32;
   private static final int HAS_JOINED = 1;
-  private static final int HAS_TAGGED_FIELDS = 2;
-  private static final int LACKS_TAG = 1;
+  private static final int HAS_STATUS = 2;
 
   private Forms() {}
 
@@ -35,10 +35,10 @@ final class Forms {
     out.text(site.depot()).natural(site.epoch()).text(site.owner()).text(site.replica());
     writeNames(site.spares(), out);
     writeOptional(site.log(), out);
-    // Stores from before the tagged fields have 0 or 1 here.
-    out.octet(HAS_TAGGED_FIELDS | (site.joinedAt().isPresent() ? HAS_JOINED : 0));
+    // Stores from before sites had a status have 0 or 1 here.
+    out.octet(HAS_STATUS | (site.joinedAt().isPresent() ? HAS_JOINED : 0));
     site.joinedAt().ifPresent(out::signed);
-    new TaggedFields().putIfPresent(LACKS_TAG, site.lacks(), LogPoint::write).write(out);
+    site.status().write(out);
   }
 
   static Site readSite(In in) {
@@ -51,10 +51,8 @@ final class Forms {
     int flags = in.octet();
     OptionalLong joinedAt =
         (flags & HAS_JOINED) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed());
-    TaggedFields fields =
-        (flags & HAS_TAGGED_FIELDS) == 0 ? new TaggedFields() : TaggedFields.read(in);
-    return new Site(
-        depot, epoch, owner, replica, spares, log, joinedAt, fields.get(LACKS_TAG, LogPoint::read));
+    SiteStatus status = (flags & HAS_STATUS) == 0 ? SiteStatus.ORDINARY : SiteStatus.read(in);
+    return new Site(depot, epoch, owner, replica, spares, log, joinedAt, status);
   }
 
   static void writeShards(List<List<String>> shards, Out out) {
@@ -102,6 +100,7 @@ final class Forms {
       case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
       case Change.ReportOldCopy c -> c.lacks().write(out.octet(70).text(c.depot()));
       case Change.ClearOldCopy c -> c.found().write(out.octet(71).text(c.depot()));
+      case Change.CloseAhead c -> c.log().write(out.octet(72).text(c.depot()));
       case Change.ReplaceTwin c ->
           out.octet(6).signed(c.shard()).text(c.lost()).text(c.replacement());
     }
@@ -133,6 +132,7 @@ final class Forms {
       case 70 -> new Change.ReportOldCopy(in.text(), LogPoint.read(in));
       case 71 -> new Change.ClearOldCopy(in.text(), LogPoint.read(in));
       case 50 -> new Change.SetPriority(in.natural(), Lane.read(in));
+      case 72 -> new Change.CloseAhead(in.text(), ClosedAhead.read(in));
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

@@ -32,6 +32,7 @@ record Proposal(long id, long basis, Change change) {
           Change.AddSite _,
           Change.ReportOldCopy _,
           Change.ClearOldCopy _,
+          Change.CloseAhead _,
           Change.Admit _ ->
           Optional.empty();
     };

@@ -28,6 +28,9 @@ final class Help {
               "token",
               "add-tally",
               "move-shard",
+              "backup",
+              "restore",
+              "salvage",
               "configure",
               "certify",
               "node"));

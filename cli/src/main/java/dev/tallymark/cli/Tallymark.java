@@ -8,12 +8,15 @@ import dev.tallymark.cli.bench.ContrastCommand;
 import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.AddTallyCommand;
+import dev.tallymark.cli.fleet.BackupCommand;
 import dev.tallymark.cli.fleet.CertifyCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
 import dev.tallymark.cli.fleet.MoveShardCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
 import dev.tallymark.cli.fleet.ProxyCommand;
+import dev.tallymark.cli.fleet.RestoreCommand;
+import dev.tallymark.cli.fleet.SalvageCommand;
 import dev.tallymark.cli.fleet.UpCommand;
 import dev.tallymark.cli.lsp.LspCommand;
 import dev.tallymark.cli.remote.DeployCommand;
@@ -65,6 +68,9 @@ import picocli.CommandLine.Model.CommandSpec;
       AddDepotCommand.class,
       AddTallyCommand.class,
       MoveShardCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      SalvageCommand.class,
       NodeCommand.class,
       ConnectCommand.class,
       SimulateCommand.class,

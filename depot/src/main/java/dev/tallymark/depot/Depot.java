@@ -37,6 +37,12 @@ public interface Depot {
   /** How the depot closes, which is durable on both members, and its time of day. */
   record ClockState(Entry.ClockSetting setting, long now) implements Reply {}
 
+  /**
+   * The same for a close ahead of the clock. {@code saved}: the catalog and every twin have it on
+   * their disks too, so the depot can be switched off.
+   */
+  record ClosedAheadReply(Closed closed, boolean saved) implements Reply {}
+
   /** Nothing was done, and asking again will not help. */
   record Refused(String reason) implements Reply {}
 
@@ -53,6 +59,11 @@ public interface Depot {
   void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done);
 
   void close(long through, List<Integer> streams, Consumer<Reply> done);
+
+  /** A close that may be in the future. It waits a few seconds for the tally nodes to save it. */
+  default void closeAhead(long through, List<Integer> streams, Consumer<Reply> done) {
+    close(through, streams, done);
+  }
 
   /** Replies with a {@link ClockState} that is no older than the last one acknowledged. */
   void readClock(Consumer<Reply> done);

@@ -74,8 +74,17 @@ public final class DepotNode implements Depot {
 
   @Override
   public void close(long through, List<Integer> closing, Consumer<Reply> done) {
+    submitClose(new Request.Close(through, closing), closing, done);
+  }
+
+  @Override
+  public void closeAhead(long through, List<Integer> closing, Consumer<Reply> done) {
+    submitClose(new Request.CloseAhead(through, closing), closing, done);
+  }
+
+  private void submitClose(Request request, List<Integer> closing, Consumer<Reply> done) {
     if (closing.stream().allMatch(this::exists)) {
-      submit(new Request.Close(through, closing), replyTo(done));
+      submit(request, replyTo(done));
     } else {
       done.accept(new Refused("not all of these are streams: " + closing));
     }

@@ -35,6 +35,8 @@ final class Owner {
   private final Sponsor sponsor;
   private final Reaper reaper;
   private final SiteReporter reporter;
+  private final LatenessMeter lateness;
+  private final AheadCloses aheadCloses;
 
   /** Only with a wall clock. */
   private @Nullable Closer closer;
@@ -53,9 +55,18 @@ final class Owner {
     this.lead = lead;
     streams = new Streams(genesis.schema());
     intake = new Intake(log, host.random());
-    reporter = new SiteReporter(host, catalog, site.depot(), lead, () -> closer != null);
+    lateness = new LatenessMeter(host, streams);
+    reporter =
+        new SiteReporter(
+            host,
+            catalog,
+            site.depot(),
+            lead,
+            () -> clockSetting(log, genesis).allowanceMillis(),
+            lateness);
+    aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
-    reaper = new Reaper(host, catalog, log, streams, lead, readers);
+    reaper = new Reaper(host, catalog, log, streams, lead, readers, () -> closer != null);
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */
@@ -101,16 +112,37 @@ final class Owner {
           done.accept(
               new Response.Replied(
                   new Depot.Refused(
-                      "%d is in the future: the depot's time is %d"
+                      "%d is in the future: the depot's time is %d. Only the admin may close ahead, with `\"ahead\": true`"
                           .formatted(through, lead.now()))));
       case Request.Close(long through, List<Integer> closing) ->
           replyWhenCommitted(intake.close(through, closing), done);
+      case Request.CloseAhead close -> closeAhead(close, done);
       case Request.ReadClock() -> lead.whenConfirmed(() -> replyWithClock(done));
       case Request.SetClock(Entry.ClockSetting wanted) -> setClock(wanted, done);
       case Request.Audit audit -> lead.whenConfirmed(() -> done.accept(Audit.page(log, audit)));
       case Request.Count count ->
           lead.whenConfirmed(() -> done.accept(Recount.step(log, streams, count)));
     }
+  }
+
+  private void closeAhead(Request.CloseAhead close, Consumer<Response> done) {
+    if (closer != null && aheadCloses.isTooFar(close.through())) {
+      done.accept(
+          new Response.Replied(
+              new Depot.Refused(
+                  "%d is more than %d days ahead: the depot's time is %d"
+                      .formatted(close.through(), AheadCloses.MAX_AHEAD_DAYS, lead.now()))));
+      return;
+    }
+    Intake.Decision decision = intake.close(close.through(), close.streams());
+    record(decision);
+    lead.whenCommitted(
+        () ->
+            aheadCloses.publish(
+                saved ->
+                    done.accept(
+                        new Response.Replied(
+                            new Depot.ClosedAheadReply((Depot.Closed) decision.reply(), saved)))));
   }
 
   private void setClock(Entry.ClockSetting wanted, Consumer<Response> done) {
@@ -156,6 +188,7 @@ final class Owner {
       return intake.append(append, Time.NEVER);
     }
     Intake.Decision decision = intake.append(append, lead.now());
+    lateness.measure(append, decision, lead.now());
     if (!decision.entries().isEmpty()
         && decision.entries().getFirst() instanceof Entry.Facts(int stream, List<byte[]> rows)) {
       closer.took(

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class Reaper {
   private final Streams streams;
   private final Lead lead;
   private final Function<Lane, Readers> lanes;
+  private final BooleanSupplier closesByClock;
   private @Nullable AgedPrefix aged;
   private long lookedAtLength = -1;
   private long lookedThrough = Time.NEVER;
@@ -55,7 +57,9 @@ final class Reaper {
       Log log,
       Streams streams,
       Lead lead,
-      Function<Lane, Readers> lanes) {
+      Function<Lane, Readers> lanes,
+      BooleanSupplier closesByClock) {
+    this.closesByClock = closesByClock;
     this.host = host;
     this.catalog = catalog;
     this.log = log;
@@ -105,6 +109,8 @@ final class Reaper {
             .filter(time -> time != Time.FOR_EVER && time > Time.NEVER / 2)
             .min()
             .orElse(Time.NEVER);
+    // A close ahead of the clock makes no fact older.
+    closed = closesByClock.getAsBoolean() ? Math.min(closed, lead.now()) : closed;
     long step = Math.max(1, millis / STEPS);
     return closed == Time.NEVER ? Time.NEVER : Math.floorDiv(closed - millis, step) * step;
   }

@@ -13,6 +13,8 @@ sealed interface Request {
 
   record Close(long through, List<Integer> streams) implements Request {}
 
+  record CloseAhead(long through, List<Integer> streams) implements Request {}
+
   /** {@code cursor} is empty for the first page. */
   record Audit(int stream, byte[] cursor) implements Request {}
 
@@ -38,6 +40,8 @@ sealed interface Request {
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
       case ReadClock() -> out.octet(4);
       case SetClock(Entry.ClockSetting setting) -> setting.write(out.octet(5));
+      case CloseAhead(long through, List<Integer> streams) ->
+          out.octet(20).signed(through).list(streams, (stream, o) -> o.natural(stream));
       case Audit(int stream, byte[] cursor) -> out.octet(2).natural(stream).bytes(cursor);
       case Count(int stream, long through, Optional<Recount> from) -> {
         out.octet(3).natural(stream).signed(through).flag(from.isPresent());
@@ -52,6 +56,7 @@ sealed interface Request {
     return switch (in.octet()) {
       case 0 -> new Append(in.index(), FactBatch.read(in), in.flag());
       case 1 -> new Close(in.signed(), in.list(In::index));
+      case 20 -> new CloseAhead(in.signed(), in.list(In::index));
       case 2 -> new Audit(in.index(), in.bytes());
       case 3 ->
           new Count(

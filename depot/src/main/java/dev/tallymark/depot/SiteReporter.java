@@ -8,7 +8,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.link.SiteReport;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,23 +24,38 @@ final class SiteReporter {
   private final Catalog catalog;
   private final String depot;
   private final Lead lead;
-  private final BooleanSupplier closesByClock;
+  private final Supplier<OptionalLong> allowance;
+  private final LatenessMeter lateness;
   private boolean warned;
 
-  SiteReporter(Host host, Catalog catalog, String depot, Lead lead, BooleanSupplier closesByClock) {
+  SiteReporter(
+      Host host,
+      Catalog catalog,
+      String depot,
+      Lead lead,
+      Supplier<OptionalLong> allowance,
+      LatenessMeter lateness) {
     this.host = host;
     this.catalog = catalog;
     this.depot = depot;
     this.lead = lead;
-    this.closesByClock = closesByClock;
+    this.allowance = allowance;
+    this.lateness = lateness;
   }
 
   /** Reports now, and again for as long as the session leads. */
   void report() {
     SiteClock time = lead.time();
-    OptionalLong now =
-        closesByClock.getAsBoolean() ? OptionalLong.of(lead.now()) : OptionalLong.empty();
-    byte[] report = new SiteReport(depot, now, time.gapMillis(), time.isDisputed()).encode();
+
+    byte[] report =
+        new SiteReport(
+                depot,
+                lead.now(),
+                allowance.get(),
+                time.gapMillis(),
+                time.isDisputed(),
+                lateness.recent())
+            .encode();
     catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, report));
 
     Optional<String> warning = time.warning(lead.replica());

@@ -52,8 +52,7 @@ final class Sponsor {
     // The first depot tries at once. With each turn that passes, twice as many do.
     long delay = TURN_MILLIS * (Integer.SIZE - Integer.numberOfLeadingZeros(rank));
     // A newcomer takes no facts up to its sponsor's closes, so one that closed far ahead goes last.
-    if (!newcomers.isEmpty()
-        && Retention.isFarAhead(log.prefix(log.length()).horizon(), lead.now())) {
+    if (!newcomers.isEmpty() && hasClosedAhead()) {
       delay += FAR_AHEAD_DELAY_MILLIS;
     }
     for (String newcomer : newcomers) {
@@ -61,6 +60,13 @@ final class Sponsor {
         lead.later(delay, () -> sponsor(newcomer));
       }
     }
+  }
+
+  private boolean hasClosedAhead() {
+    long horizon = log.prefix(log.length()).horizon();
+    Site own = requireNonNull(catalog.current().sites().get(depot));
+    return Retention.isFarAhead(horizon, lead.now())
+        || (own.status().closedAhead().isPresent() && horizon > lead.now());
   }
 
   private void sponsor(String newcomer) {

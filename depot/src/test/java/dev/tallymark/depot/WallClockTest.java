@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class WallClockTest {
@@ -112,6 +114,29 @@ class WallClockTest {
   }
 
   @Test
+  void aCloseAheadIsBoundedAndTheClockTakesOverAfterIt() {
+    long reopening = rig.world.wallMillis() + 60_000;
+    assertThat(closeAhead(reopening * 1000)).isInstanceOf(Depot.Refused.class);
+    // No tally node runs here, so none has saved it.
+    assertThat(closeAhead(reopening))
+        .isEqualTo(new Depot.ClosedAheadReply(new Depot.Closed(reopening), false));
+    assertThat(rig.append(rig.a, scan("P1", reopening))).isInstanceOf(Depot.Late.class);
+    rig.world.run(70_000);
+    assertThat(rig.history.closedThrough()).isGreaterThan(reopening);
+  }
+
+  @Test
+  void aCloseAheadMakesNoFactOlder() {
+    rig.catalog.apply(new Change.AddTally("t1"));
+    rig.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t1")));
+    rig.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    closeAhead(rig.world.wallMillis() + 100 * HOUR);
+    rig.world.run(10_000);
+    assertThat(rig.catalog.fleet().retention().expiredThrough())
+        .isBetween(Rig.START - 2 * HOUR, rig.world.wallMillis() - HOUR);
+  }
+
+  @Test
   void anIdleSecondCostsOneMessageAndOneSyncAtEachMember() {
     rig.world.run(5500);
     var topics = new ArrayList<Topic>();
@@ -142,5 +167,9 @@ class WallClockTest {
                               from, Topic.SITE, SiteReport.encodeTime(host.clock().wallMillis())));
           return host;
         });
+  }
+
+  private Depot.Reply closeAhead(long through) {
+    return rig.await(rig.b, (node, done) -> node.closeAhead(through, Scans.ALL, done));
   }
 }

@@ -101,6 +101,20 @@ public final class Cut {
     return furthest[stream];
   }
 
+  /**
+   * The furthest close of the stream that is no later than {@code limit}, or the slowest if there
+   * is none. Depots that have closed ahead of the clock, or for ever, do not set the pace.
+   */
+  public long leading(int stream, long limit) {
+    if (furthest[stream] <= limit) {
+      return furthest[stream];
+    }
+    return Arrays.stream(through[stream])
+        .filter(time -> time <= limit)
+        .max()
+        .orElse(slowest[stream]);
+  }
+
   public long through(int stream, String depot) {
     int position = roster.indexOf(depot);
     return position < 0 ? slowest[stream] : through[stream][position];

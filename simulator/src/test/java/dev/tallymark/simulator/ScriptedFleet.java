@@ -200,6 +200,16 @@ final class ScriptedFleet {
     }
   }
 
+  /** Returns once the depot says that it may be switched off. */
+  void closeAhead(long through, String depot) {
+    List<Integer> streams = IntStream.range(0, SCHEMA.streams().size()).boxed().toList();
+    var replies = new ArrayList<Depot.Reply>();
+    member(site(depot).getLast()).call(node -> node.closeAhead(through, streams, replies::add));
+    world.runUntil(() -> !replies.isEmpty(), PATIENCE_MILLIS);
+    assertThat(replies)
+        .containsExactly(new Depot.ClosedAheadReply(new Depot.Closed(through), true));
+  }
+
   /** Lets everything happen that can. */
   void settle() {
     world.run(5_000);

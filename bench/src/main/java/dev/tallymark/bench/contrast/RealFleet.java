@@ -127,7 +127,7 @@ final class RealFleet implements Script.Audience {
 
     private void replied(Depot.Reply reply) {
       switch (reply) {
-        case Depot.Acked _, Depot.Closed _, Depot.ClockState _ -> {
+        case Depot.Acked _, Depot.Closed _, Depot.ClockState _, Depot.ClosedAheadReply _ -> {
           calls.remove();
           if (!calls.isEmpty()) {
             callAfter(0);

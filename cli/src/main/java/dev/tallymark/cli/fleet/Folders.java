@@ -51,6 +51,13 @@ final class Folders {
     Files.deleteIfExists(path);
   }
 
+  /** Makes a file, or the names in a directory, durable. */
+  static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
   static void deleteAllBut(Path kept) throws IOException {
     for (Path entry : list(requireNonNull(kept.getParent()))) {
       if (Files.isDirectory(entry) && !entry.equals(kept)) {

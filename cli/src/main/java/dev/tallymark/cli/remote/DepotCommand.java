@@ -30,6 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
       DepotCommand.Retire.class
     })
 public final class DepotCommand extends Family {
+  /** A depot waits 3 s at each. */
+  private static final int AHEAD_TRIES = 10;
+
   @Command(name = "list", description = "Lists the depots and their nodes. This is the default.")
   static final class ListAll extends RemoteCommand {
     @Override
@@ -84,9 +87,37 @@ public final class DepotCommand extends Family {
         description = "Default: all of them.")
     private List<String> streams = new ArrayList<>();
 
+    @Option(
+        names = "--ahead",
+        description =
+            "Allows a time in the future, and waits until the depots may be switched off. It takes the admin's token.")
+    private boolean ahead;
+
     @Override
     Exit run(Fleet fleet) throws IOException, InterruptedException {
-      return close(this, fleet, chosen(fleet, depots, all), through, streams);
+      List<String> chosen = chosen(fleet, depots, all);
+      if (!ahead) {
+        return close(this, fleet, chosen, through, streams);
+      }
+      String body = closeBody(through, streams).put("ahead", true).toString();
+      return atEach(
+          this,
+          sites(fleet, chosen, fleet::asAdminAt),
+          site -> closeAhead(site, body),
+          "CLOSED THROUGH",
+          closed -> Times.show(closed.get("through").asLong()) + ", and may be switched off");
+    }
+
+    private static ObjectNode closeAhead(Calls site, String body)
+        throws IOException, InterruptedException {
+      for (int tries = 0; tries < AHEAD_TRIES; tries++) {
+        JsonNode reply = site.call("POST", "/v1/close", body);
+        if (reply.path("may_switch_off").asBoolean()) {
+          return closed(reply);
+        }
+      }
+      throw new IOException(
+          "it is closed, but some tally node has not saved that. Run this again before you switch it off");
     }
   }
 
@@ -166,20 +197,22 @@ public final class DepotCommand extends Family {
   private static Exit close(
       RemoteCommand command, Fleet fleet, List<String> depots, long through, List<String> streams)
       throws IOException, InterruptedException {
-    ObjectNode body = Json.object().put("through", through);
-    if (!streams.isEmpty()) {
-      body.set("streams", Json.tree(streams));
-    }
+    String body = closeBody(through, streams).toString();
     return atEach(
         command,
         sites(fleet, depots, fleet::asDepot),
-        site -> {
-          JsonNode reply = site.call("POST", "/v1/close", body.toString());
-          return Json.object()
-              .set("through", reply.get(reply.has("already") ? "already" : "through"));
-        },
+        site -> closed(site.call("POST", "/v1/close", body)),
         "CLOSED THROUGH",
         closed -> Times.show(closed.get("through").asLong()));
+  }
+
+  private static ObjectNode closeBody(long through, List<String> streams) {
+    ObjectNode body = Json.object().put("through", through);
+    return streams.isEmpty() ? body : body.set("streams", Json.tree(streams));
+  }
+
+  private static ObjectNode closed(JsonNode reply) {
+    return Json.object().set("through", reply.get(reply.has("already") ? "already" : "through"));
   }
 
   private static Map<String, Calls> sites(

@@ -4,11 +4,14 @@ import dev.tallymark.client.Calls;
 import dev.tallymark.client.Patience;
 import dev.tallymark.server.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,8 +28,14 @@ public final class StatusCommand extends RemoteCommand {
   private static final Patience ONCE =
       new Patience(Duration.ofSeconds(5), Duration.ZERO, Duration.ZERO);
 
-  @Option(names = "--all", description = "Lists the nodes that serve, too.")
+  @Option(names = "--all", description = "Lists every node, and the allowance of every depot.")
   private boolean all;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "PERCENT",
+      description = "Says what allowance would keep this share of the facts (default: 99.9).")
+  private BigDecimal keep = new BigDecimal("99.9");
 
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
@@ -48,6 +57,7 @@ public final class StatusCommand extends RemoteCommand {
     report.putArray("nodes").addAll(nodes);
     ArrayNode suspended = report.putArray("suspended");
     ArrayNode troubles = report.putArray("troubles");
+    var excused = new TreeMap<String, String>();
     if (!tallies.isEmpty()) {
       Calls tally = fleet.at(tallies).asAnalyst();
       JsonNode view = tally.get("/v1/fleet");
@@ -57,6 +67,16 @@ public final class StatusCommand extends RemoteCommand {
       programs.valueStream().filter(program -> program.has("suspended")).forEach(suspended::add);
       report.put("depots", roster.size()).put("programs", programs.size());
       summary.row("depots", Table.number(roster.size()) + furthestBehind(roster));
+      roster.forEach(
+          depot ->
+              excuse(depot).ifPresent(why -> excused.put(depot.path("depot").asString(), why)));
+      excused.forEach(summary::row);
+      report.set(
+          "lateness",
+          tally.get("/v1/fleet/lateness?keep=" + keep.movePointLeft(2).toPlainString()));
+      new LatenessReport(report.path("lateness"))
+          .summary()
+          .ifPresent(line -> summary.row("lateness", line));
       report.set("twins", view.path("twins"));
       for (JsonNode twin : view.path("twins")) {
         String state = twin.path("state").asString();
@@ -73,13 +93,15 @@ public final class StatusCommand extends RemoteCommand {
               + suspended.size()
               + " suspended");
     }
-    boolean well =
-        suspended.isEmpty() && troubles.isEmpty() && nodes.stream().allMatch(StatusCommand::serves);
+    Predicate<JsonNode> fine =
+        node -> serves(node) || excused.containsKey(node.path("depot").asString(""));
+    boolean well = suspended.isEmpty() && troubles.isEmpty() && nodes.stream().allMatch(fine);
     show(
         report.put("healthy", well),
         () -> {
           summary.print(out());
-          printNodes(nodes.stream().filter(node -> all || !serves(node)).toList());
+          printNodes(nodes.stream().filter(node -> all || !fine.test(node)).toList());
+          new LatenessReport(report.path("lateness")).print(out(), all);
           troubles.forEach(trouble -> say("\n" + WaitingCommand.describe(trouble)));
           suspended.forEach(
               program ->
@@ -90,6 +112,14 @@ public final class StatusCommand extends RemoteCommand {
                           + ProgramsCommand.state(program)));
         });
     return tallies.isEmpty() ? Exit.NO_REPLY : well ? Exit.DONE : Exit.NO;
+  }
+
+  /** Why no answer waits for the depot, so that its nodes may be off. */
+  private static Optional<String> excuse(JsonNode depot) {
+    return depot.has("closed_ahead_through")
+        ? Optional.of(
+            "closed ahead, through " + Times.show(depot.get("closed_ahead_through").asLong()))
+        : Optional.empty();
   }
 
   private static String furthestBehind(JsonNode depots) {

@@ -78,6 +78,8 @@ class OpenApiIT {
     api.call(depot.as(""), "POST", "/v1/close", "", 401);
     api.call(depot.as(adminToken), "PUT", "/v1/clock", "{\"mode\": \"manual\"}", 200);
     api.call(depot, "GET", "/v1/clock", "", 200);
+    api.call(depot, "POST", "/v1/snapshot", "", 200);
+    api.call(depot.as(adminToken), "POST", "/v1/close", "{\"through\": 1, \"ahead\": true}", 200);
     api.call(depot, "GET", "/v1/counts/scan?through=5000", "", 200);
     api.call(
         depot,
@@ -160,7 +162,8 @@ class OpenApiIT {
         201);
     api.call(tally, "PUT", "/v1/tallies/t2", "", 201);
     api.call(tally, "PUT", "/v1/shards/0", "{\"twins\": [\"t0\", \"t2\"]}", 202);
-    for (String what : List.of("fleet", "depots", "tallies", "retention", "tokens")) {
+    for (String what :
+        List.of("fleet", "fleet/lateness", "depots", "tallies", "retention", "tokens")) {
       api.call(tally, "GET", "/v1/" + what, "", 200);
     }
     api.call(tally, "DELETE", "/v1/tokens/" + id, "", 204);

@@ -33,12 +33,13 @@ final class OldCopyGuard {
 
   /** A point that any log of this depot must pass through, if one is in question. */
   Optional<LogPoint> required() {
-    return lacking().or(() -> told).or(() -> self.site().lacks());
+    return lacking().or(() -> told).or(() -> self.site().status().lacks());
   }
 
   /** The same, if this node's log does not. */
   Optional<LogPoint> lacking() {
-    return told.filter(this::isLacking).or(() -> self.site().lacks().filter(this::isLacking));
+    return told.filter(this::isLacking)
+        .or(() -> self.site().status().lacks().filter(this::isLacking));
   }
 
   boolean isLacking(LogPoint point) {
@@ -47,7 +48,7 @@ final class OldCopyGuard {
 
   /** Tells the catalog that neither member has the point. */
   void report() {
-    if (self.site().lacks().isEmpty()) {
+    if (self.site().status().lacks().isEmpty()) {
       told.ifPresent(point -> propose(new Change.ReportOldCopy(self.depot, point)));
     }
   }
@@ -55,6 +56,7 @@ final class OldCopyGuard {
   /** Tells the catalog that the pair leads with the whole log. */
   void clear() {
     self.site()
+        .status()
         .lacks()
         .filter(point -> !isLacking(point))
         .ifPresent(point -> propose(new Change.ClearOldCopy(self.depot, point)));

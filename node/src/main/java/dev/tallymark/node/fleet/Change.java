@@ -90,6 +90,9 @@ public sealed interface Change {
   /** The site has its whole log again. Refused unless this is the point that it lacked. */
   record ClearOldCopy(String depot, LogPoint found) implements Change {}
 
+  /** The depot has committed a close ahead of the clock. A longer prefix replaces a shorter one. */
+  record CloseAhead(String depot, ClosedAhead log) implements Change {}
+
   /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
   record ReplaceTwin(int shard, String lost, String replacement) implements Change {}
 

@@ -1,7 +1,6 @@
 package dev.tallymark.node.fleet;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -12,8 +11,6 @@ import java.util.stream.Stream;
  * @param log the name of its log once that has been created, which happens only once (I2)
  * @param joinedAt the depot has no facts up to this time: {@code Time.NEVER} for a founding depot,
  *     and empty for a new one until another depot's log carries the news (I7)
- * @param lacks a part of the log that a tally node has seen and the site's disks do not have, so
- *     they are old copies. No pair serves until its log passes through this point.
  */
 public record Site(
     String depot,
@@ -23,7 +20,7 @@ public record Site(
     List<String> spares,
     OptionalLong log,
     OptionalLong joinedAt,
-    Optional<LogPoint> lacks) {
+    SiteStatus status) {
   public Site(
       String depot,
       long epoch,
@@ -32,22 +29,27 @@ public record Site(
       List<String> spares,
       OptionalLong log,
       OptionalLong joinedAt) {
-    this(depot, epoch, owner, replica, spares, log, joinedAt, Optional.empty());
+    this(depot, epoch, owner, replica, spares, log, joinedAt, SiteStatus.ORDINARY);
   }
 
   Site withNextPair(String newOwner, String newReplica, List<String> newSpares) {
-    return new Site(depot, epoch + 1, newOwner, newReplica, newSpares, log, joinedAt, lacks);
+    return new Site(depot, epoch + 1, newOwner, newReplica, newSpares, log, joinedAt, status);
   }
 
-  Site lacking(Optional<LogPoint> point) {
-    return new Site(depot, epoch, owner, replica, spares, log, joinedAt, point);
+  Site with(SiteStatus newStatus) {
+    return new Site(depot, epoch, owner, replica, spares, log, joinedAt, newStatus);
   }
 
   Site with(OptionalLong newLog, OptionalLong newJoinedAt) {
-    return new Site(depot, epoch, owner, replica, spares, newLog, newJoinedAt, lacks);
+    return new Site(depot, epoch, owner, replica, spares, newLog, newJoinedAt, status);
   }
 
   public List<String> nodes() {
     return Stream.concat(Stream.of(owner, replica), spares.stream()).toList();
+  }
+
+  /** Whether it has closed every stream ahead of this time of day, and so may be switched off. */
+  public boolean isClosedAheadOf(long wallMillis) {
+    return status.closedAhead().filter(ahead -> ahead.through() > wallMillis).isPresent();
   }
 }

@@ -47,8 +47,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
       case Change.RevokeToken(String hash) -> withTokens(fleet, TokenChanges.revoke(fleet, hash));
       case Change.Admit admit -> admit(fleet, admit);
-      case Change.ReportOldCopy report -> LostSites.reportOldCopy(fleet, report);
-      case Change.ClearOldCopy clear -> LostSites.clearOldCopy(fleet, clear);
+      case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
+      case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
+      case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
       case Change.ReplaceTwin replace -> Placements.replace(fleet, replace);
       case Change.AddTally(String node) -> Placements.add(fleet, node);
       case Change.PlaceShard place -> Placements.place(fleet, place);

@@ -8,25 +8,35 @@ import java.util.OptionalLong;
  * What a depot's owner tells the tally nodes every few seconds, for people to look at. No answer
  * depends on it.
  *
- * @param wallMillis the site's time of day, if it closes by the clock
+ * @param wallMillis the site's time of day
+ * @param allowanceMillis empty unless it closes by the clock
  * @param clockGapMillis how far the owner's clock is ahead of the replica's
  * @param wantsTime whether the tally node is to reply with its own time of day
+ * @param lateness of the facts of the last hour or two
  */
 public record SiteReport(
-    String depot, OptionalLong wallMillis, long clockGapMillis, boolean wantsTime) {
+    String depot,
+    long wallMillis,
+    OptionalLong allowanceMillis,
+    long clockGapMillis,
+    boolean wantsTime,
+    Lateness lateness) {
   public byte[] encode() {
-    Out out = new Out().text(depot).flag(wallMillis.isPresent());
-    wallMillis.ifPresent(out::signed);
-    return out.signed(clockGapMillis).flag(wantsTime).toBytes();
+    Out out = new Out().text(depot).signed(wallMillis).flag(allowanceMillis.isPresent());
+    allowanceMillis.ifPresent(out::natural);
+    lateness.write(out.signed(clockGapMillis).flag(wantsTime));
+    return out.toBytes();
   }
 
   public static SiteReport decode(byte[] bytes) {
     var in = new In(bytes);
     return new SiteReport(
         in.text(),
-        in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
         in.signed(),
-        in.flag());
+        in.flag() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
+        in.signed(),
+        in.flag(),
+        Lateness.read(in));
   }
 
   public static byte[] encodeTime(long wallMillis) {

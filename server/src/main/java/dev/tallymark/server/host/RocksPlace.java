@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +53,41 @@ public record RocksPlace(Path data, RocksSettings settings) implements Store.Pla
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, e.toString());
     }
+  }
+
+  @Override
+  public void snapshot(Store open) {
+    dropSnapshot();
+    try {
+      Files.createDirectory(snapshotDirectory());
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.FULL, e.toString());
+    }
+    open.snapshot(snapshotDirectory().resolve("store"));
+  }
+
+  @Override
+  public void dropSnapshot() {
+    if (Files.exists(snapshotDirectory())) {
+      try (Stream<Path> files = Files.walk(snapshotDirectory())) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("{} could not be deleted: {}", snapshotDirectory(), e.toString());
+      }
+    }
+  }
+
+  /** It is a data directory itself. Whoever asked for the snapshot renames it, to keep it. */
+  public Path snapshotDirectory() {
+    return data.toAbsolutePath().resolve("snapshot");
+  }
+
+  /** Changes no file, so the checksums of a backup stay true. */
+  public Store openToRead() {
+    RocksDB.loadLibrary();
+    return RocksStore.openToRead(data.toAbsolutePath().resolve("store"), settings);
   }
 
   /** Stores hold private values. Those of earlier builds were open to every user of the machine. */

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -54,6 +55,17 @@ final class RocksStore implements Store {
     try {
       return new RocksStore(
           options, RocksDB.open(options, directory.toString()), settings, directory);
+    } catch (RocksDBException e) {
+      options.close();
+      throw failure(e);
+    }
+  }
+
+  static RocksStore openToRead(Path directory, RocksSettings settings) {
+    Options options = settings.options();
+    try {
+      return new RocksStore(
+          options, RocksDB.openReadOnly(options, directory.toString()), settings, directory);
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);
@@ -164,6 +176,15 @@ final class RocksStore implements Store {
   public void verify() {
     try {
       db.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void snapshot(Path directory) {
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(directory.toString());
     } catch (RocksDBException e) {
       throw failure(e);
     }

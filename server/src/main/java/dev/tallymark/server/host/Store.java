@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Scratch;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,13 @@ public interface Store extends AutoCloseable {
 
     /** Keeps a damaged store for the operator, so that the next one opened is empty. */
     void setAside();
+
+    /** Puts a snapshot of the open store beside it, in the place of any earlier one. */
+    default void snapshot(Store open) {
+      throw new UnsupportedOperationException("this store is not in files");
+    }
+
+    default void dropSnapshot() {}
   }
 
   byte @Nullable [] get(byte[] key);
@@ -42,6 +50,14 @@ public interface Store extends AutoCloseable {
 
   /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
   default void tidy() {}
+
+  /**
+   * Makes a new store in the directory, with what a crash at this moment would leave. It shares
+   * files where it can, so it takes little time and room. May run beside the other calls.
+   */
+  default void snapshot(Path directory) {
+    throw new UnsupportedOperationException("this store is not in files");
+  }
 
   /** It ends with the store. */
   default Scratch scratch() {

@@ -1,5 +1,7 @@
 package dev.tallymark.server.host;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.catalog.Mandate;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.node.Envelope;
@@ -62,6 +64,7 @@ public final class Supervisor<R> {
   private final CatalogWatch catalog;
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
+  private @Nullable Snapshots snapshots;
   private boolean checked;
   private String whyNot = "it is opening its disk";
   private long retryMillis = FIRST_RETRY_MILLIS;
@@ -122,6 +125,11 @@ public final class Supervisor<R> {
   /** Why nothing is running, in words for an operator. */
   public String whyNot() {
     return whyNot;
+  }
+
+  /** Only while it runs. Calls back on another thread, with the reason if it failed. */
+  public void snapshot(Consumer<Optional<String>> done) {
+    requireNonNull(snapshots).take(done);
   }
 
   public void deliver(Envelope envelope) {
@@ -188,6 +196,8 @@ public final class Supervisor<R> {
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
     Network network = mailbox;
+    sides.add(new SideThread("snapshot", clock, network));
+    snapshots = new Snapshots(place, store, sides.getLast());
     sides.add(new SideThread("scrub", clock, network));
     scrubLater(store, sides.getLast());
     tidyLater(store, sides.getLast());

@@ -30,6 +30,7 @@ public final class Api {
   private static final String WAITING = PROGRAM + "/waiting";
   private static final String RESUME = PROGRAM + "/resume";
   private static final String PRIORITY = PROGRAM + "/priority";
+  private static final String SNAPSHOT = "/v1/snapshot";
   private static final String ME = "/v1/me";
   private static final String SEAL = "/v1/seals/:id";
 
@@ -63,6 +64,10 @@ public final class Api {
     routes.add(
         "GET", "/v1/counts/:stream", gate.forAnalysts(new CountCalls(calls, supervisor)::count));
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
+    routes.add(
+        "POST",
+        SNAPSHOT,
+        gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
     var clock = new ClockCalls(genesis, supervisor, bodies);
     routes.add("GET", CLOCK, gate.forDepot(depot, clock::get));
     routes.add("PUT", CLOCK, gate.forAdmin(clock::put));
@@ -108,6 +113,8 @@ public final class Api {
     var retention = new RetentionCalls(supervisor, bodies);
     routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));
     routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
+    routes.add(
+        "POST", SNAPSHOT, gate.forAdmin(new SnapshotCall<>(supervisor, Tally::health)::take));
     var tokens = new TokenCalls(supervisor, bodies);
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
     routes.add("GET", "/v1/tokens", gate.forAdmin(tokens::list));
@@ -124,6 +131,7 @@ public final class Api {
     var fleet = new FleetCalls(genesis, supervisor);
     routes.add("GET", "/v1/fleet", gate.forAnalysts(fleet::fleet));
     routes.add("GET", "/v1/fleet/programs", gate.forAnalysts(fleet::programs));
+    routes.add("GET", "/v1/fleet/lateness", gate.forAnalysts(fleet::lateness));
     var drafts = new DraftCalls(genesis, bodies);
     routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
     routes.add("POST", "/v1/drafts/trial", gate.forAnalysts(drafts::trial));

@@ -129,8 +129,9 @@ final class DepotCalls {
 
   private void close(Exchange exchange, JsonNode body) {
     // A close cannot be taken back, so a misspelt `streams` must not close them all.
-    if (!List.of("through", "streams").containsAll(body.propertyNames())) {
-      throw new Problem(400, "A close has `through` and perhaps `streams`, and nothing else.");
+    if (!List.of("through", "streams", "ahead").containsAll(body.propertyNames())) {
+      throw new Problem(
+          400, "A close has `through` and perhaps `streams` and `ahead`, and nothing else.");
     }
     long through =
         Times.of(body.path("through"))
@@ -139,16 +140,48 @@ final class DepotCalls {
       throw new Problem(400, "`through` is more than 2^53 ms before 1970.");
     }
     List<Integer> streams = streams(body.path("streams"));
+    if (isAhead(exchange, body)) {
+      closeAhead(exchange, through, streams);
+      return;
+    }
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
             (machines, done) -> machines.role().close(through, streams, done),
             reply -> {
-              if (!(reply instanceof Depot.Closed(long closed, long standing))) {
+              if (!(reply instanceof Depot.Closed closed)) {
                 throw problem(reply);
               }
-              var json = Json.object().put("through", closed);
-              exchange.reply(200, standing > closed ? json.put("already", standing) : json);
+              exchange.reply(200, json(closed));
             });
+  }
+
+  private static boolean isAhead(Exchange exchange, JsonNode body) {
+    JsonNode ahead = body.path("ahead");
+    if (!ahead.isMissingNode() && !ahead.isBoolean()) {
+      throw new Problem(400, "`ahead` must be true or false.");
+    }
+    if (ahead.asBoolean(false) && !exchange.bearer().isAdmin()) {
+      throw new Problem(403, "Closing ahead takes the admin's token.");
+    }
+    return ahead.asBoolean(false);
+  }
+
+  private void closeAhead(Exchange exchange, long through, List<Integer> streams) {
+    exchange.remarks().put("through", through).put("ahead", true);
+    new Session<>(exchange, supervisor)
+        .<Depot.Reply>await(
+            (machines, done) -> machines.role().closeAhead(through, streams, done),
+            reply -> {
+              if (!(reply instanceof Depot.ClosedAheadReply(var closed, boolean saved))) {
+                throw problem(reply);
+              }
+              exchange.reply(200, json(closed).put("may_switch_off", saved));
+            });
+  }
+
+  private static ObjectNode json(Depot.Closed closed) {
+    ObjectNode json = Json.object().put("through", closed.through());
+    return closed.standing() > closed.through() ? json.put("already", closed.standing()) : json;
   }
 
   private List<Integer> streams(JsonNode names) {
@@ -223,7 +256,12 @@ final class DepotCalls {
               "It may or may not have taken effect: "
                   + reason
                   + ". Send it again, to either member.");
-      case Depot.Acked _, Depot.Late _, Depot.Expired _, Depot.Closed _, Depot.ClockState _ ->
+      case Depot.Acked _,
+          Depot.Late _,
+          Depot.Expired _,
+          Depot.Closed _,
+          Depot.ClosedAheadReply _,
+          Depot.ClockState _ ->
           throw new IllegalStateException("the reply to another call: " + reply);
     };
   }

@@ -46,6 +46,14 @@ final class FleetCalls {
     show(exchange, look -> CostsJson.of(look.view, genesis.quotas(), look.wallMillis));
   }
 
+  void lateness(Exchange exchange) {
+    double share = LatenessJson.share(exchange);
+    new Session<>(exchange, supervisor)
+        .<View>await(
+            (machines, done) -> machines.role().look(done),
+            view -> exchange.reply(200, LatenessJson.of(view.reports().values(), share)));
+  }
+
   @SuppressWarnings("ReferenceEquality") // Those who share a round are given the same object.
   private void show(Exchange exchange, Function<Look, JsonNode> json) {
     var session = new Session<>(exchange, supervisor);

@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -30,7 +31,7 @@ final class FleetJson {
   /** What each twin has of each depot. */
   private final Map<String, List<TwinView.Depot>> heard = new HashMap<>();
 
-  /** For each stream, the furthest finite close of any depot. */
+  /** For each stream, the furthest finite close that was not made ahead of the clock. */
   private final long[] leading;
 
   FleetJson(View view, Schema schema, long now) {
@@ -47,9 +48,13 @@ final class FleetJson {
 
   private void hear(TwinView.Depot depot) {
     heard.computeIfAbsent(depot.name(), _ -> new ArrayList<>()).add(depot);
+    boolean closedAhead =
+        view.fleet().sites().get(depot.name()) instanceof Site site
+            && site.status().closedAhead().isPresent();
     for (int stream = 0; stream < leading.length; stream++) {
       long through = depot.closes().get(stream).mark().through();
-      leading[stream] = Math.max(leading[stream], through == Time.FOR_EVER ? Time.NEVER : through);
+      boolean sets = through != Time.FOR_EVER && !(closedAhead && through > now);
+      leading[stream] = Math.max(leading[stream], sets ? through : Time.NEVER);
     }
   }
 
@@ -92,6 +97,16 @@ final class FleetJson {
   // One twin of each shard is enough for the answers, so the best that any has heard is told.
   private ObjectNode depot(Site site) {
     ObjectNode json = RosterCalls.json(site);
+    if (site.isClosedAheadOf(now)) {
+      json.put("closed_ahead_through", site.status().closedAhead().orElseThrow().through());
+    }
+    if (view.reports().get(site.depot()) instanceof SiteReport report) {
+      report.allowanceMillis().ifPresent(millis -> json.put("allowance_ms", millis));
+      report
+          .lateness()
+          .allowanceToKeep(LatenessJson.USUAL_SHARE)
+          .ifPresent(millis -> json.put("allowance_needed_ms", millis));
+    }
     List<TwinView.Depot> all = heard.get(site.depot());
     if (all == null) {
       return json;

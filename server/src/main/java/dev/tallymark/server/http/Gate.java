@@ -55,7 +55,7 @@ final class Gate {
               identity.requireValid();
               exchange.admit(identity);
               Bearer bearer = identity.bearer();
-              if (isAdministrative(exchange)) {
+              if (isAdministrative(exchange, bearer)) {
                 audit(exchange, bearer);
               }
               if (!bearer.isAdmin() && !allowed.test(bearer.grant())) {
@@ -67,12 +67,14 @@ final class Gate {
   }
 
   /** All that changes the fleet, and reading facts; but not a depot's daily work, nor a trial. */
-  private static boolean isAdministrative(Exchange exchange) {
+  private static boolean isAdministrative(Exchange exchange, Bearer bearer) {
     String path = exchange.route();
     boolean reads = exchange.request().method().name().equals("GET");
     return path.startsWith("/v1/facts/")
         ? reads
-        : !reads && !path.equals("/v1/close") && !path.startsWith("/v1/drafts/");
+        : !reads
+            && (bearer.isAdmin() || !path.equals("/v1/close"))
+            && !path.startsWith("/v1/drafts/");
   }
 
   private void audit(Exchange exchange, Bearer bearer) {

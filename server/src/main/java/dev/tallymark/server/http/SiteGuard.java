@@ -15,7 +15,7 @@ record SiteGuard(String depot, Supervisor<Depot> supervisor) {
       try {
         handler.accept(exchange);
       } catch (Problem problem) {
-        boolean oldCopy = site().filter(site -> site.lacks().isPresent()).isPresent();
+        boolean oldCopy = site().filter(site -> site.status().lacks().isPresent()).isPresent();
         throw oldCopy ? problem.with("cause", SiteTrouble.Cause.OLD_COPY.label()) : problem;
       }
     };

@@ -45,6 +45,25 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
     depots.forEach(
         one -> out.value(one.get("epoch").longValue(), "depot", one.get("depot").asString()));
 
+    out.gauge(
+        "tallymark_depot_excused",
+        "1 for each depot that may be off, since no answer waits for it.");
+    depots
+        .valueStream()
+        .filter(one -> one.has("closed_ahead_through"))
+        .forEach(one -> out.flag(true, "depot", one.get("depot").asString()));
+    out.gauge(
+        "tallymark_depot_allowance_needed_seconds",
+        "The allowance that would keep 99.9% of its recent facts.");
+    depots
+        .valueStream()
+        .filter(one -> one.has("allowance_needed_ms"))
+        .forEach(
+            one ->
+                out.millis(
+                    one.get("allowance_needed_ms").longValue(),
+                    "depot",
+                    one.get("depot").asString()));
     List<JsonNode> heard = depots.valueStream().filter(one -> one.has("closes")).toList();
     out.gauge(
         "tallymark_depot_behind_seconds",

@@ -99,7 +99,8 @@ class FleetJsonTest {
                     twin(false, List.of(depot("slow", 100)), 20, 0))),
             new TreeMap<>(Map.of("t0", twin(true, all, 30, 7)))),
         Map.of(1L, new View.Output(0, Time.NEVER, Optional.empty())),
-        List.of());
+        List.of(),
+        new TreeMap<>());
   }
 
   private static TwinView twin(boolean current, List<TwinView.Depot> depots, long work, long owed) {

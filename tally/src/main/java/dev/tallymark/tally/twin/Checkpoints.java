@@ -89,6 +89,12 @@ final class Checkpoints {
   private @Nullable ProgramSave writing;
   private long spentMillis;
   private boolean unsaved;
+
+  /** An operator waits for the next checkpoint to begin, or for the one under way to end. */
+  private boolean mustBegin;
+
+  private boolean mustEnd;
+
   private long dueAt;
   private long putOffUntil = Long.MIN_VALUE;
 
@@ -138,6 +144,13 @@ final class Checkpoints {
     }
   }
 
+  /** An operator waits for a checkpoint that begins after this call. */
+  void saveNow() {
+    touch();
+    mustBegin = true;
+    step.within(0);
+  }
+
   /** The other twin is away, and cannot cover for this one until it has come back and caught up. */
   void putOff() {
     putOffUntil = Math.min(now() + CATCH_UP_MILLIS, dueAt + LONGEST_DELAY_MILLIS);
@@ -148,7 +161,7 @@ final class Checkpoints {
   }
 
   private void step() {
-    if (now() < putOffUntil || places.isLent()) {
+    if ((now() < putOffUntil && !mustBegin && !mustEnd) || places.isLent()) {
       step.within(Math.min(1_000, CHECKPOINT_MILLIS));
       return;
     }
@@ -174,11 +187,12 @@ final class Checkpoints {
       finish(saving);
       evaluations.arrangements().endCheckpoint();
       saving = null;
+      mustEnd = false;
       awaitTurn();
     } else {
       long intoSecond = Math.floorMod(host.clock().wallMillis() - QUIET_FROM_MILLIS, 1_000);
       step.within(
-          intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
+          mustBegin || mustEnd || intoSecond < QUIET_UNTIL_MILLIS - QUIET_FROM_MILLIS
               ? 1 + (now() - start)
               : 1_000 - intoSecond);
     }
@@ -190,6 +204,8 @@ final class Checkpoints {
     evaluations.arrangements().beginCheckpoint();
     unsaved = false;
     spentMillis = 0;
+    mustEnd = mustBegin;
+    mustBegin = false;
     List<Deployment> programs = evaluations.all().stream().map(Evaluation::program).toList();
     return new Saving(
         now(),
@@ -253,7 +269,7 @@ final class Checkpoints {
         CHECKPOINT_MILLIS
             * Long.highestOneBit(
                 Math.max(1, 2 * CHECKPOINT_REST * spentMillis / CHECKPOINT_MILLIS));
-    dueAt = nextTurn(period);
+    dueAt = mustBegin ? now() : nextTurn(period);
     step.by(dueAt);
   }
 

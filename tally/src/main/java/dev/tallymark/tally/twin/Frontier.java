@@ -88,6 +88,7 @@ final class Frontier {
   private final Remarks remarks = new Remarks();
   private final Terms terms = new Terms();
   private final FurthestPoints furthest;
+  private final SwitchedOffDepots switchedOff;
 
   private ProgramSet programs = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
@@ -102,7 +103,8 @@ final class Frontier {
 
   private long refusalsHeard;
 
-  Frontier(Host host, LaneShard place, Genesis genesis, RowIntake rows, Receiver receiver) {
+  Frontier(Host host, LaneShard place, Genesis genesis, RowIntake rows, SwitchedOffDepots switchedOff, Receiver receiver) {
+this.switchedOff = switchedOff;
     this.rows = rows;
     rowPacing = new Alarm(host.clock(), this::paceRows);
     this.host = host;
@@ -127,6 +129,8 @@ final class Frontier {
       remarks.retain(running::contains);
       sources.values().forEach(source -> source.reorder(added));
     }
+    switchedOff.follow(fleet);
+    switchedOff.joined().forEach(this::enrol);
     byNode.clear();
     for (Site site : fleet.sites().values()) {
       if (site.joinedAt().isPresent()) {
@@ -238,6 +242,7 @@ final class Frontier {
                 cuts,
                 DepotCuts.of(sources.keySet().stream().map(rows::coverage).toList(), this::cut));
       }
+      cuts = switchedOff.raise(cuts);
       cutsAreOld = false;
     }
     return cuts;
@@ -264,14 +269,23 @@ final class Frontier {
     for (Reach reach : source.coverage.exceptions().values()) {
       newest = reach.mark(stream).through() > newest.through() ? reach.mark(stream) : newest;
     }
-    return newest;
+    Mark ahead =
+        switchedOff
+            .logOf(depot)
+            .filter(log -> stream < log.marks().size())
+            .map(log -> log.marks().get(stream))
+            .orElse(Mark.NONE);
+    return ahead.through() > newest.through() ? ahead : newest;
   }
 
   /** The depots whose news the twin has had from this one. */
   List<String> joinedVia(String depot) {
     Coverage coverage = coverage(depot);
-    return Stream.concat(Stream.of(coverage.usual()), coverage.exceptions().values().stream())
-        .flatMap(reach -> reach.joined().stream())
+    Stream<String> sealed =
+        Stream.concat(Stream.of(coverage.usual()), coverage.exceptions().values().stream())
+            .flatMap(reach -> reach.joined().stream());
+    return Stream.concat(
+            sealed, switchedOff.logOf(depot).stream().flatMap(log -> log.joined().stream()))
         .distinct()
         .toList();
   }
@@ -323,10 +337,28 @@ final class Frontier {
     return coverage(depot).of(program).position();
   }
 
-  /** Whether every depot has sealed since the twin started, but for those that have left. */
+  /**
+   * Whether every depot has sealed since the twin started, but for those that have left or may be
+   * off.
+   */
   boolean hasHeardEveryDepot() {
     return isDormant()
-        || sources.values().stream().allMatch(source -> source.heard || source.hasLeft());
+        || sources.values().stream()
+            .allMatch(source -> source.heard || source.hasLeft() || source.isClosedAhead());
+  }
+
+  /** Whether a close ahead has come since this last said so. Its depot waits for a checkpoint. */
+  boolean hasNewCloseAhead() {
+    boolean any = false;
+    for (Source source : sources.values()) {
+      long end = switchedOff.logOf(source.depot).map(log -> log.end().position()).orElse(0L);
+      if (end > Math.max(source.hurriedFor, source.saved.position())
+          && source.coverage.least(programs.size()) >= end) {
+        source.hurriedFor = end;
+        any = true;
+      }
+    }
+    return any;
   }
 
   List<TwinView.Depot> view() {
@@ -425,6 +457,10 @@ final class Frontier {
     Saved saved = Saved.NOTHING;
     boolean current;
     boolean heard;
+
+    /** The end of the last close ahead for which a checkpoint has been asked. */
+    long hurriedFor;
+
     private @Nullable Inlink link;
 
     Source(String depot) {
@@ -444,6 +480,15 @@ final class Frontier {
       }
       link = null;
       heard = false;
+    }
+
+    /** Whether the twin has all of a log that will get no fact with a clock before today's. */
+    boolean isClosedAhead() {
+      return switchedOff
+          .logOf(depot)
+          .filter(log -> log.through() > host.clock().wallMillis())
+          .filter(log -> coverage.usual().position() >= log.end().position())
+          .isPresent();
     }
 
     boolean hasLeft() {

@@ -123,7 +123,7 @@ public final class Twin {
             Checkpoints.rowsKeyOf(place),
             kennel.arrangementMemory(),
             ArrangementLimits.DEFAULT);
-    frontier = new Frontier(host, place, genesis, arrangements.intake(), new FromDepots());
+    frontier = new Frontier(host, place, genesis, arrangements.intake(), new SwitchedOffDepots(plans), new FromDepots());
 
     inbox = new Inbox(host, place, new FromShards());
     evaluations =
@@ -165,6 +165,7 @@ public final class Twin {
     reorder();
     outboxes.follow(fleet);
     inbox.listenTo(outboxes.leadToShards() ? fleet.shards() : List.of());
+    saveClosesAhead();
     moved();
   }
 
@@ -346,6 +347,7 @@ public final class Twin {
     } else if (outboxes.all().anyMatch(Outbox::hasGrownSinceCheckpoint)) {
       checkpoints.touch();
     }
+    saveClosesAhead();
     savings.trim(evaluations.version());
     if (!frontier.isDormant() || beats++ % DORMANT_BEATS == 0) {
       savings.confirm(fleet.retention().isReplayable() || isServedByAll());
@@ -353,6 +355,12 @@ public final class Twin {
     }
     turn.within(0);
     heartbeat.within(HEARTBEAT_MILLIS);
+  }
+
+  private void saveClosesAhead() {
+    if (frontier.hasNewCloseAhead()) {
+      checkpoints.saveNow();
+    }
   }
 
   private boolean isWhole() {

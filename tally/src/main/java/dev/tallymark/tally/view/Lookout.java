@@ -67,7 +67,9 @@ public final class Lookout {
     Fleet fleet = catalog.current();
     var shards = new ArrayList<SortedMap<String, TwinView>>();
     fleet.shards().forEach(_ -> shards.add(new TreeMap<>()));
-    var view = new View(fleet, new TreeMap<>(), shards, new HashMap<>(), sites.troubles());
+    var view =
+        new View(
+            fleet, new TreeMap<>(), shards, new HashMap<>(), sites.troubles(), sites.reports());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
   }

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Keeps each depot's last report, and works out which sites are in trouble. */
 public final class SiteReports {
@@ -37,6 +39,13 @@ public final class SiteReports {
         .toList();
   }
 
+  /** The last report of each depot that this node has heard from since it started. */
+  SortedMap<String, SiteReport> reports() {
+    var reports = new TreeMap<String, SiteReport>();
+    heard.forEach((depot, last) -> reports.put(depot, last.report));
+    return reports;
+  }
+
   private void receive(String from, byte[] body) {
     SiteReport report = SiteReport.decode(body);
     if (catalog.current().sites().get(report.depot()) instanceof Site site
@@ -50,7 +59,7 @@ public final class SiteReports {
   }
 
   private Optional<SiteTrouble> troubleAt(Site site) {
-    if (site.lacks().isPresent()) {
+    if (site.status().lacks().isPresent()) {
       return Optional.of(
           new SiteTrouble(
               site.depot(),
@@ -64,10 +73,10 @@ public final class SiteReports {
   }
 
   private Optional<String> clockTrouble(Site site, Heard last) {
-    if (last.report.wallMillis().isEmpty()) {
+    if (last.report.allowanceMillis().isEmpty()) {
       return Optional.empty();
     }
-    long error = last.report.wallMillis().getAsLong() - last.wallMillis;
+    long error = last.report.wallMillis() - last.wallMillis;
     long gap = last.report.clockGapMillis();
     if (Math.abs(error) >= CLOCK_ERROR_MILLIS) {
       return Optional.of(

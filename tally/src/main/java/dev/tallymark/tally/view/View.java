@@ -2,6 +2,7 @@ package dev.tallymark.tally.view;
 
 import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.SiteReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +19,8 @@ public record View(
     SortedMap<String, Health> nodes,
     List<SortedMap<String, TwinView>> shards,
     Map<Long, Output> outputs,
-    List<SiteTrouble> troubles) {
+    List<SiteTrouble> troubles,
+    SortedMap<String, SiteReport> reports) {
 
   public record Output(long answers, long progress, Optional<String> suspended) {}
 }

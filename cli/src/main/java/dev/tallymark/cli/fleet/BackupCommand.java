@@ -1,0 +1,143 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.client.Trust;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.node.Space;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.config.Presence;
+import dev.tallymark.server.host.RocksPlace;
+import dev.tallymark.server.host.RocksSettings;
+import dev.tallymark.server.host.Store;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallymark backup}. */
+@Command(
+    name = "backup",
+    description = "Copies a site's facts, or the catalog, into a new directory on this machine.",
+    footer =
+        "%nRun it on the node's machine, while the node serves or is stopped. A site's backup holds its private values, so keep it on site.%nExample: tallymark backup --dir fleet d017-a --to /backups/monday")
+public final class BackupCommand extends FleetCommand {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  @Parameters(
+      paramLabel = "NODE",
+      description = "A member of a depot, for its site. A tally node, for the catalog.")
+  private String name;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "DIR",
+      description = "It must not exist yet.")
+  private Path to;
+
+  @Override
+  void run(FleetDir dir) throws IOException, InterruptedException {
+    FleetConfig config = dir.config();
+    Endpoint node = config.process(name);
+    Path data = Share.remembered(dir).dataOf(dir, name);
+    if (!Files.isDirectory(Backup.storeIn(data))) {
+      throw new BadConfig(name + " has no store in " + data + ". Run this on its machine.");
+    }
+    if (Files.exists(to)) {
+      throw new BadConfig(to + " exists already. A backup never overwrites another.");
+    }
+    Path claimed = data.resolve("backup-under-way");
+    try (var _ = Folders.lock(dir.run(name + ".backup.lock"))) {
+      long taken = System.currentTimeMillis();
+      Folders.delete(claimed);
+      Files.move(snapshot(dir, node, new RocksPlace(data, RocksSettings.DEPOT)), claimed);
+      try {
+        copy(claimed, node);
+      } finally {
+        Folders.delete(claimed);
+      }
+      Backup.finish(to, config, node, taken);
+    } catch (Disk.Failure | Store.Foreign failure) {
+      throw new BadConfig(
+          "There is no backup, since the store could not be read: " + failure.getMessage());
+    }
+    System.out.printf("Backed up %s from %s to %s%n", Backup.read(to, config).subject(), name, to);
+  }
+
+  private Path snapshot(FleetDir dir, Endpoint node, RocksPlace place)
+      throws IOException, InterruptedException {
+    if (new Presence(dir, name).isRunning()) {
+      askForSnapshot(dir, node);
+    } else {
+      try (Store stopped = place.open()) {
+        place.snapshot(stopped);
+      }
+    }
+    return place.snapshotDirectory();
+  }
+
+  private void copy(Path snapshot, Endpoint node) throws IOException {
+    if (node.depot().isPresent()) {
+      Backup.copyStore(snapshot, to);
+    } else {
+      copyCatalog(snapshot);
+    }
+    try (Store copy = new RocksPlace(to, RocksSettings.DEPOT).openToRead()) {
+      copy.verify();
+    }
+  }
+
+  /** The node's copy of the catalog, without its vote. Voters go on from the newest such copy. */
+  private void copyCatalog(Path snapshot) {
+    byte[] prefix = Space.CATALOG.key().toBytes();
+    try (Store all = new RocksPlace(snapshot, RocksSettings.DEPOT).openToRead();
+        Store copy = new RocksPlace(to, RocksSettings.DEPOT).open()) {
+      var batch = new Batch();
+      all.scan(prefix, Space.after(prefix), Integer.MAX_VALUE, Integer.MAX_VALUE)
+          .forEach(item -> batch.put(item.key(), item.value()));
+      copy.write(batch);
+      copy.sync();
+    }
+  }
+
+  private void askForSnapshot(FleetDir dir, Endpoint node)
+      throws IOException, InterruptedException {
+    var keys = new Keys(dir);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(keys.url(node) + "/v1/snapshot"))
+            .header("Authorization", "Bearer " + token(dir))
+            .timeout(PATIENCE)
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build();
+    HttpResponse<String> reply =
+        Trust.of(keys.authority()).http().send(request, HttpResponse.BodyHandlers.ofString());
+    if (reply.statusCode() != 200) {
+      throw new BadConfig(
+          name
+              + " took no snapshot. "
+              + Json.MAPPER.readTree(reply.body()).path("detail").asString(reply.body()));
+    }
+  }
+
+  private static String token(FleetDir dir) throws IOException {
+    if (System.getenv("TALLYMARK_TOKEN") instanceof String token) {
+      return token;
+    }
+    if (!Files.exists(dir.tokensFile())) {
+      throw new BadConfig(
+          "Set TALLYMARK_TOKEN to the depot's token, or to the admin's for the catalog.");
+    }
+    return new Admin(dir).tokens().admin();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.FleetConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Presence;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallymark restore}. The node then treats the backup as it does any old disk (I4). */
+@Command(
+    name = "restore",
+    description = "Puts a backup into the data directory of a node that is stopped.",
+    footer =
+        "%nIt is needed only when every other copy is lost. Read docs/runbook.md first.%nExample: tallymark restore --dir fleet d017-a --from /backups/monday")
+public final class RestoreCommand extends FleetCommand {
+  @Parameters(
+      paramLabel = "NODE",
+      description = "A member of the site that was backed up, or a tally node for the catalog.")
+  private String name;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      description = "What `backup` wrote.")
+  private Path from;
+
+  @Option(
+      names = "--replace",
+      description = "Moves a store that the node has aside. Nothing is deleted.")
+  private boolean replace;
+
+  @Override
+  void run(FleetDir dir) throws IOException {
+    FleetConfig config = dir.config();
+    Backup backup = Backup.read(from, config);
+    if (!backup.depot().equals(config.process(name).depot())) {
+      throw new BadConfig(
+          "%s is a backup of %s, which %s does not keep.".formatted(from, backup.subject(), name));
+    }
+    Path data = Share.remembered(dir).dataOf(dir, name);
+    // The lock keeps `up` from starting the node meanwhile.
+    try (var _ = Folders.lock(dir.run("commands.lock"))) {
+      if (new Presence(dir, name).isRunning()) {
+        throw new BadConfig(name + " is running. Stop it first.");
+      }
+      if (Files.exists(Backup.storeIn(data)) && !replace) {
+        throw new BadConfig(
+            name
+                + " has a store, which may be newer than the backup. Add --replace to move it aside.");
+      }
+      install(backup, data);
+    }
+    System.out.printf(
+        "Restored %s to %s, as it was at %s. Now start the node.%n",
+        backup.subject(), name, Instant.ofEpochMilli(backup.taken()));
+  }
+
+  /** The node never sees half a store, wherever this is cut short. */
+  private void install(Backup backup, Path data) throws IOException {
+    Path draft = data.resolve("restore-under-way");
+    Folders.delete(draft);
+    Backup.copyStore(from, draft);
+    backup.requireIntact(draft);
+    if (Files.exists(Backup.storeIn(data))) {
+      Path aside = data.resolve("replaced-" + System.currentTimeMillis());
+      Files.move(Backup.storeIn(data), aside);
+      System.out.println("Its store is now " + aside);
+    }
+    Files.move(Backup.storeIn(draft), Backup.storeIn(data), StandardCopyOption.ATOMIC_MOVE);
+    Folders.delete(draft);
+    Folders.sync(data);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tallymark.cli.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.FleetDir;
+import dev.tallymark.server.config.Inputs;
+import dev.tallymark.server.host.RocksPlace;
+import dev.tallymark.server.host.RocksSettings;
+import dev.tallymark.server.host.Store;
+import dev.tallymark.server.http.SavedFacts;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallymark salvage}. */
+@Command(
+    name = "salvage",
+    description = "Prints the facts in a site's backup, as facts of the depot that succeeds it.",
+    footer =
+        "%nUse it after a write-off, and give the output to the successor as late facts.%nExample: tallymark salvage --dir fleet scan --from /backups/monday --as d600 > scan.jsonl")
+public final class SalvageCommand extends FleetCommand {
+  @Parameters(
+      paramLabel = "STREAM",
+      description = "Its facts that were kept as late are printed too.")
+  private String stream;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      description = "What `backup` wrote.")
+  private Path from;
+
+  @Option(
+      names = "--as",
+      required = true,
+      paramLabel = "DEPOT",
+      description = "The name to put in the owner's column.")
+  private String successor;
+
+  @Override
+  void run(FleetDir dir) throws IOException {
+    if (Backup.read(from, dir.config()).depot().isEmpty()) {
+      throw new BadConfig(from + " is a backup of the catalog, which has no facts.");
+    }
+    Schema schema = Inputs.schema(dir.schemaFile());
+    int number = schema.streamNumber(stream);
+    if (number < 0 || Streams.isCompanion(number)) {
+      throw new BadConfig("The schema declares no stream `" + stream + "`.");
+    }
+    try (Store store = new RocksPlace(from, RocksSettings.DEPOT).openToRead()) {
+      var out = new OutputStreamWriter(System.out, UTF_8);
+      long facts = new SavedFacts(store, schema).write(number, successor, out);
+      out.flush();
+      System.err.println(facts + " facts");
+    }
+  }
+}

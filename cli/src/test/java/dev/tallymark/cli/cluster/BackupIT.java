@@ -1,0 +1,105 @@
+package dev.tallymark.cli.cluster;
+
+import static dev.tallymark.cli.cluster.Cluster.program;
+import static dev.tallymark.cli.cluster.Cluster.scan;
+import static dev.tallymark.cli.cluster.Shell.succeed;
+import static dev.tallymark.cli.cluster.Shell.tallymark;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows "Backups" in docs/runbook.md, on real processes. */
+class BackupIT {
+  private static final long DAY = 86_400_000;
+
+  @TempDir Path temp;
+
+  @Test
+  void aSiteThatLostBothDisksGoesOnFromABackupThatHasAllOfItsLog() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 2, "--tallies", 1, "--clock", "manual")) {
+      Node tally = cluster.node("t0");
+      Node owner = cluster.node("d001-a");
+      Path backup = temp.resolve("backup");
+      tally.call("PUT", "/v1/programs/missing", program("missing")).is(201);
+      owner.insist("POST", "/v1/facts/scan", scan("Kept", "d001", 1)).is(200);
+      cluster.closeAll(10);
+
+      succeed(tallymark("backup", "--dir", cluster.dir(), "d001-b", "--to", backup));
+      assertThat(Files.getPosixFilePermissions(backup)).hasSize(3);
+      expectRefusal("exists already", "backup", "--dir", cluster.dir(), "d001-b", "--to", backup);
+      expectRefusal("is running", "restore", "--dir", cluster.dir(), "d001-a", "--from", backup);
+      expectRefusal("does not keep", "restore", "--dir", cluster.dir(), "d000-a", "--from", backup);
+      owner.kill();
+      expectRefusal("--replace", "restore", "--dir", cluster.dir(), "d001-a", "--from", backup);
+      destroy(owner);
+      cluster.node("d001-b").kill();
+      destroy(cluster.node("d001-b"));
+
+      succeed(tallymark("restore", "--dir", cluster.dir(), "d001-a", "--from", backup));
+      succeed(tallymark("up", "--dir", cluster.dir()));
+
+      assertThat(cluster.node("d001-b").insist("GET", "/v1/facts/scan", "").is(200).text())
+          .contains("Kept");
+      cluster.closeAll(2 * DAY);
+      try (Subscriber missing = tally.subscribe("missing")) {
+        assertThat(missing.through(2 * DAY).column("parcel")).containsExactly("Kept");
+      }
+      assertThat(
+              tallymark("salvage", "--dir", cluster.dir(), "scan", "--from", backup, "--as", "d002")
+                  .output())
+          .contains(scan("Kept", "d002", 1));
+
+      Files.writeString(backup.resolve("store/CURRENT"), "damage", StandardOpenOption.APPEND);
+      expectRefusal(
+          "not those that were backed up",
+          "restore",
+          "--dir",
+          cluster.dir(),
+          "d001-a",
+          "--from",
+          backup);
+    }
+  }
+
+  @Test
+  void theCatalogIsRestoredWhenNoNodeHasItsLastChange() throws Exception {
+    try (Cluster cluster = Cluster.up(temp, "--depots", 1, "--tallies", 2, "--clock", "manual")) {
+      Node tally = cluster.node("t0");
+      Path backup = temp.resolve("backup");
+      cluster.node("d000-a").insist("POST", "/v1/facts/scan", scan("Lost", "d000", 1)).is(200);
+      cluster.node("d000-a").kill();
+      cluster.node("d000-b").kill();
+      tally.insist("PUT", "/v1/programs/missing", program("missing")).is(201);
+      succeed(
+          tallymark(
+              "backup", "--dir", cluster.dir(), "t0", "--to", temp.resolve("while it serves")));
+
+      succeed(tallymark("down", "--dir", cluster.dir()));
+      succeed(tallymark("backup", "--dir", cluster.dir(), "t0", "--to", backup));
+      destroy(tally);
+      destroy(cluster.node("t1"));
+      succeed(tallymark("restore", "--dir", cluster.dir(), "t1", "--from", backup));
+      succeed(tallymark("up", "--dir", cluster.dir()));
+
+      cluster.closeAll(2 * DAY);
+      try (Subscriber missing = tally.subscribe("missing")) {
+        assertThat(missing.through(2 * DAY).column("parcel")).containsExactly("Lost");
+      }
+      tally.insist("PUT", "/v1/programs/reached", program("reached")).is(201);
+    }
+  }
+
+  private void destroy(Node node) throws Exception {
+    Files.move(node.data(), temp.resolve("lost " + node.name()));
+  }
+
+  private static void expectRefusal(String reason, Object... command) throws Exception {
+    Shell.Outcome outcome = tallymark(command);
+    assertThat(outcome.output()).contains(reason);
+    assertThat(outcome.status()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tallymark.depot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.LogPoint;
+import dev.tallymark.seal.Time;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Sees to it that a close ahead of the clock outlasts the depot's being switched off. Any other
+ * close can be asked for again. This one must be in the catalog, for programs that are added
+ * meanwhile, and in every twin's checkpoint, for twins that restart.
+ */
+final class AheadCloses {
+  /** A longer shutdown is closed for in steps, so that a wrong unit cannot end a depot. */
+  static final long MAX_AHEAD_DAYS = 92;
+
+  /** Within the time for which a call is kept. */
+  private static final long PATIENCE_MILLIS = 3_000;
+
+  private static final long LOOK_MILLIS = 100;
+  private static final long INQUIRY_MILLIS = 500;
+  private static final long MOST_ENTRIES_READ = 1_000;
+
+  private final String depot;
+  private final Catalog catalog;
+  private final Log log;
+  private final Streams streams;
+  private final Lead lead;
+  private final Function<Lane, Readers> lanes;
+
+  AheadCloses(
+      String depot,
+      Catalog catalog,
+      Log log,
+      Streams streams,
+      Lead lead,
+      Function<Lane, Readers> lanes) {
+    this.depot = depot;
+    this.catalog = catalog;
+    this.log = log;
+    this.streams = streams;
+    this.lead = lead;
+    this.lanes = lanes;
+  }
+
+  boolean isTooFar(long through) {
+    return through != Time.FOR_EVER
+        && through > lead.now() + TimeUnit.DAYS.toMillis(MAX_AHEAD_DAYS);
+  }
+
+  /** To be called once the close is committed. It says whether the fleet has saved it in time. */
+  void publish(Consumer<Boolean> done) {
+    ClosedAhead ahead = summary();
+    catalog.propose(new Change.CloseAhead(depot, ahead), _ -> {});
+    await(ahead.end().position(), PATIENCE_MILLIS, done);
+  }
+
+  private void await(long position, long millisLeft, Consumer<Boolean> done) {
+    boolean saved =
+        isInCatalog(position) && lanesInUse().allMatch(lane -> lane.saved().position() >= position);
+    if (saved || millisLeft <= 0) {
+      done.accept(saved);
+      return;
+    }
+    // An inquiry voids the answers to the last one, which a slow line may still be carrying.
+    if (millisLeft % INQUIRY_MILLIS == 0) {
+      lanesInUse().forEach(Readers::inquire);
+    }
+    lead.later(LOOK_MILLIS, () -> await(position, millisLeft - LOOK_MILLIS, done));
+  }
+
+  private Stream<Readers> lanesInUse() {
+    Collection<Deployment> programs = catalog.current().programs().values();
+    return Lane.BY_PRIORITY.stream()
+        .filter(lane -> programs.stream().anyMatch(one -> one.priority() == lane))
+        .map(lanes);
+  }
+
+  private boolean isInCatalog(long position) {
+    return requireNonNull(catalog.current().sites().get(depot))
+        .status()
+        .closedAhead()
+        .filter(held -> held.end().position() >= position)
+        .isPresent();
+  }
+
+  private ClosedAhead summary() {
+    CommittedLog.Prefix all = log.prefix(log.committed());
+    long latestFact = lead.now();
+    long first = log.firstFor(latestFact);
+    // One fact with a wrong clock may lie far back. Then nothing is claimed about the facts.
+    latestFact = all.position() - first > MOST_ENTRIES_READ ? Time.FOR_EVER : latestFact;
+    for (long position = first;
+        position < all.position() && latestFact != Time.FOR_EVER;
+        position++) {
+      Entry entry = log.read(position);
+      if ((entry instanceof Entry.Carried carried ? carried.facts() : entry)
+          instanceof Entry.Facts(int stream, List<byte[]> rows)) {
+        latestFact =
+            rows.stream()
+                .mapToLong(row -> streams.clock(stream, row))
+                .reduce(latestFact, Math::max);
+      }
+    }
+    List<String> joined = all.joins().stream().map(Entry.Join::depot).distinct().toList();
+    return new ClosedAhead(
+        new LogPoint(all.position(), all.digest()), all.marks(), all.horizon(), joined, latestFact);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.server.host.Store;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a depot's facts out of a store that is not running, in the form that a depot takes. */
+public record SavedFacts(Store store, Schema schema) {
+  /** Writes one stream's facts as if another depot had taken them, and says how many they were. */
+  public long write(int stream, String successor, Writer out) throws IOException {
+    var log = new Log(new ReadOnlyDisk(store), new Streams(schema));
+    Relation relation = schema.streams().get(stream);
+    long facts = 0;
+    for (long position = log.start(); position < log.length(); position++) {
+      Entry entry = log.read(position);
+      Entry held = entry instanceof Entry.Carried carried ? carried.facts() : entry;
+      if (held instanceof Entry.Facts(int of, List<byte[]> rows)
+          && (of == stream || of == Streams.companionOf(stream))) {
+        var text = new JsonText();
+        rows.forEach(row -> text.row(relation, ownedBy(successor, relation, row)).raw("\n"));
+        out.write(text.finish());
+        facts += rows.size();
+      }
+    }
+    return facts;
+  }
+
+  /** A fact that was kept as late also loses the time at which it was recorded. */
+  private static byte[] ownedBy(String depot, Relation relation, byte[] row) {
+    var values = new ArrayList<>(Values.decode(row).subList(0, relation.columns().size()));
+    values.set(relation.indexOf(Column.Role.OWNER), depot);
+    return Values.encode(values);
+  }
+
+  private record ReadOnlyDisk(Store store) implements Disk {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return store.get(key);
+    }
+
+    @Override
+    public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+      return store.scan(from, to, maxItems, maxBytes);
+    }
+
+    @Override
+    public void write(Batch batch) {
+      throw new UnsupportedOperationException("a backup is only read");
+    }
+
+    @Override
+    public void sync(Runnable done) {
+      throw new UnsupportedOperationException("a backup is only read");
+    }
+  }
+}
