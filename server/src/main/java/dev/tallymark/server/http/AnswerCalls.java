@@ -62,7 +62,7 @@ final class AnswerCalls {
           .put("through", one.through() == Time.NEVER ? NEVER_CLOSED : one.through())
           .put("needed", one.needed());
     }
-    return body.set("troubles", FleetJson.troubles(troubles));
+    return troubles.isEmpty() ? body : body.set("troubles", FleetJson.troubles(troubles));
   }
 
   void seal(Exchange exchange) {
