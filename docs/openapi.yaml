@@ -339,6 +339,23 @@ paths:
           description: 'As this node sees it.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Fleet'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/depots/{name}/write-off:
+    post:
+      operationId: writeOff
+      tags: [fleet]
+      summary: 'Give up a site that is destroyed'
+      description: Takes the admin's token. It cannot be undone.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [reason], properties: {reason: {type: string}}}}}
+      responses:
+        '200':
+          description: 'It holds.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Depot'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'The site still serves.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/fleet/lateness:
     get:
       operationId: lateness
@@ -672,6 +689,7 @@ components:
         id: {type: [string, 'null']}
         needs: {type: array, items: {$ref: '#/components/schemas/Need'}}
         since: {$ref: '#/components/schemas/Time', description: 'Only if the program was deployed with one: the answer is true of the facts from then on.'}
+        written_off: {type: array, items: {type: string}, description: 'The lost depots whose write-off it rests on, if any.'}
     Answer:
       description: 'The data of an `answer` event. A relation and a row identify it.'
       type: object
@@ -686,6 +704,7 @@ components:
       type: object
       required: [through]
       properties:
+        written_off: {type: array, items: {type: string}, description: 'The lost depots whose write-off it rests on, if any.'}
         through: {$ref: '#/components/schemas/Time'}
     Column:
       type: object
@@ -736,6 +755,7 @@ components:
         behind_ms: {$ref: '#/components/schemas/TimeOrNull'}
         silent_ms: {type: integer, format: int64}
         late_facts: {type: integer, format: int64}
+        write_off: {type: object, required: [reason, by, holds], properties: {reason: {type: string}, by: {type: string}, holds: {type: boolean}}}
         closed_ahead_through: {$ref: '#/components/schemas/Time'}
         allowance_ms: {type: integer, format: int64}
         allowance_needed_ms: {type: integer, format: int64}
@@ -748,7 +768,7 @@ components:
         required: [depot, cause, detail]
         properties:
           depot: {type: string}
-          cause: {type: string, enum: [old_copy, wrong_clock]}
+          cause: {type: string, enum: [old_copy, wrong_clock, writing_off]}
           detail: {type: string}
     Shard:
       type: object
@@ -942,6 +962,7 @@ components:
       properties:
         id: {type: string}
         marks: {type: array, items: {$ref: '#/components/schemas/Mark'}}
+        written_off: {type: array, items: {type: string}, description: 'The lost depots whose write-off it rests on, if any.'}
     Draft:
       type: object
       required: [accepted, diagnostics]

@@ -52,7 +52,11 @@ export type Analysis = Accepted | { accepted: false; diagnostics: Diagnostic[] }
 export type Value = string | number | bigint;
 export type Row = Record<string, Value>;
 export type Need = { stream: string; through: number | bigint; depots: "all" | string[] };
-export type Answer = { relation: string; row: Row; seal: { id: string | null; needs: Need[] } };
+export type Answer = {
+  relation: string;
+  row: Row;
+  seal: { id: string | null; needs: Need[]; written_off?: string[] };
+};
 export type Mark = { depot: string; stream: string; through: number; count: number };
 export type Trial = {
   answers: { relation: string; row: Row; needs: Need[] }[];
@@ -72,6 +76,7 @@ export type Depot = {
   behind_ms?: number | null;
   silent_ms?: number;
   late_facts?: number;
+  write_off?: { reason: string; by: string; holds: boolean };
   closed_ahead_through?: number;
   allowance_ms?: number;
   allowance_needed_ms?: number;

@@ -26,6 +26,7 @@ const SEAL: TableColumn<Kept> = {
   cell: ({ seal }) =>
     seal.id ? (
       <span className="muted">
+        {seal.written_off && <Badge tone="warn">without {seal.written_off.join(", ")}</Badge>}{" "}
         <Stamp className="sealed" /> {seal.needs.map(need).join("; ")}
       </span>
     ) : (

@@ -56,6 +56,15 @@ export function Seal({
         ))}
       </dl>
       <dl>
+        {answer.seal.written_off && (
+          <>
+            <dt>Written off</dt>
+            <dd className="late">
+              {answer.seal.written_off.join(", ")}. This answer may be untrue of the facts that were
+              lost there.
+            </dd>
+          </>
+        )}
         <dt>Waited for</dt>
         <dd>
           {id

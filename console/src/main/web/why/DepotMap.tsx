@@ -17,6 +17,12 @@ const COLUMNS: TableColumn<Depot>[] = [
 ];
 
 export function LinkBadge({ depot }: { depot: Depot }) {
+  if (depot.write_off)
+    return (
+      <Badge tone="warn" title={depot.write_off.reason}>
+        written off
+      </Badge>
+    );
   if (depot.closed_ahead_through !== undefined) return <Badge tone="plain">closed ahead</Badge>;
   if (depot.silent_ms === undefined)
     return <Badge tone="plain">{depot.admitted ? "not known" : "joining"}</Badge>;

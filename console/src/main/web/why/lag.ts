@@ -15,7 +15,7 @@ export const BANDS = {
   hours: "1 h or more",
   silent: "silent",
   unknown: "not known",
-  retired: "closed ahead or for ever",
+  retired: "closed ahead, left or written off",
 };
 export type Band = keyof typeof BANDS;
 
@@ -32,6 +32,7 @@ export const lagText = (lag: number) => (lag === Infinity ? "never closed" : dur
 
 export function bandOf(depot: Depot, schema: Schema): Band {
   const lag = lagOf(depot);
+  if (depot.write_off) return "retired";
   if (!depot.closes) return "unknown";
   if (isRetired(depot)) return "retired";
   if (isSilent(depot)) return "silent";

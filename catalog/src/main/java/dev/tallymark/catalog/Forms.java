@@ -10,6 +10,8 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteStatus;
+import dev.tallymark.node.fleet.Survival;
+import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -97,7 +99,17 @@ final class Forms {
         out.octet(BY_CALLER).text(caller.name()).flag(caller.admin());
         writeChange(asked, out.text(caller.tokenHash().orElse("")));
       }
-      case Change.Admit c -> out.octet(5).text(c.depot()).signed(c.joinedAt());
+      case Change.Admit c -> out.octet(73).text(c.depot()).signed(c.joinedAt()).text(c.sponsor());
+      case Change.WriteOffSite c -> out.octet(74).text(c.depot()).text(c.reason()).text(c.by());
+      case Change.ChooseTwin(long round, WriteOff.Choice choice, var survived) -> {
+        choice
+            .lane()
+            .write(out.octet(75).natural(round))
+            .natural(choice.shard())
+            .fixed(choice.token());
+        Survival.writeAll(survived, out);
+      }
+      case Change.ChooseAgain c -> out.octet(76).natural(c.round());
       case Change.ReportOldCopy c -> c.lacks().write(out.octet(70).text(c.depot()));
       case Change.ClearOldCopy c -> c.found().write(out.octet(71).text(c.depot()));
       case Change.CloseAhead c -> c.log().write(out.octet(72).text(c.depot()));
@@ -133,6 +145,14 @@ final class Forms {
       case 71 -> new Change.ClearOldCopy(in.text(), LogPoint.read(in));
       case 50 -> new Change.SetPriority(in.natural(), Lane.read(in));
       case 72 -> new Change.CloseAhead(in.text(), ClosedAhead.read(in));
+      case 73 -> new Change.Admit(in.text(), in.signed(), in.text());
+      case 74 -> new Change.WriteOffSite(in.text(), in.text(), in.text());
+      case 75 ->
+          new Change.ChooseTwin(
+              in.natural(),
+              new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
+              Survival.readAll(in));
+      case 76 -> new Change.ChooseAgain(in.natural());
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

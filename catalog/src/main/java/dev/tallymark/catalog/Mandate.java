@@ -38,7 +38,8 @@ public final class Mandate {
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
       case Change.CloseAhead close -> isAt(fleet, node, close.depot());
       // Any depot may be the one whose log carries a newcomer's news, or whose closes are furthest.
-      case Change.Admit _, Change.Expire _ -> true;
+      case Change.Admit admit -> isAt(fleet, node, admit.sponsor());
+      case Change.Expire _ -> true;
       default -> false;
     };
   }

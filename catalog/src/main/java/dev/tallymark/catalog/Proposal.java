@@ -32,6 +32,9 @@ record Proposal(long id, long basis, Change change) {
           Change.AddSite _,
           Change.ReportOldCopy _,
           Change.ClearOldCopy _,
+          Change.WriteOffSite _,
+          Change.ChooseTwin _,
+          Change.ChooseAgain _,
           Change.CloseAhead _,
           Change.Admit _ ->
           Optional.empty();

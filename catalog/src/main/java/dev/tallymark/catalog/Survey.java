@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -95,7 +96,11 @@ final class Survey {
   }
 
   private boolean halfOfTheSitesHeard() {
-    Collection<Site> sites = copy.genesis().sites().values();
+    List<String> lost = WrittenOffSites.of(copy.fleet()).depots();
+    Collection<Site> sites =
+        copy.genesis().sites().values().stream()
+            .filter(site -> !lost.contains(site.depot()))
+            .toList();
     return 2 * sites.stream().filter(site -> site.nodes().stream().anyMatch(this::heard)).count()
         >= sites.size();
   }

@@ -63,7 +63,8 @@ public final class Connection implements AutoCloseable {
                   data.path("final").asBoolean(false),
                   data.at("/seal/id").stringValueOpt(),
                   data.at("/seal/needs").valueStream().map(Connection::need).toList(),
-                  data.at("/seal/since").longValueOpt()));
+                  data.at("/seal/since").longValueOpt(),
+                  data.at("/seal/written_off").valueStream().map(JsonNode::asString).toList()));
       default -> Optional.empty();
     };
   }

@@ -21,6 +21,8 @@ public sealed interface Event {
    *
    * @param seal names the evidence, unless the answer needed none
    * @param since if present, the answer is true only of the facts from that time on
+   * @param writtenOff the lost depots without whose facts it was decided. It may be untrue of
+   *     those.
    */
   record Answer(
       String relation,
@@ -28,12 +30,13 @@ public sealed interface Event {
       boolean isFinal,
       Optional<String> seal,
       List<Need> needs,
-      OptionalLong since)
+      OptionalLong since,
+      List<String> writtenOff)
       implements Event {
     /** An answer that rests on all facts. */
     public Answer(
         String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs) {
-      this(relation, row, isFinal, seal, needs, OptionalLong.empty());
+      this(relation, row, isFinal, seal, needs, OptionalLong.empty(), List.of());
     }
 
     /** The event's data, as the HTTP interface has it. */
@@ -54,6 +57,8 @@ public sealed interface Event {
                 () -> one.put("depots", "all"));
       }
       since.ifPresent(time -> json.withObjectProperty("seal").put("since", time));
+      writtenOff.forEach(
+          depot -> json.withObjectProperty("seal").withArrayProperty("written_off").add(depot));
       return json;
     }
 

@@ -55,9 +55,10 @@ final class LatenessMeter {
 
   private void sample(int stream, List<byte[]> rows, long now) {
     int stride = Math.ceilDiv(rows.size(), SAMPLES_A_CALL);
+    int offset = stride == 1 ? 0 : host.random().nextInt(stride);
     for (int from = 0; from < rows.size(); from += stride) {
       int facts = Math.min(stride, rows.size() - from);
-      int line = facts == 1 ? from : from + host.random().nextInt(facts);
+      int line = from + offset % facts;
       current.add(now - streams.clock(stream, rows.get(line)), facts);
     }
   }

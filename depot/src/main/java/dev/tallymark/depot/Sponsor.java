@@ -90,7 +90,7 @@ final class Sponsor {
 
   private void admit(Entry.Join join) {
     catalog.propose(
-        new Change.Admit(join.depot(), join.at()),
+        new Change.Admit(join.depot(), join.at(), depot),
         _ -> lead.later(TURN_MILLIS, () -> sponsor(join.depot())));
   }
 }

@@ -14,8 +14,12 @@ import java.util.stream.Stream;
  * unit; and a cut covers {@code a.and(b)} exactly when it covers both.
  *
  * @param parts in one canonical order; each depot is named only at its latest time for a stream
+ * @param writtenOff only for an answer: the lost depots whose write-off stood in for their closes
  */
-public record Need(List<Part> parts) {
+public record Need(List<Part> parts, List<String> writtenOff) {
+  /** In the binary form the written-off depots are one more part, of this stream. */
+  private static final int WRITTEN_OFF = 1 << 30;
+
   public static final Need NOTHING = new Need(List.of());
 
   /** {@code stream} is a number in the schema. */
@@ -25,6 +29,10 @@ public record Need(List<Part> parts) {
       Comparator.comparingInt(Part::stream)
           .thenComparing(Part::through, Comparator.reverseOrder())
           .thenComparing(part -> part.depots() instanceof Depots.Named);
+
+  public Need(List<Part> parts) {
+    this(parts, List.of());
+  }
 
   public static Need of(Collection<Part> parts) {
     var sorted =
@@ -73,7 +81,10 @@ public record Need(List<Part> parts) {
   }
 
   public void write(Out out) {
-    out.natural(parts.size());
+    out.natural(parts.size() + (writtenOff.isEmpty() ? 0 : 1));
+    if (!writtenOff.isEmpty()) {
+      out.natural(WRITTEN_OFF).signed(0).list(writtenOff, (name, o) -> o.text(name));
+    }
     for (Part part : parts) {
       out.natural(part.stream()).signed(part.through());
       // No part names nobody, so the empty list is free to mean all.
@@ -85,6 +96,11 @@ public record Need(List<Part> parts) {
 
   public static Need read(In in) {
     List<Part> parts = in.list(Need::readPart);
+    if (!parts.isEmpty()
+        && parts.getFirst() instanceof Part(int stream, _, Depots.Named(var lost))
+        && stream == WRITTEN_OFF) {
+      return new Need(List.copyOf(parts.subList(1, parts.size())), lost);
+    }
     return parts.isEmpty() ? NOTHING : new Need(parts);
   }
 

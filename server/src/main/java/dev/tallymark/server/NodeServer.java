@@ -14,6 +14,7 @@ import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.SamplingWatchdog;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.server.http.Api;
+import dev.tallymark.server.http.HealthProbe;
 import dev.tallymark.server.http.Routes;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Credentials;
@@ -78,6 +79,7 @@ final class NodeServer {
       var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
+      Api.addWriteOff(routes, supervisor, access, new HealthProbe(loop, config, tls));
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
       if (!genesis.fleet().tallies().contains(self.name())) {

@@ -59,7 +59,7 @@ final class Seals {
                   !(evidence instanceof Tally.NoSuchSeal),
                   "a seal is known where it was named",
                   row);
-              if (evidence instanceof Tally.Marks(var marks)) {
+              if (evidence instanceof Tally.Marks(var marks, _)) {
                 check(answer.need(), marks);
               }
             });
@@ -115,7 +115,7 @@ final class Seals {
     boolean all = true;
     for (var seal : named.entrySet()) {
       switch (tally.evidence(seal.getKey())) {
-        case Tally.Marks(var marks) -> check(seal.getValue(), marks);
+        case Tally.Marks(var marks, _) -> check(seal.getValue(), marks);
         case Tally.Gone _ ->
             Violation.check(
                 seal.getValue().parts().stream().allMatch(part -> mayHaveExpired(part.through())),

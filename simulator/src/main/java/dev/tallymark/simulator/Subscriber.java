@@ -160,7 +160,7 @@ final class Subscriber {
           expiredThrough = Math.max(expiredThrough, through);
         }
         case Tally.Status status -> status.suspended().ifPresent(judge::suspended);
-        case Tally.Progress(long through, _) -> {
+        case Tally.Progress(long through, _, _) -> {
           Violation.check(
               through >= told, "progress never goes back on one connection", through, told);
           told = through;

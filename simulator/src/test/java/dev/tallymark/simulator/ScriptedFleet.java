@@ -60,7 +60,7 @@ final class ScriptedFleet {
       Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
   private static final long PATIENCE_MILLIS = 60_000;
 
-  final World world = new World(1);
+  final World world;
   final FakeCatalog catalog;
   private final boolean realCatalog;
   private final Map<String, Catalog> catalogs = new TreeMap<>();
@@ -81,16 +81,18 @@ final class ScriptedFleet {
       int shards,
       Quotas quotas,
       ToLongFunction<String> tallyHeapBytes) {
-    this(depots, tallyNodes, shards, quotas, tallyHeapBytes, false);
+    this(1, depots, tallyNodes, shards, quotas, tallyHeapBytes, false);
   }
 
   private ScriptedFleet(
+      long seed,
       int depots,
       int tallyNodes,
       int shards,
       Quotas quotas,
       ToLongFunction<String> tallyHeapBytes,
       boolean realCatalog) {
+    world = new World(seed);
     this.realCatalog = realCatalog;
     this.tallyHeapBytes = tallyHeapBytes;
     Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
@@ -111,7 +113,11 @@ final class ScriptedFleet {
 
   /** It is changed through {@link #propose}, and {@link #catalog} is idle. */
   static ScriptedFleet withRealCatalog(int depots, int tallyNodes) {
-    return new ScriptedFleet(depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, true);
+    return new ScriptedFleet(1, depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, true);
+  }
+
+  static ScriptedFleet seeded(long seed, int depots, int tallyNodes, int shards) {
+    return new ScriptedFleet(seed, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
   }
 
   /** At the first tally node, whose copy it gives back. */

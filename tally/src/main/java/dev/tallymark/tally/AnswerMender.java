@@ -87,8 +87,7 @@ final class AnswerMender {
     Inbox inbox = answers.inbox();
     if (fetch == null && inbox.isRefused()) {
       search.restartUnlessFor(inbox.refusalsHeard());
-      inbox.giveUp(
-          search.verdict(fleet), fleet.retention().isReplayable(), fleet.version(), answers::lose);
+      inbox.giveUp(search.verdict(fleet), fleet.isReplayable(), fleet.version(), answers::lose);
       search.ask(fleet.tallies());
     }
     if (++looks % LOOKS_A_CURE == 0) {

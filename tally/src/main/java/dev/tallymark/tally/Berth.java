@@ -52,6 +52,7 @@ final class Berth {
   private final TwinStore store;
   private final Search search;
   private final Placement placement;
+  private final TwinElection election;
   private final Alarm look;
 
   /** Says that the node is alive while it has no twin, or a long copy would get it replaced. */
@@ -85,6 +86,7 @@ final class Berth {
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
     placement = new Placement(host, shard);
+    election = new TwinElection(host, shard, propose);
     look = new Alarm(host.clock(), this::look);
     store.dropPartialCopy();
   }
@@ -112,7 +114,7 @@ final class Berth {
       search.restart();
       look.within(0);
     }
-    look.within(LOOK_MILLIS);
+    look.within(isUnsettled() ? 0 : LOOK_MILLIS);
   }
 
   void receive(String from, Note note) {
@@ -122,6 +124,7 @@ final class Berth {
               .send(host, from, shard);
       case Note.Offer offer -> {
         placement.heard(from, offer);
+        election.heard(from, offer);
         if (search.heard(from, offer) && placed && fetch == null) {
           consider(from, offer);
         }
@@ -143,13 +146,16 @@ final class Berth {
     if (placed && twin == null && fetch == null) {
       startIfDue();
     }
+    if (twin != null && !twin.isSettled()) {
+      election.look(fleet, twin.durablyFenced()).ifPresent(this::copyFrom);
+    }
     if (twin != null) {
       mend(twin);
     }
     wasGood = isGood();
     greet();
     if (placed || !store.isEmpty()) {
-      look.within(placed && twin == null ? EAGER_MILLIS : LOOK_MILLIS);
+      look.within((placed && twin == null) || isUnsettled() ? EAGER_MILLIS : LOOK_MILLIS);
     }
   }
 
@@ -177,7 +183,7 @@ final class Berth {
     if (lacks.any()) {
       search.restartUnlessFor(lacks.news());
       Verdict verdict = search.verdict(fleet);
-      lacks.giveUp(verdict, fleet.retention().isReplayable());
+      lacks.giveUp(verdict, fleet.isReplayable());
       if (verdict != Verdict.OPEN && lacks.any() && warnings++ % LOOKS_A_WARNING == 0) {
         LOG.warn(
             "{} needs a copy, and of {} only {} have said that they have none",
@@ -238,6 +244,10 @@ final class Berth {
         greetings,
         placed && twin == null ? fleet.tallies() : List.of(),
         node -> new Outlink(host, node, shard.to(Route.ANSWERS), new NothingYet()));
+  }
+
+  private boolean isUnsettled() {
+    return twin != null && !twin.isSettled();
   }
 
   private boolean isGood() {

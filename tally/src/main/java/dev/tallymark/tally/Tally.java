@@ -24,7 +24,8 @@ public interface Tally {
   record Answer(Relation relation, byte[] values, Need need, Optional<String> seal, String cursor)
       implements Event {}
 
-  record Progress(long through, String cursor) implements Event {}
+  /** {@code writtenOff} are the lost depots whose write-off it rests on. */
+  record Progress(long through, List<String> writtenOff, String cursor) implements Event {}
 
   /** The program has been suspended for this reason, or, with none, resumed. */
   record Status(Optional<String> suspended, String cursor) implements Event {}
@@ -65,7 +66,12 @@ public interface Tally {
 
   sealed interface Evidence {}
 
-  record Marks(List<Witness> marks) implements Evidence {}
+  /** The depots in {@code writtenOff} never made the closes that were needed, and have no marks. */
+  record Marks(List<Witness> marks, List<String> writtenOff) implements Evidence {
+    public Marks(List<Witness> marks) {
+      this(marks, List.of());
+    }
+  }
 
   /** No node made this id. */
   record NoSuchSeal() implements Evidence {}

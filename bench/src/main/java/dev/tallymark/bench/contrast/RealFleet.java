@@ -171,7 +171,7 @@ final class RealFleet implements Script.Audience {
       switch (event) {
         case Tally.Answer answer -> arrivals.add(answer.values(), answer.need(), world.now());
         case Tally.Status _, Tally.Expired _ -> {}
-        case Tally.Progress(long through, _) -> progress.merge(program, through, Math::max);
+        case Tally.Progress(long through, _, _) -> progress.merge(program, through, Math::max);
       }
     }
   }

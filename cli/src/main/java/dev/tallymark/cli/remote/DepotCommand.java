@@ -22,12 +22,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code tallymark depot}. */
 @Command(
     name = "depot",
-    description = "Lists, adds, closes and retires depots.",
+    description = "Lists, adds, closes, retires and writes off depots.",
     subcommands = {
       DepotCommand.ListAll.class,
       DepotCommand.Close.class,
       DepotCommand.SetClock.class,
-      DepotCommand.Retire.class
+      DepotCommand.Retire.class,
+      WriteOffCommand.class
     })
 public final class DepotCommand extends Family {
   /** A depot waits 3 s at each. */
@@ -50,11 +51,13 @@ public final class DepotCommand extends Family {
                 .map(JsonNode::asString)
                 .collect(Collectors.joining(",")),
             depot.path("epoch").asLong(),
-            !depot.path("admitted").asBoolean()
-                ? "not admitted yet"
-                : depot.has("joined_at")
-                    ? Times.show(depot.get("joined_at").asLong())
-                    : "from the start");
+            depot.has("write_off")
+                ? "written off"
+                : !depot.path("admitted").asBoolean()
+                    ? "not admitted yet"
+                    : depot.has("joined_at")
+                        ? Times.show(depot.get("joined_at").asLong())
+                        : "from the start");
       }
       return show(reply, () -> table.print(out()));
     }

@@ -38,6 +38,7 @@ public final class SealCommand extends RemoteCommand {
                     mark.path("stream").asString(),
                     Times.show(mark.path("through").asLong()),
                     mark.path("count").asLong()));
+    seal.path("written_off").forEach(depot -> table.row(depot.asString(), "", "written off", ""));
     return show(seal, () -> table.print(out()));
   }
 }

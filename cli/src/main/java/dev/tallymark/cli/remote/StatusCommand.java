@@ -116,6 +116,9 @@ public final class StatusCommand extends RemoteCommand {
 
   /** Why no answer waits for the depot, so that its nodes may be off. */
   private static Optional<String> excuse(JsonNode depot) {
+    if (depot.has("write_off")) {
+      return Optional.of("written off: " + depot.at("/write_off/reason").asString());
+    }
     return depot.has("closed_ahead_through")
         ? Optional.of(
             "closed ahead, through " + Times.show(depot.get("closed_ahead_through").asLong()))

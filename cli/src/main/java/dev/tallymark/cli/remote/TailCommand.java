@@ -165,6 +165,9 @@ public final class TailCommand extends RemoteCommand {
                   .append(
                       isTime ? Times.show(value.asLong()) : Table.unambiguous(value.asString()));
             });
+    if (!answer.writtenOff().isEmpty()) {
+      line.append("  (WRITTEN OFF: " + String.join(", ", answer.writtenOff()) + ")");
+    }
     answer.seal().ifPresent(id -> line.append("  (seal " + id + ")"));
     return line.toString();
   }

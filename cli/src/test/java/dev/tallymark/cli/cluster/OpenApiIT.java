@@ -64,6 +64,10 @@ class OpenApiIT {
       atADepot(depot, cluster.adminToken());
       programs(tally);
       answers(tally);
+      api.call(tally, "POST", "/v1/depots/d001/write-off", "{\"reason\": \"a fire\"}", 409);
+      cluster.node("d001-a").kill();
+      cluster.node("d001-b").kill();
+      api.call(tally, "POST", "/v1/depots/d001/write-off", "{\"reason\": \"a fire\"}", 200);
       theFleet(tally);
       assertThat(api.succeeded()).containsExactlyElementsOf(api.operations());
     }

@@ -120,7 +120,10 @@ final class Failover {
 
   private Optional<String> spareDue() {
     // A catalog at another epoch would refuse the change, and so never lift the fence.
-    if (!whole || self.fencedOff() || self.site().epoch() != self.pair().epoch()) {
+    if (!whole
+        || self.fencedOff()
+        || self.site().isWrittenOff()
+        || self.site().epoch() != self.pair().epoch()) {
       return Optional.empty();
     }
     // Its partner's copy is not given up for one that may yet turn out to be damaged.

@@ -60,6 +60,9 @@ public final class Member {
   public void catalogChanged() {
     learn(Pair.of(self.site()));
     stopIfOldCopy();
+    if (self.site().isWrittenOff()) {
+      enter(null);
+    }
     open();
   }
 
@@ -110,7 +113,9 @@ public final class Member {
 
   /** Why the depot cannot be served through this node, if it cannot. */
   public Optional<String> trouble() {
-    if (foreign()) {
+    if (self.site().isWrittenOff()) {
+      return Optional.of("the depot has been written off");
+    } else if (foreign()) {
       return Optional.of("this disk holds another log than the depot's; move it away");
     } else if (!self.isMember()) {
       return spareTrouble();
@@ -140,7 +145,7 @@ public final class Member {
   }
 
   public void receive(String from, byte[] bytes) {
-    if (peers.has(from) && !foreign()) {
+    if (peers.has(from) && !isRetired()) {
       Wire.decode(bytes).ifPresent(message -> receive(peers.get(from), message));
     }
   }
@@ -259,7 +264,7 @@ public final class Member {
 
   /** An owner with no session opens one. */
   private void open() {
-    boolean may = orientation.done() && !self.fencedOff() && !foreign();
+    boolean may = orientation.done() && !self.fencedOff() && !isRetired();
     if (session == null && may && owner().equals(self.name())) {
       reconcileWith(self.partner());
     }
@@ -318,7 +323,7 @@ public final class Member {
     Log log = self.log;
     boolean serving = session instanceof Lead && !outOfStep.lasted(SLOW_TICK_MILLIS);
     Point committed = log.point(log.committed());
-    if (!foreign()) {
+    if (!isRetired()) {
       self.send(
           to.name,
           new Message.Beat(
@@ -346,6 +351,11 @@ public final class Member {
 
   private boolean inStep() {
     return streaming() && !outOfStep.lasted(IN_STEP_MILLIS);
+  }
+
+  /** Whether it takes part in nothing. */
+  private boolean isRetired() {
+    return foreign() || self.site().isWrittenOff();
   }
 
   private boolean foreign() {

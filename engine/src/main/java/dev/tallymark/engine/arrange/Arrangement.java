@@ -220,7 +220,7 @@ public final class Arrangement {
     return leastClock;
   }
 
-  long greatestClock() {
+  public long greatestClock() {
     return greatestClock;
   }
 

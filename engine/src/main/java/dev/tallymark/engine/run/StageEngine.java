@@ -131,7 +131,9 @@ public final class StageEngine implements Engine {
     var in = new PushbackInputStream(saved);
     boolean hasFixed = FixedFirstSaving.takeMarker(in);
     Setup loaded =
-        hasFixed ? new Setup(setup.schema(), setup.stage(), Map.of(), setup.since()) : setup;
+        hasFixed
+            ? new Setup(setup.schema(), setup.stage(), Map.of(), setup.since(), setup.inPlace())
+            : setup;
     var engine =
         new StageEngine(loaded, sink, new Machine(pages), true, Snapshot.readHasPseudonyms(in));
     engine.restoreFixed(in, hasFixed);

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.share.Outline;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 
 /** A request to change the catalog. Each is safe to make twice. */
 public sealed interface Change {
@@ -81,8 +82,16 @@ public sealed interface Change {
   /** A new depot, which takes no facts until it is admitted. */
   record AddSite(String depot, List<String> nodes, String tokenHash) implements Change {}
 
-  /** The news of the depot is committed in another's log. Refused if it was admitted before. */
-  record Admit(String depot, long joinedAt) implements Change {}
+  /**
+   * The news of the depot is committed in another's log. Refused if it was admitted before, or if
+   * that other depot is written off.
+   */
+  record Admit(String depot, long joinedAt, String sponsor) implements Change {
+    /** As logs from before write-offs have it. */
+    public Admit(String depot, long joinedAt) {
+      this(depot, joinedAt, "");
+    }
+  }
 
   /** The site's log lacks a point that a tally node has seen. An earlier report stands. */
   record ReportOldCopy(String depot, LogPoint lacks) implements Change {}
@@ -92,6 +101,16 @@ public sealed interface Change {
 
   /** The depot has committed a close ahead of the clock. A longer prefix replaces a shorter one. */
   record CloseAhead(String depot, ClosedAhead log) implements Change {}
+
+  /** Begins a {@link WriteOff}. Refused for a depot that has not been admitted. */
+  record WriteOffSite(String depot, String reason, String by) implements Change {}
+
+  /** Refused unless this is the newest round, and the first choice for that lane of the shard. */
+  record ChooseTwin(long round, WriteOff.Choice choice, SortedMap<String, Survival> survived)
+      implements Change {}
+
+  /** No node has a checkpoint that was chosen in this round any more, so another round begins. */
+  record ChooseAgain(long round) implements Change {}
 
   /** Refused unless {@code lost} runs the shard and {@code replacement} does not. */
   record ReplaceTwin(int shard, String lost, String replacement) implements Change {}

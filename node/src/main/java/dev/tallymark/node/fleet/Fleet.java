@@ -48,6 +48,11 @@ public record Fleet(
     return new Fleet(version, sites, tallies, shards, own, tokens, retention);
   }
 
+  /** Whether the depots can send everything again, so that a lost state costs only time. */
+  public boolean isReplayable() {
+    return retention.isReplayable() && sites.values().stream().noneMatch(Site::isWrittenOff);
+  }
+
   /** Its programs that the other lacks. One quick pass, since versions share most of them. */
   public List<Deployment> programsNotIn(Fleet other) {
     var lacking = new ArrayList<Deployment>();

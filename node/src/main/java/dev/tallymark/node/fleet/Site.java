@@ -44,6 +44,11 @@ public record Site(
     return new Site(depot, epoch, owner, replica, spares, newLog, newJoinedAt, status);
   }
 
+  /** From the moment that a write-off begins, since it cannot be undone. */
+  public boolean isWrittenOff() {
+    return status.writeOff().isPresent();
+  }
+
   public List<String> nodes() {
     return Stream.concat(Stream.of(owner, replica), spares.stream()).toList();
   }

@@ -1,6 +1,13 @@
 package dev.tallymark.node.fleet;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** The changes that concern a site which is switched off, or has lost some or all of its log. */
 final class SiteChanges {
@@ -26,6 +33,7 @@ final class SiteChanges {
     Site site = fleet.sites().get(close.depot());
     long position = close.log().end().position();
     if (site == null
+        || site.isWrittenOff()
         || site.status()
             .closedAhead()
             .filter(held -> held.end().position() >= position)
@@ -33,6 +41,61 @@ final class SiteChanges {
       return Transition.unchanged(fleet, site != null);
     }
     return with(fleet, site, site.status().with(close.log()));
+  }
+
+  static Transition writeOff(Fleet fleet, Change.WriteOffSite change) {
+    Site site = fleet.sites().get(change.depot());
+    if (site == null || site.joinedAt().isEmpty() || site.isWrittenOff()) {
+      return Transition.unchanged(fleet, site != null && site.isWrittenOff());
+    }
+    var begun =
+        new WriteOff(
+            change.reason(), change.by(), fleet.version() + 1, List.of(), false, new TreeMap<>());
+    return with(fleet, site, site.status().with(begun));
+  }
+
+  static Transition chooseTwin(Fleet fleet, Change.ChooseTwin change) {
+    WrittenOffSites lost = WrittenOffSites.of(fleet);
+    WriteOff.Choice choice = change.choice();
+    WriteOff last = lost.newest().filter(one -> one.round() == change.round()).orElse(null);
+    if (last == null
+        || choice.shard() >= fleet.shards().size()
+        || !change.survived().keySet().containsAll(lost.depots())
+        || last.chosen(choice.lane(), choice.shard()).isPresent()) {
+      return Transition.unchanged(fleet, last != null && last.choices().contains(choice));
+    }
+    List<WriteOff.Choice> choices =
+        Stream.concat(last.choices().stream(), Stream.of(choice)).toList();
+    boolean ended = last.inRound(last.round(), choices).hasEnded(fleet.shards().size());
+    return withEach(
+        fleet,
+        (depot, held) ->
+            (held.round() == last.round() ? held.inRound(held.round(), choices) : held)
+                .given(choice.lane(), requireNonNull(change.survived().get(depot)), ended));
+  }
+
+  static Transition chooseAgain(Fleet fleet, Change.ChooseAgain change) {
+    if (WrittenOffSites.of(fleet)
+        .newest()
+        .filter(last -> last.round() == change.round())
+        .isEmpty()) {
+      return Transition.unchanged(fleet, true);
+    }
+    return withEach(
+        fleet,
+        (_, held) ->
+            held.round() == change.round() ? held.inRound(fleet.version() + 1, List.of()) : held);
+  }
+
+  private static Transition withEach(Fleet fleet, BiFunction<String, WriteOff, WriteOff> change) {
+    var sites = new TreeMap<>(fleet.sites());
+    for (Site site : WrittenOffSites.of(fleet).sites()) {
+      sites.put(
+          site.depot(),
+          site.with(
+              site.status().with(change.apply(site.depot(), WrittenOffSites.writeOffOf(site)))));
+    }
+    return Transition.withSites(fleet, Collections.unmodifiableSortedMap(sites), fleet.tokens());
   }
 
   private static Transition with(Fleet fleet, Site site, SiteStatus status) {

@@ -50,6 +50,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
       case Change.CloseAhead close -> SiteChanges.closeAhead(fleet, close);
+      case Change.WriteOffSite writeOff -> SiteChanges.writeOff(fleet, writeOff);
+      case Change.ChooseTwin choose -> SiteChanges.chooseTwin(fleet, choose);
+      case Change.ChooseAgain again -> SiteChanges.chooseAgain(fleet, again);
       case Change.ReplaceTwin replace -> Placements.replace(fleet, replace);
       case Change.AddTally(String node) -> Placements.add(fleet, node);
       case Change.PlaceShard place -> Placements.place(fleet, place);
@@ -211,6 +214,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (site == null || site.joinedAt().isPresent()) {
       return unchanged(fleet, site != null && site.joinedAt().equals(at));
     }
+    // Twins may have passed that time by now, with no news of the newcomer from the lost site (I7).
+    if (fleet.sites().get(admit.sponsor()) instanceof Site sponsor && sponsor.isWrittenOff()) {
+      return unchanged(fleet, false);
+    }
     return withSite(fleet, site.with(site.log(), at), fleet.tokens());
   }
 
@@ -248,10 +255,15 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
+    return withSites(fleet, with(fleet.sites(), site.depot(), site), tokens);
+  }
+
+  static Transition withSites(
+      Fleet fleet, SortedMap<String, Site> sites, SortedMap<String, Bearer> tokens) {
     return changed(
         new Fleet(
             fleet.version() + 1,
-            with(fleet.sites(), site.depot(), site),
+            sites,
             fleet.tallies(),
             fleet.shards(),
             fleet.programs(),

@@ -71,7 +71,7 @@ final class AnswerCalls {
 
   private void seal(Session<Tally> session, String id, int tries) {
     switch (session.ask(machines -> machines.role().evidence(id))) {
-      case Tally.Marks(var marks) -> session.exchange().reply(200, json(id, marks));
+      case Tally.Marks marks -> session.exchange().reply(200, json(id, marks));
       case Tally.NoSuchSeal _ ->
           throw new Problem(
               404, "No node made a seal with this id. Take it from an answer's `seal.id`.");
@@ -88,10 +88,13 @@ final class AnswerCalls {
     }
   }
 
-  private static JsonNode json(String id, List<Tally.Witness> witnesses) {
+  private static JsonNode json(String id, Tally.Marks evidence) {
     ObjectNode body = Json.object().put("id", id);
+    if (!evidence.writtenOff().isEmpty()) {
+      body.set("written_off", Json.tree(evidence.writtenOff()));
+    }
     ArrayNode marks = body.putArray("marks");
-    for (Tally.Witness witness : witnesses) {
+    for (Tally.Witness witness : evidence.marks()) {
       marks
           .addObject()
           .put("depot", witness.depot())

@@ -58,19 +58,21 @@ public final class Api {
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
     var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies, routes.traffic());
-    routes.add("POST", FACTS, gate.forDepot(depot, calls::append));
-    routes.add("GET", FACTS, gate.forDepot(depot, calls::audit));
-    routes.add("POST", CLOSE, gate.forDepot(depot, calls::close));
+    routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
+    routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
+    routes.add("POST", CLOSE, gate.forDepot(depot, site.unlessWrittenOff(calls::close)));
     routes.add(
-        "GET", "/v1/counts/:stream", gate.forAnalysts(new CountCalls(calls, supervisor)::count));
+        "GET",
+        "/v1/counts/:stream",
+        gate.forAnalysts(site.unlessWrittenOff(new CountCalls(calls, supervisor)::count)));
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
     routes.add(
         "POST",
         SNAPSHOT,
         gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
     var clock = new ClockCalls(genesis, supervisor, bodies);
-    routes.add("GET", CLOCK, gate.forDepot(depot, clock::get));
-    routes.add("PUT", CLOCK, gate.forAdmin(clock::put));
+    routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));
+    routes.add("PUT", CLOCK, gate.forAdmin(site.unlessWrittenOff(clock::put)));
     routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
@@ -146,6 +148,13 @@ public final class Api {
     routes.add("GET", CLOCK, elsewhere);
     routes.add("PUT", CLOCK, elsewhere);
     return routes;
+  }
+
+  public static void addWriteOff(
+      Routes routes, Supervisor<Tally> supervisor, Access access, HealthProbe probe) {
+    var call = new WriteOffCall(supervisor, bodies(), probe);
+    routes.add(
+        "POST", "/v1/depots/:name/write-off", new Gate(supervisor, access).forAdmin(call::post));
   }
 
   public static void addDepotStats(

@@ -21,7 +21,9 @@ final class Events {
       JsonGenerator json = text.raw("data: ").json().writeStartObject();
       switch (event) {
         case Tally.Answer answer -> answer(text, schema, since, answer);
-        case Tally.Progress progress -> json.writeNumberProperty("through", progress.through());
+        case Tally.Progress progress ->
+            writtenOff(
+                json.writeNumberProperty("through", progress.through()), progress.writtenOff());
         case Tally.Expired expired -> json.writeNumberProperty("through", expired.through());
         case Tally.Status status ->
             status.suspended().ifPresent(reason -> json.writeStringProperty("reason", reason));
@@ -50,11 +52,18 @@ final class Events {
     json.writeArrayPropertyStart("needs");
     answer.need().parts().forEach(part -> need(json, schema, part));
     json.writeEndArray();
+    writtenOff(json, answer.need().writtenOff());
     if (since > 0) {
       // The answer is true only of the facts from then on, so whoever keeps it must keep that too.
       json.writeNumberProperty("since", since);
     }
     json.writeEndObject();
+  }
+
+  private static void writtenOff(JsonGenerator json, List<String> depots) {
+    if (!depots.isEmpty()) {
+      json.writeName("written_off").writeArray(depots.toArray(String[]::new), 0, depots.size());
+    }
   }
 
   static void need(JsonGenerator json, Schema schema, Need.Part part) {

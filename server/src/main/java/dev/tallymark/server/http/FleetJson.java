@@ -108,7 +108,7 @@ final class FleetJson {
           .ifPresent(millis -> json.put("allowance_needed_ms", millis));
     }
     List<TwinView.Depot> all = heard.get(site.depot());
-    if (all == null) {
+    if (all == null || site.isWrittenOff()) {
       return json;
     }
     json.put("silent_ms", all.stream().mapToLong(TwinView.Depot::silentMillis).min().orElseThrow())

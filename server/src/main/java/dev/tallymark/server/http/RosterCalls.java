@@ -91,6 +91,14 @@ final class RosterCalls {
     site.joinedAt().stream()
         .filter(time -> time != Time.NEVER)
         .forEach(time -> json.put("joined_at", time));
+    site.status()
+        .writeOff()
+        .ifPresent(
+            one ->
+                json.putObject("write_off")
+                    .put("reason", one.reason())
+                    .put("by", one.by())
+                    .put("holds", one.holds()));
     return json;
   }
 }

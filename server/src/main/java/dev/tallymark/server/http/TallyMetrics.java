@@ -50,7 +50,7 @@ record TallyMetrics(Genesis genesis) implements MetricsCall.Role<Tally> {
         "1 for each depot that may be off, since no answer waits for it.");
     depots
         .valueStream()
-        .filter(one -> one.has("closed_ahead_through"))
+        .filter(one -> one.has("closed_ahead_through") || one.has("write_off"))
         .forEach(one -> out.flag(true, "depot", one.get("depot").asString()));
     out.gauge(
         "tallymark_depot_allowance_needed_seconds",

@@ -5,6 +5,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
@@ -69,6 +70,7 @@ public final class AnswerLane {
   private final long[] currentAt;
 
   private Fleet fleet;
+  private WrittenOffSites lostSites = WrittenOffSites.NONE;
   private boolean placesMoved;
   private Trails saved = new Trails();
   private boolean savedWhole;
@@ -154,6 +156,10 @@ public final class AnswerLane {
   /** To be called once the logs of this version have been attached. */
   void follow(Fleet newer) {
     fleet = newer;
+    lostSites = WrittenOffSites.of(fleet);
+    if (!lostSites.sites().isEmpty()) {
+      logs.forEach((id, log) -> log.follow(lostSites, lane, id));
+    }
     noteSuspensions();
     noteLosses();
     inbox.listenTo(fleet.shards());
@@ -303,15 +309,19 @@ public final class AnswerLane {
       var twin = new TwinName(shard, node);
       Report before = reports.getOrDefault(twin, Report.NOTHING);
       Report report = Report.read(statement, before);
-      reports.put(twin, report);
+      // Progress that may rest on a write-off waits until this node can say so. It will be
+      // repeated.
+      if (lostSites.haveEnded(report.writeOffRound())) {
+        reports.put(twin, report);
 
-      report.since(
-          before,
-          (program, through) -> {
-            if (program > lostThrough && logs.get(program) instanceof AnswerLog log) {
-              log.progressed(shard, through);
-            }
-          });
+        report.since(
+            before,
+            (program, through) -> {
+              if (program > lostThrough && logs.get(program) instanceof AnswerLog log) {
+                log.progressed(shard, through);
+              }
+            });
+      }
       if (suspensions.reported(shard, node, report.suspended())) {
         noteSuspensions();
       }

@@ -8,9 +8,12 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
@@ -21,7 +24,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One program's answers at one node: each once, in the order in which they came. */
@@ -60,6 +66,8 @@ final class AnswerLog {
   private long progress = Time.NEVER;
   private long expiredThrough;
   private boolean removed;
+  private Function<Need, List<String>> lostSites = _ -> List.of();
+  private boolean anyLost;
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
 
@@ -107,6 +115,26 @@ final class AnswerLog {
     return progress;
   }
 
+  /** {@code id} is the one under which the lane's twins run the program now. */
+  void follow(WrittenOffSites lost, Lane lane, long id) {
+    anyLost = !lost.sites().isEmpty();
+    lostSites = need -> lost.namedBy(need, lane, id);
+  }
+
+  /** The lost sites whose write-off a progress through this time rests on. */
+  List<String> writtenOff(long through) {
+    if (!anyLost) {
+      return List.of();
+    }
+    List<Integer> read = planned().streams();
+    Stream<Integer> streams =
+        read.isEmpty()
+            ? IntStream.range(0, planned().genesis().schema().streams().size()).boxed()
+            : read.stream();
+    return lostSites.apply(
+        Need.of(streams.map(stream -> new Need.Part(stream, through, Depots.ALL)).toList()));
+  }
+
   boolean isRemoved() {
     return removed;
   }
@@ -120,7 +148,7 @@ final class AnswerLog {
       }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
       if (offer(output, answer.tuple())) {
-        checkIsAboveProgress(answer.tuple().stamp());
+        checkIsAboveProgress(answer.tuple());
         added = true;
       }
     }
@@ -198,8 +226,13 @@ final class AnswerLog {
     disk.write(batch);
   }
 
-  private void checkIsAboveProgress(long stamp) {
-    if (stamp <= progress && progress != Time.NEVER) {
+  /** Twins that had different parts of a lost site's log may overtake each other's progress. */
+  private void checkIsAboveProgress(Tuple answer) {
+    long stamp = answer.stamp();
+    if (stamp <= progress
+        && progress != Time.NEVER
+        && !anyLost
+        && answer.need().writtenOff().isEmpty()) {
       Invariant.check(
           false,
           "no answer comes after the progress that covers it: %s has one at %d, after %d"
@@ -218,7 +251,10 @@ final class AnswerLog {
    * programs, are held to that.
    */
   private boolean isSurelyHeld(Tuple answer) {
-    return progress() != Time.NEVER && answer.stamp() <= progress() && !clerk.mayCheck();
+    return answer.need().writtenOff().isEmpty()
+        && progress() != Time.NEVER
+        && answer.stamp() <= progress()
+        && !clerk.mayCheck();
   }
 
   /** One twin speaks for its whole shard. */

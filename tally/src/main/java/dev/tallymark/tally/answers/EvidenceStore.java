@@ -99,6 +99,7 @@ final class EvidenceStore {
       }
       String stream = schema.streams().get(part.stream()).name();
       var depots = new ArrayList<>(depotsOf(part, fleet));
+      depots.removeAll(seal.need().writtenOff());
       for (int next = 0; next < depots.size(); next++) {
         String depot = depots.get(next);
         Optional<Close> close =
@@ -112,13 +113,14 @@ final class EvidenceStore {
         for (String joined : close.get().joined) {
           if (part.depots() instanceof Depots.All
               && !isAdmitted(joined, fleet)
-              && !depots.contains(joined)) {
+              && !depots.contains(joined)
+              && !seal.need().writtenOff().contains(joined)) {
             depots.add(joined);
           }
         }
       }
     }
-    return new Tally.Marks(List.copyOf(marks.values()));
+    return new Tally.Marks(List.copyOf(marks.values()), seal.need().writtenOff());
   }
 
   /** "Every depot" is those that had joined by then (I7). */

@@ -95,7 +95,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       positionWhenTold = position;
       named = ahead.beyond(through);
       namedThrough = ahead.latest();
-      events.add(new Tally.Progress(through, cursor()));
+      events.add(new Tally.Progress(through, log.writtenOff(through), cursor()));
     }
     if (goal == null && !next.onTheWay && !suspended.equals(log.suspended())) {
       suspended = log.suspended();

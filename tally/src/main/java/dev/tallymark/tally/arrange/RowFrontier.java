@@ -39,6 +39,8 @@ final class RowFrontier {
      */
     long orderedThrough = -1;
 
+    boolean fenced;
+
     /** Those that the last seal calls far behind, and those of which it says nothing yet. */
     final Set<Long> backfilling = new HashSet<>();
 
@@ -56,8 +58,15 @@ final class RowFrontier {
   void add(long arrangement) {
     for (Source source : sources.values()) {
       source.coverage.exceptions().put(arrangement, Reach.START);
-      source.backfilling.add(arrangement);
+      if (!source.fenced) {
+        source.backfilling.add(arrangement);
+      }
     }
+  }
+
+  void fence(String depot) {
+    source(depot).fenced = true;
+    source(depot).backfilling.clear();
   }
 
   void retain(Collection<Long> arrangements) {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A twin's arrangements as the depots see them. The twin orders each from every depot, beside its
@@ -91,6 +92,21 @@ public final class RowIntake {
   /** By the id of an arrangement. */
   public Coverage coverage(String depot) {
     return frontier.coverage(depot);
+  }
+
+  /** How far a depot has come with each arrangement that the program reads. */
+  public Stream<Reach> reaches(String depot, long program) {
+    return store.all().stream()
+        .filter(one -> one.readers.stream().anyMatch(reader -> reader.name.program() == program))
+        .map(one -> coverage(depot).of(one.id));
+  }
+
+  /**
+   * The depot will send nothing again, so no other arrangement can be given the rows that it sent.
+   */
+  public void fence(String depot) {
+    frontier.fence(depot);
+    store.all().forEach(one -> one.irreplaceableThrough = one.rows.greatestClock());
   }
 
   public boolean isEmpty() {

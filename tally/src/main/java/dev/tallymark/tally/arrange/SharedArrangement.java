@@ -28,6 +28,9 @@ final class SharedArrangement {
 
   long bytesReceived;
 
+  /** Rows up to this clock may be from a site that is lost, so their readers must stay here. */
+  long irreplaceableThrough = Time.NEVER;
+
   /** No flow that is open has asked for rows before this clock. */
   long lowestOrdered = Time.FOR_EVER;
 

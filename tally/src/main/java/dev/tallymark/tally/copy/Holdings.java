@@ -17,7 +17,8 @@ import java.util.TreeSet;
  *
  * @param depots how far it has each depot's log, for its {@code programs}
  */
-public record Holdings(Set<Long> programs, Map<String, Coverage> depots, Trails trails) {
+public record Holdings(
+    Set<Long> programs, Map<String, Coverage> depots, Trails trails, FencedState fenced) {
   /** Negative for a program that it does not have. */
   public long position(String depot, long program) {
     return programs.contains(program) && depots.get(depot) instanceof Coverage coverage
@@ -37,15 +38,17 @@ public record Holdings(Set<Long> programs, Map<String, Coverage> depots, Trails 
     for (int left = in.index(); left > 0; left--) {
       depots.put(in.text(), Coverage.read(in));
     }
-    var holdings = new Holdings(programs, depots, Trails.read(in));
+    Trails trails = Trails.read(in);
     in.list(In::natural).forEach(programs::remove);
-    return holdings;
+    return new Holdings(programs, depots, trails, FencedState.read(in));
   }
 
   /**
    * Takes what the frontier and the inbox wrote, and the programs that were not saved after all.
    */
-  public static byte[] encode(byte[] given, List<Long> leftOut) {
-    return new Out().raw(given).list(leftOut, (program, out) -> out.natural(program)).toBytes();
+  public static byte[] encode(byte[] given, List<Long> leftOut, FencedState fenced) {
+    Out all = new Out().raw(given).list(leftOut, (program, out) -> out.natural(program));
+    fenced.write(all);
+    return all.toBytes();
   }
 }

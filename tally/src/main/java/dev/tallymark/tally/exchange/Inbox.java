@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 
 /** The links from every twin of every shard to one receiver, and its places in their outboxes. */
@@ -47,6 +48,7 @@ public final class Inbox {
 
   private final BitSet heard = new BitSet();
   private long refusalsHeard;
+  private OptionalLong round = OptionalLong.of(0);
 
   public Inbox(Host host, LaneShard target, Receiver receiver) {
     this.host = host;
@@ -71,6 +73,13 @@ public final class Inbox {
     if (links.get(new TwinName(shard, from)) instanceof Inlink link) {
       link.receive(from, message);
     }
+  }
+
+  /** From now on it hears only twins in this round of a write-off; with none, nobody. */
+  public void exchangeIn(OptionalLong newer) {
+    round = newer;
+    refusals.clear();
+    links.values().forEach(Inlink::reopen);
   }
 
   public void resume() {
@@ -177,7 +186,9 @@ public final class Inbox {
 
     @Override
     public byte[] have() {
-      return trails.of(twin.shard()).write(new Out()).toBytes();
+      Out out = trails.of(twin.shard()).write(new Out()).flag(round.isPresent());
+      round.ifPresent(out::natural);
+      return out.toBytes();
     }
 
     @Override

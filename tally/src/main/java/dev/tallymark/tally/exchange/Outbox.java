@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Outbox {
   private final Map<String, Reader> readers = new HashMap<>();
   private final Receipts receipts;
   private Floor floor;
+  private OptionalLong round = OptionalLong.of(0);
   private long checkpointed;
   private long length;
 
@@ -170,6 +172,13 @@ public final class Outbox {
     receipts.expect(receivers);
   }
 
+  /** From now on it serves only receivers in this round of a write-off; with none, nobody. */
+  public void exchangeIn(OptionalLong newer) {
+    round = newer;
+    readers.clear();
+    links.values().forEach(Outlink::restart);
+  }
+
   public void receive(String from, Reply reply) {
     if (links.get(from) instanceof Outlink link) {
       link.receive(reply);
@@ -205,7 +214,11 @@ public final class Outbox {
 
     @Override
     public Optional<Outlink.Cursor> open(byte[] have) {
-      long position = lives.resume(Trail.read(new In(have)));
+      var in = new In(have);
+      long position = lives.resume(Trail.read(in));
+      if (!in.flag() || !round.equals(OptionalLong.of(in.natural()))) {
+        return Optional.empty();
+      }
       Invariant.check(position <= length, "nobody has more of an outbox than was written");
       var reader = new Reader(position);
       readers.put(node, reader);

@@ -14,16 +14,19 @@ import java.util.TreeMap;
  * has a derivation stamped then or earlier.
  *
  * @param version of the catalog that the twin follows
+ * @param writeOffRound its progress may rest on this round of a write-off
  * @param current whether it has worked through the logs of all the depots that it can hear
  * @param exceptions the progress of the programs that differ from their group
  */
 public record Report(
     long version,
+    long writeOffRound,
     boolean current,
     List<Group> groups,
     SortedMap<Long, Long> exceptions,
     List<Suspended> suspended) {
-  public static final Report NOTHING = new Report(0, false, List.of(), new TreeMap<>(), List.of());
+  public static final Report NOTHING =
+      new Report(0, 0, false, List.of(), new TreeMap<>(), List.of());
 
   /** Programs that read the same streams mostly have the same progress. */
   public record Group(ProgramSet programs, long through) {}
@@ -53,6 +56,7 @@ public record Report(
   public byte[] encode() {
     return new Out()
         .natural(version)
+        .natural(writeOffRound)
         .flag(current)
         .list(groups, (group, out) -> group.programs.write(out).signed(group.through))
         .list(exceptions.entrySet(), (one, out) -> out.natural(one.getKey()).signed(one.getValue()))
@@ -63,6 +67,7 @@ public record Report(
   /** {@code before} is what the same twin stated last. */
   public static Report read(In in, Report before) {
     long version = in.natural();
+    long writeOffRound = in.natural();
     boolean current = in.flag();
     var groups = new ArrayList<Group>();
     for (int i = 0, count = in.index(), programs = 0; i < count; i++) {
@@ -78,6 +83,7 @@ public record Report(
     for (int left = in.index(); left > 0; left--) {
       exceptions.put(in.natural(), in.signed());
     }
-    return new Report(version, current, groups, exceptions, in.list(Suspended::read));
+    return new Report(
+        version, writeOffRound, current, groups, exceptions, in.list(Suspended::read));
   }
 }

@@ -174,6 +174,16 @@ final class BackfillCohort implements BackfillFlow.Owner {
     return heavy;
   }
 
+  void abandon(String depot) {
+    if (flows.remove(depot) instanceof BackfillFlow flow) {
+      while (!steps.isEmpty()) {
+        var _ = steps.remove().getAsInt();
+      }
+      flow.publish(this::has);
+      flow.stop();
+    }
+  }
+
   void stop() {
     flows.values().forEach(BackfillFlow::stop);
   }

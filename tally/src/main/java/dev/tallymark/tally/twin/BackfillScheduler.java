@@ -84,6 +84,11 @@ final class BackfillScheduler {
     }
   }
 
+  /** Hands out what has been taken from the depot, and takes no more from it. */
+  void abandon(String depot) {
+    cohorts.forEach(cohort -> cohort.abandon(depot));
+  }
+
   boolean isBusy() {
     return !cohorts.isEmpty();
   }

@@ -33,11 +33,15 @@ import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.view.TwinView;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -86,6 +90,7 @@ final class Frontier {
   private final Map<String, Source> byNode = new HashMap<>();
 
   private final Remarks remarks = new Remarks();
+  private final Set<String> writtenOff = new HashSet<>();
   private final Terms terms = new Terms();
   private final FurthestPoints furthest;
   private final SwitchedOffDepots switchedOff;
@@ -103,8 +108,14 @@ final class Frontier {
 
   private long refusalsHeard;
 
-  Frontier(Host host, LaneShard place, Genesis genesis, RowIntake rows, SwitchedOffDepots switchedOff, Receiver receiver) {
-this.switchedOff = switchedOff;
+  Frontier(
+      Host host,
+      LaneShard place,
+      Genesis genesis,
+      RowIntake rows,
+      SwitchedOffDepots switchedOff,
+      Receiver receiver) {
+    this.switchedOff = switchedOff;
     this.rows = rows;
     rowPacing = new Alarm(host.clock(), this::paceRows);
     this.host = host;
@@ -136,11 +147,14 @@ this.switchedOff = switchedOff;
       if (site.joinedAt().isPresent()) {
         enrol(site.depot());
       }
-      if (sources.get(site.depot()) instanceof Source source) {
+      if (sources.get(site.depot()) instanceof Source source && !source.fenced) {
         site.nodes().forEach(node -> byNode.put(node, source));
       }
     }
     sources.values().forEach(isDormant() ? Source::disconnect : Source::link);
+    sources.values().stream()
+        .filter(source -> source.fenced)
+        .forEach(source -> source.link().stop());
     cuts = null;
   }
 
@@ -152,6 +166,40 @@ this.switchedOff = switchedOff;
   /** Whether an arrangement has come or gone since the flows were ordered. */
   boolean mustReorderRows() {
     return rowsOrdered != rows.generation();
+  }
+
+  /** Hears nothing more from a depot that is being written off. It does not count as closed yet. */
+  void fence(String depot) {
+    Source source = enrol(depot);
+    if (!source.fenced) {
+      rows.fence(depot);
+    }
+    source.fenced = true;
+    source.lag = new DepotLag();
+    source.link().stop();
+    byNode.values().removeIf(source::equals);
+    refusals.remove(depot);
+    remarks.forget(depot);
+  }
+
+  void closeForEver(List<String> depots) {
+    writtenOff.addAll(depots);
+    cuts = null;
+  }
+
+  boolean isWrittenOff(String depot) {
+    return writtenOff.contains(depot);
+  }
+
+  ProgramSet programs() {
+    return programs;
+  }
+
+  /** How much of the depot's log the program has all the consequences of. */
+  Reach sealed(String depot, long program) {
+    return Stream.concat(Stream.of(coverage(depot).of(program)), rows.reaches(depot, program))
+        .min(Comparator.comparingLong(Reach::position))
+        .orElseThrow();
   }
 
   /** These programs have lost what they had. */
@@ -233,9 +281,7 @@ this.switchedOff = switchedOff;
   /** The cuts under which the twin has all that the depots derive for each program. */
   Mostly<Cut> cuts() {
     if (cuts == null || cutsAreOld) {
-      cuts =
-          DepotCuts.of(
-              sources.values().stream().map(source -> source.coverage).toList(), this::cut);
+      cuts = DepotCuts.of(sources.values().stream().map(Source::forCuts).toList(), this::cut);
       if (!rows.isEmpty()) {
         cuts =
             rows.restrict(
@@ -306,6 +352,7 @@ this.switchedOff = switchedOff;
                 source ->
                     source.current
                         || !terms.rowPace().stops().isEmpty()
+                        || source.fenced
                         || source.link().silentMillis() > PATIENCE_MILLIS
                         || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
                         || source.lag.isExcused(programs, source.coverage, excused));
@@ -344,7 +391,9 @@ this.switchedOff = switchedOff;
   boolean hasHeardEveryDepot() {
     return isDormant()
         || sources.values().stream()
-            .allMatch(source -> source.heard || source.hasLeft() || source.isClosedAhead());
+            .allMatch(
+                source ->
+                    source.heard || source.fenced || source.hasLeft() || source.isClosedAhead());
   }
 
   /** Whether a close ahead has come since this last said so. Its depot waits for a checkpoint. */
@@ -380,9 +429,10 @@ this.switchedOff = switchedOff;
   /** The earliest close among all depots, heard or not. */
   long slowest(long program) {
     return sources.values().stream()
+        .filter(source -> !isWrittenOff(source.depot))
         .mapToLong(source -> source.coverage.of(program).horizon())
         .min()
-        .orElseThrow();
+        .orElse(Time.FOR_EVER);
   }
 
   void stop() {
@@ -422,7 +472,10 @@ this.switchedOff = switchedOff;
   }
 
   private void paceRows() {
-    terms.setRowPace(rows.pace(sources.keySet(), this::isHeard));
+    terms.setRowPace(
+        rows.pace(
+            sources.keySet().stream().filter(depot -> !isWrittenOff(depot)).toList(),
+            this::isHeard));
     if (!terms.rowPace().equals(RowPace.FREE)) {
       rowPacing.within(ROW_PACE_MILLIS);
     }
@@ -445,14 +498,21 @@ this.switchedOff = switchedOff;
 
   private Cut cut(List<Reach> reaches) {
     long horizon = reaches.stream().mapToLong(Reach::horizon).max().orElseThrow();
+    var lost = new BitSet();
+    writtenOff.forEach(depot -> lost.set(roster().indexOf(depot)));
     return new Cut(
-        roster(), streams, horizon, (stream, depot) -> reaches.get(depot).mark(stream).through());
+        roster(),
+        streams,
+        horizon,
+        (stream, depot) ->
+            lost.get(depot) ? Time.FOR_EVER : reaches.get(depot).mark(stream).through());
   }
 
   private final class Source implements Inlink.Receiver {
     final String depot;
     final Stillness stillness = new Stillness(streams, host.clock().steadyMillis());
-    final DepotLag lag = new DepotLag();
+    DepotLag lag = new DepotLag();
+    boolean fenced;
     Coverage coverage = Coverage.nothing();
     Saved saved = Saved.NOTHING;
     boolean current;
@@ -489,6 +549,11 @@ this.switchedOff = switchedOff;
           .filter(log -> log.through() > host.clock().wallMillis())
           .filter(log -> coverage.usual().position() >= log.end().position())
           .isPresent();
+    }
+
+    /** Every later program is an exception at a depot that is written off, to no purpose. */
+    Coverage forCuts() {
+      return isWrittenOff(depot) ? new Coverage(coverage.usual(), new TreeMap<>()) : coverage;
     }
 
     boolean hasLeft() {

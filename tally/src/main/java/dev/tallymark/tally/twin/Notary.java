@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
@@ -29,6 +30,7 @@ final class Notary {
   private record Close(String depot, int stream) {}
 
   private final Frontier frontier;
+  private final WriteOffFence fence;
   private final Outbox answers;
   private final Map<Long, List<Held>> held = new TreeMap<>();
   private final LongUnaryOperator reached;
@@ -41,7 +43,8 @@ final class Notary {
   /**
    * {@code reached} gives the progress that a program's engines had made when it was last stated.
    */
-  Notary(Frontier frontier, Outbox answers, LongUnaryOperator reached) {
+  Notary(Frontier frontier, WriteOffFence fence, Outbox answers, LongUnaryOperator reached) {
+    this.fence = fence;
     this.reached = reached;
     this.frontier = frontier;
     this.answers = answers;
@@ -101,8 +104,20 @@ final class Notary {
       return false;
     }
     need.parts().forEach(this::show);
-    answers.add(answer);
+    answers.add(labeled(answer));
     return true;
+  }
+
+  private Item.Derived labeled(Item.Derived answer) {
+    Tuple tuple = answer.tuple();
+    Need need = fence.label(answer.program(), tuple.need());
+    return need.writtenOff().isEmpty()
+        ? answer
+        : new Item.Derived(
+            answer.program(),
+            answer.stage(),
+            answer.send(),
+            new Tuple(tuple.values(), tuple.stamp(), need));
   }
 
   private void show(Need.Part part) {
@@ -117,7 +132,14 @@ final class Notary {
     if (shownForAll.getOrDefault(part.stream(), Time.NEVER) < part.through()) {
       long least = Time.FOR_EVER;
       for (String depot : frontier.roster().names()) {
-        least = Math.min(least, show(depot, part.stream(), part.through()));
+        long shownThrough = show(depot, part.stream(), part.through());
+        // A depot that is written off has no later close to show.
+        least =
+            Math.min(
+                least,
+                frontier.isWrittenOff(depot) && shownThrough < part.through()
+                    ? Time.FOR_EVER
+                    : shownThrough);
       }
       shownForAll.put(part.stream(), least);
     }

@@ -12,6 +12,7 @@ import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** All that leaves a twin: an outbox for each shard, if there are several, and one for answers. */
@@ -41,6 +42,10 @@ final class Outboxes {
     }
     toAnswers.serve(fleet.tallies());
     all().forEach(outbox -> outbox.sweep(fleet));
+  }
+
+  void exchangeIn(OptionalLong round) {
+    toShards.forEach(outbox -> outbox.exchangeIn(round));
   }
 
   boolean leadToShards() {

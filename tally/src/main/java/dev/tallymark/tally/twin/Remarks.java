@@ -30,6 +30,12 @@ final class Remarks {
     }
   }
 
+  void forget(String depot) {
+    if (claims.remove(depot) instanceof DepotClaim last) {
+      suspensions -= last.suspended().size();
+    }
+  }
+
   /** Forgets what was said of the programs that no longer run. */
   void retain(LongPredicate running) {
     undefined.keySet().removeIf(program -> !running.test(program));

@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.tally.copy.FencedState;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
@@ -18,6 +19,8 @@ final class Savings {
   private final Inbox inbox;
   private final List<Outbox> outboxes;
   private byte[] given = new byte[0];
+  private FencedState fenced = FencedState.NONE;
+  private FencedState durablyFenced = FencedState.NONE;
   private boolean wasWhole;
   private Trails saved = new Trails();
   private boolean good;
@@ -33,14 +36,15 @@ final class Savings {
   }
 
   /** A checkpoint begins. {@code whole}: the twin has caught up with every sender. */
-  void begin(byte[] given, boolean whole) {
+  void begin(byte[] given, FencedState fenced, boolean whole) {
+    this.fenced = fenced;
     this.given = given;
     wasWhole = whole;
   }
 
   /** The checkpoint is written, though not yet durable. */
   void committed(List<Long> leftOut) {
-    byte[] holdings = Holdings.encode(given, leftOut);
+    byte[] holdings = Holdings.encode(given, leftOut, fenced);
     store.setHoldings(holdings);
     outboxes.forEach(Outbox::checkpointed);
     boolean whole = wasWhole;
@@ -48,7 +52,9 @@ final class Savings {
     host.disk()
         .sync(
             () -> {
-              saved = Holdings.decode(holdings).trails();
+              Holdings durable = Holdings.decode(holdings);
+              saved = durable.trails();
+              durablyFenced = durable.fenced();
               good |= whole && start == starts;
             });
   }
@@ -58,6 +64,10 @@ final class Savings {
     starts++;
     wasWhole = false;
     good = false;
+  }
+
+  FencedState durablyFenced() {
+    return durablyFenced;
   }
 
   /** Whether a checkpoint of this run is durable that was made after catching up. */

@@ -89,7 +89,11 @@ final class Statements {
 
   /** {@code limits} are for the programs whose answers are held back. */
   byte[] toAnswers(
-      long version, boolean current, Map<Long, Long> limits, List<Suspended> suspended) {
+      long version,
+      long writeOffRound,
+      boolean current,
+      Map<Long, Long> limits,
+      List<Suspended> suspended) {
     var usual = new HashMap<Gauge, Long>();
     var stated = new ArrayList<Report.Group>();
     groups.forEach(
@@ -107,6 +111,6 @@ final class Statements {
                 exceptions.put(program, through);
               }
             });
-    return new Report(version, current, stated, exceptions, suspended).encode();
+    return new Report(version, writeOffRound, current, stated, exceptions, suspended).encode();
   }
 }

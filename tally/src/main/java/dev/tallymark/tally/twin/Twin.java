@@ -23,6 +23,7 @@ import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
+import dev.tallymark.tally.copy.FencedState;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
@@ -30,6 +31,7 @@ import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +80,7 @@ public final class Twin {
   private final TwinStore store;
   private final Savings savings;
   private final Lacks lacks;
+  private final WriteOffFence fence;
   private final Alarm turn;
   private final Alarm heartbeat;
   private final ProgramBudgets budgets;
@@ -123,7 +126,14 @@ public final class Twin {
             Checkpoints.rowsKeyOf(place),
             kennel.arrangementMemory(),
             ArrangementLimits.DEFAULT);
-    frontier = new Frontier(host, place, genesis, arrangements.intake(), new SwitchedOffDepots(plans), new FromDepots());
+    frontier =
+        new Frontier(
+            host,
+            place,
+            genesis,
+            arrangements.intake(),
+            new SwitchedOffDepots(plans),
+            new FromDepots());
 
     inbox = new Inbox(host, place, new FromShards());
     evaluations =
@@ -148,7 +158,8 @@ public final class Twin {
     arrangements.deleteOrphans();
     outboxes =
         new Outboxes(host, place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
-    notary = new Notary(frontier, outboxes.to(Route.ANSWERS), statements::reached);
+    fence = new WriteOffFence(host, place, frontier, new Fencing());
+    notary = new Notary(frontier, fence, outboxes.to(Route.ANSWERS), statements::reached);
     savings = new Savings(host, store, inbox, outboxes.all().toList());
     lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
     restored.ifPresent(this::resume);
@@ -165,6 +176,7 @@ public final class Twin {
     reorder();
     outboxes.follow(fleet);
     inbox.listenTo(outboxes.leadToShards() ? fleet.shards() : List.of());
+    fence.follow(fleet);
     saveClosesAhead();
     moved();
   }
@@ -197,7 +209,16 @@ public final class Twin {
 
   /** Whether it counts as one of its shard's two copies. */
   public boolean isGood() {
-    return savings.isGood() && !lacks.any();
+    return savings.isGood() && !lacks.any() && fence.isSettled();
+  }
+
+  /** False while a write-off has not chosen this twin's state. */
+  public boolean isSettled() {
+    return fence.isSettled();
+  }
+
+  public FencedState durablyFenced() {
+    return savings.durablyFenced();
   }
 
   public Readings readings() {
@@ -233,6 +254,7 @@ public final class Twin {
     frontier.restore(restored.given());
     inbox.restore(restored.given());
     notary.restore(restored.sent());
+    fence.restore(FencedState.read(restored.given()));
     if (!restored.leftOut().isEmpty()) {
       // All that they were sent must come again. To the others it is a repeat.
       frontier.rewind(restored.leftOut());
@@ -318,6 +340,7 @@ public final class Twin {
         statements,
         statements.toAnswers(
             evaluations.version(),
+            fence.state().round(),
             caughtUp,
             notary.limits(),
             List.copyOf(evaluations.suspended())));
@@ -350,7 +373,7 @@ public final class Twin {
     saveClosesAhead();
     savings.trim(evaluations.version());
     if (!frontier.isDormant() || beats++ % DORMANT_BEATS == 0) {
-      savings.confirm(fleet.retention().isReplayable() || isServedByAll());
+      savings.confirm(fleet.isReplayable() || isServedByAll());
       outboxes.all().forEach(Outbox::repeat);
     }
     turn.within(0);
@@ -372,7 +395,10 @@ public final class Twin {
    * no sender may drop anything on its word (I8).
    */
   private boolean isServedByAll() {
-    return frontier.hasHeardEveryDepot() && inbox.hasHeardEveryShard() && !lacks.any();
+    return frontier.hasHeardEveryDepot()
+        && inbox.hasHeardEveryShard()
+        && !lacks.any()
+        && fence.isSettled();
   }
 
   private boolean take(List<Item> items) {
@@ -399,7 +425,8 @@ public final class Twin {
     public void writeGiven(Out out) {
       frontier.write(out);
       inbox.write(out);
-      savings.begin(out.toBytes(), isWhole());
+      savings.begin(out.toBytes(), fence.state(), isWhole());
+      fence.state().write(out);
     }
 
     @Override
@@ -425,7 +452,26 @@ public final class Twin {
 
     @Override
     public boolean mustSaveAll() {
-      return !fleet.retention().isReplayable();
+      return !fleet.isReplayable();
+    }
+  }
+
+  private final class Fencing implements WriteOffFence.Parts {
+    @Override
+    public void fence(List<String> depots) {
+      depots.forEach(backfills::abandon);
+      depots.forEach(frontier::fence);
+    }
+
+    @Override
+    public void exchangeIn(OptionalLong round) {
+      inbox.exchangeIn(round);
+      outboxes.exchangeIn(round);
+    }
+
+    @Override
+    public void saveNow() {
+      checkpoints.saveNow();
     }
   }
 

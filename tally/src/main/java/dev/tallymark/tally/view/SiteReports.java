@@ -4,6 +4,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.link.SiteReport;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,13 @@ public final class SiteReports {
   }
 
   private Optional<SiteTrouble> troubleAt(Site site) {
+    if (site.status().writeOff().orElse(null) instanceof WriteOff writeOff) {
+      String detail =
+          "Its write-off has begun. It waits until both twins of every shard have saved, or a silent one is replaced.";
+      return writeOff.holds()
+          ? Optional.empty()
+          : Optional.of(new SiteTrouble(site.depot(), SiteTrouble.Cause.WRITING_OFF, detail));
+    }
     if (site.status().lacks().isPresent()) {
       return Optional.of(
           new SiteTrouble(

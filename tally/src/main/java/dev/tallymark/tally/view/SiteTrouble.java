@@ -8,7 +8,9 @@ public record SiteTrouble(String depot, Cause cause, String detail) {
     /** Its disks have gone back in time. It takes no facts and makes no closes. */
     OLD_COPY,
     /** Its two clocks disagree, or both disagree with the tally node's. */
-    WRONG_CLOCK;
+    WRONG_CLOCK,
+    /** Its write-off has begun, and does not hold yet. */
+    WRITING_OFF;
 
     /** The name that the HTTP interface and the metrics use. */
     public String label() {

@@ -1,0 +1,59 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * How much of a lost site's log the programs of one lane had been sealed when it was written off.
+ * An answer that needs no more than this is as good as any other.
+ *
+ * @param through by stream number, on the shard that had least
+ * @param lastProgram programs with later ids have had nothing from the site
+ * @param behind earlier programs that had less than the rest, and count as having had nothing
+ */
+public record Survival(List<Long> through, long lastProgram, SortedSet<Long> behind) {
+  public long of(long program, int stream) {
+    return program > lastProgram || behind.contains(program) || stream >= through.size()
+        ? Time.NEVER
+        : through.get(stream);
+  }
+
+  Survival meet(Survival other) {
+    var both = new TreeSet<>(behind);
+    both.addAll(other.behind);
+    List<Long> least =
+        IntStream.range(0, Math.min(through.size(), other.through.size()))
+            .mapToObj(stream -> Math.min(through.get(stream), other.through.get(stream)))
+            .toList();
+    return new Survival(least, Math.min(lastProgram, other.lastProgram), both);
+  }
+
+  public void write(Out out) {
+    out.list(through, (time, o) -> o.signed(time))
+        .natural(lastProgram)
+        .list(behind, (id, o) -> o.natural(id));
+  }
+
+  public static Survival read(In in) {
+    return new Survival(in.list(In::signed), in.natural(), new TreeSet<>(in.list(In::natural)));
+  }
+
+  public static void writeAll(SortedMap<String, Survival> byDepot, Out out) {
+    out.list(byDepot.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
+  }
+
+  public static SortedMap<String, Survival> readAll(In in) {
+    var byDepot = new TreeMap<String, Survival>();
+    for (int left = in.index(); left > 0; left--) {
+      byDepot.put(in.text(), read(in));
+    }
+    return byDepot;
+  }
+}

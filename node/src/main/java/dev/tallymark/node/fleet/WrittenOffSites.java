@@ -1,0 +1,57 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The sites of one version of the catalog that are written off, or about to be. */
+public record WrittenOffSites(List<Site> sites, int shards) {
+  public static final WrittenOffSites NONE = new WrittenOffSites(List.of(), 0);
+
+  public static WrittenOffSites of(Fleet fleet) {
+    return new WrittenOffSites(
+        fleet.sites().values().stream().filter(Site::isWrittenOff).toList(), fleet.shards().size());
+  }
+
+  public List<String> depots() {
+    return sites.stream().map(Site::depot).toList();
+  }
+
+  /** The one that has the fleet's newest round. */
+  public Optional<WriteOff> newest() {
+    return sites.stream()
+        .map(WrittenOffSites::writeOffOf)
+        .max(Comparator.comparingLong(WriteOff::round));
+  }
+
+  /** Whether that round, or a later one, is the newest and has ended. */
+  public boolean haveEnded(long round) {
+    return round == 0
+        || newest().filter(last -> last.round() >= round && last.hasEnded(shards)).isPresent();
+  }
+
+  /** The sites from which the need asks more than the program had been sealed. */
+  public List<String> namedBy(Need need, Lane lane, long program) {
+    return sites.stream()
+        .filter(site -> writeOffOf(site).holds())
+        .filter(site -> need.parts().stream().anyMatch(part -> passes(part, site, lane, program)))
+        .map(Site::depot)
+        .toList();
+  }
+
+  private static boolean passes(Need.Part part, Site site, Lane lane, long program) {
+    long sealed =
+        writeOffOf(site).survived().get(lane) instanceof Survival survival
+            ? survival.of(program, part.stream())
+            : Time.NEVER;
+    return part.depots().includes(Depots.named(List.of(site.depot())))
+        && part.through() > Math.max(sealed, site.joinedAt().orElse(Time.NEVER));
+  }
+
+  static WriteOff writeOffOf(Site site) {
+    return site.status().writeOff().orElseThrow();
+  }
+}
