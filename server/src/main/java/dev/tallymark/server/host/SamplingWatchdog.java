@@ -13,6 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Looks at the steps under way ten times a second, from a thread of its own. When one has used too
@@ -41,6 +43,7 @@ public final class SamplingWatchdog implements Watchdog {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(SamplingWatchdog.class);
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STATE_BYTES_PER_MILLI = 20_000;
   private static final long ALLOCATED_PER_STATE_BYTE = 2;
@@ -152,10 +155,15 @@ public final class SamplingWatchdog implements Watchdog {
       step.firstCpuNanos = cpuNanos;
       step.firstAllocatedBytes = allocatedBytes;
     }
+    boolean wasClean = verdicts.get(step.subject).isEmpty();
     judge(
         step,
         TimeUnit.NANOSECONDS.toMillis(cpuNanos - step.firstCpuNanos),
         allocatedBytes - step.firstAllocatedBytes);
+    if (wasClean && verdicts.get(step.subject).isPresent()) {
+      // A verdict means a defect, and this says where to look for it.
+      LOG.error("the step was at {}", List.of(worker.thread.getStackTrace()));
+    }
   }
 
   private void judge(Step step, long cpuMillis, long allocatedBytes) {
