@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -20,6 +21,9 @@ import java.util.Set;
 final class Limits {
   private static final Term ZERO = new Term.Numeric(0, Type.NUMBER);
   private static final int DEEPEST_DEFINITION = 3;
+
+  /** This is worked out again for each loop of a query, and pays for the garbage that it leaves. */
+  private static final long STEPS_PER_TEST = 32;
 
   /** A {@link Limit} before it has registers. */
   record Found(Limit.Shape shape, Operator operator, Term operand, Term value) {
@@ -52,6 +56,7 @@ final class Limits {
         note(right, operator.turned(), left);
       }
     }
+    CompileBudget.spend(STEPS_PER_TEST * (4L * tests.size() + definitions.size()));
     for (Test test : tests) {
       var names = new HashSet<String>();
       collectUnknowns(test.unknown, names);
@@ -87,13 +92,17 @@ final class Limits {
   }
 
   List<Found> on(Term argument) {
+    if (!(argument instanceof Variable column)
+        || !isSigned(column)
+        || !(testsByVariable.get(column.name()) instanceof List<Test> limiting)) {
+      return List.of();
+    }
+    CompileBudget.spend(STEPS_PER_TEST * limiting.size());
     var found = new ArrayList<Found>();
-    if (argument instanceof Variable column && isSigned(column) && !scope.knows(column)) {
-      for (Test test : testsByVariable.getOrDefault(column.name(), List.of())) {
-        side(column, test.unknown, DEEPEST_DEFINITION)
-            .ifPresent(
-                side -> found.add(new Found(side.shape, test.operator, side.operand, test.value)));
-      }
+    for (Test test : limiting) {
+      side(column, test.unknown, DEEPEST_DEFINITION)
+          .ifPresent(
+              side -> found.add(new Found(side.shape, test.operator, side.operand, test.value)));
     }
     return found;
   }

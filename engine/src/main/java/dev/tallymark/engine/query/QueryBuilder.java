@@ -1,8 +1,11 @@
 package dev.tallymark.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.engine.RowSource;
 import dev.tallymark.engine.store.Index;
 import dev.tallymark.engine.store.Store;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -14,6 +17,8 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,12 +51,16 @@ public final class QueryBuilder {
   private static final int LIMIT = 3;
   private static final int LEVEL_BYTES = 400;
 
+  /** A step of the budget stands for about four bytes, and making a loop allocates two KiB. */
+  private static final int STEPS_PER_LEVEL = 500;
+
   private final Sources sources;
   private final Scope scope;
   private final List<Literal> remaining;
   private final List<? extends Term> results;
   private final Set<String> wanted;
-  private final Map<String, Long> occurrences;
+  private final Map<String, Integer> occurrences = new HashMap<>();
+  private final Map<Literal, Set<String>> variables = new IdentityHashMap<>();
   private final List<Level> levels = new ArrayList<>();
   private final List<Match> matches = new ArrayList<>();
   private final List<Check> checks = new ArrayList<>();
@@ -66,10 +75,11 @@ public final class QueryBuilder {
     this.results = results;
     remaining = new ArrayList<>(body);
     wanted = Variables.of(results).collect(Collectors.toSet());
-    occurrences =
-        body.stream()
-            .flatMap(Variables::of)
-            .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+    for (Literal literal : body) {
+      List<String> names = Variables.of(literal).toList();
+      names.forEach(name -> occurrences.merge(name, 1, Integer::sum));
+      variables.put(literal, Set.copyOf(names));
+    }
   }
 
   /** All the bindings of a body, given what the scope knows. */
@@ -118,6 +128,7 @@ public final class QueryBuilder {
   }
 
   private void addLevel(Literal literal) {
+    CompileBudget.spend(STEPS_PER_LEVEL);
     remaining.remove(literal);
     int before = scope.names().size();
     Level level =
@@ -146,10 +157,20 @@ public final class QueryBuilder {
     List<String> bound = namesFrom(before);
     boolean givesResults = bound.stream().anyMatch(wanted::contains);
     deepestWanted = givesResults ? levels.size() - 1 : deepestWanted;
-    level.once =
-        !givesResults && remaining.stream().flatMap(Variables::of).noneMatch(bound::contains);
+    level.once = !givesResults && !isUsedLater(bound);
     List<String> free = literal instanceof Literal.Range ? bound : chosen;
     mayRepeat |= !level.once && (level instanceof InPlaceProbe || !wanted.containsAll(free));
+  }
+
+  private boolean isUsedLater(List<String> names) {
+    for (String name : names) {
+      for (Literal literal : CompileBudget.read(remaining)) {
+        if (requireNonNull(variables.get(literal)).contains(name)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<String> namesFrom(int position) {
@@ -161,9 +182,9 @@ public final class QueryBuilder {
   private int merit(Literal literal, Limits limits) {
     return switch (literal) {
       case Comparison _ -> -1;
-      case Literal.Point point -> point.outer().stream().allMatch(scope::knows) ? WHOLE_TUPLE : -1;
+      case Literal.Point point -> scope.knowsAll(point.outer()) ? WHOLE_TUPLE : -1;
       case Literal.Range range ->
-          Variables.arguments(range).stream().allMatch(scope::knows)
+          scope.knowsAll(Variables.arguments(range))
               ? (scope.knows(range.value()) ? WHOLE_TUPLE : 0)
               : -1;
       case Atom atom -> {
@@ -171,7 +192,7 @@ public final class QueryBuilder {
             && !scope.knows(atom.arguments().get(rows.keyColumn()))) {
           yield -1;
         }
-        if (atom.arguments().stream().allMatch(scope::knows)) {
+        if (scope.knowsAll(atom.arguments())) {
           yield WHOLE_TUPLE + 1;
         }
         int merit = 1;
@@ -226,7 +247,7 @@ public final class QueryBuilder {
 
   private Match match(Store store, Atom atom, int[] key) {
     Predicate<String> used =
-        name -> wanted.contains(name) || occurrences.getOrDefault(name, 0L) > 1;
+        name -> wanted.contains(name) || occurrences.getOrDefault(name, 0) > 1;
     var match = new Match(store, atom, key, scope, used);
     if (!sources.isFixed(atom.relation())) {
       matches.add(match);

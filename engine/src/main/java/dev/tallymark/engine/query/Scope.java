@@ -3,6 +3,7 @@ package dev.tallymark.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -60,15 +61,29 @@ public final class Scope {
   }
 
   List<String> names() {
-    return List.copyOf(known.keySet());
+    return CompileBudget.read(List.copyOf(known.keySet()));
   }
 
   public boolean knows(String name) {
     return known.containsKey(name);
   }
 
+  /** Ordering a long body asks this millions of times, so it allocates nothing. */
   boolean knows(Term term) {
-    return Variables.of(term).allMatch(known::containsKey);
+    return switch (term) {
+      case Variable variable -> known.containsKey(variable.name());
+      case Term.Call call -> knowsAll(call.arguments());
+      case Term.Symbol _, Term.Numeric _ -> true;
+    };
+  }
+
+  boolean knowsAll(List<? extends Term> terms) {
+    for (int i = 0; i < terms.size(); i++) {
+      if (!knows(terms.get(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int register(String name) {

@@ -1,5 +1,6 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -10,9 +11,13 @@ import java.util.stream.Stream;
 
 /** The names of the variables in terms and literals. */
 public final class Variables {
+  /** A stream takes as much memory as so many steps may. */
+  private static final int STEPS_PER_STREAM = 24;
+
   private Variables() {}
 
   public static Stream<String> of(Term term) {
+    CompileBudget.spend(STEPS_PER_STREAM);
     return switch (term) {
       case Variable variable -> Stream.of(variable.name());
       case Term.Call call -> of(call.arguments());
@@ -21,6 +26,7 @@ public final class Variables {
   }
 
   public static Stream<String> of(List<? extends Term> terms) {
+    CompileBudget.spend(2 * STEPS_PER_STREAM);
     return terms.stream().flatMap(Variables::of);
   }
 
