@@ -6,7 +6,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.arrange.StandaloneStage;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Literal;
@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
 
 /**
  * Refuses a plan that nodes would take too long to start. A node fits a stage to its depot, builds
- * its queries and loads its static relations without a pause, on a thread that other programs need.
- * So the queries are built once here, where the steps can be counted.
+ * its queries and batch operators and loads its static relations without a pause, on a thread that
+ * other programs need. So they are built once here, where the steps can be counted.
  */
 public final class StartupCost {
   /** For all the stages of one program. It is some tenths of a second of one core. */
@@ -94,7 +94,7 @@ public final class StartupCost {
     for (Literal.Atom atom : atoms(stage)) {
       CompileBudget.spend(rules.getOrDefault(atom.relation(), 0L) * atom.arguments().size());
     }
-    Engines.create(new Engine.Setup(genesis.schema(), stage, Map.of(), 0), (_, _) -> {});
+    var _ = new StandaloneStage(new Engine.Setup(genesis.schema(), stage, Map.of(), 0), (_, _) -> {});
   }
 
   private static List<Step> steps(Stage stage) {

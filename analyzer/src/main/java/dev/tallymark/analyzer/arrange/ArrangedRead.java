@@ -18,7 +18,7 @@ import java.util.Set;
  * of them, and decides for itself what follows.
  *
  * @param retention a row is of no more use once all of these are met
- * @param triggers one for each atom of a join that reads the table
+ * @param triggers one for each atom of a join that reads the table, or one that passes every row
  * @param delay present if the rows are candidates that may be left unread for a time
  * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables alone
  */

@@ -34,8 +34,19 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Chooses the operators that sift the rows of a stage's arranged tables. */
+/**
+ * Chooses the operators that sift the rows of a stage's arranged tables. Sifting only saves the
+ * engine work, so a program with too many joins gets fewer operators, and the same answers.
+ */
 public final class ArrangedReads {
+  /** A table that more atoms read is not sifted: the engine is handed all its rows. */
+  private static final int MAX_TRIGGERS = 32;
+
+  /** Of one trigger, for its semi-joins and again for its anti-joins. */
+  private static final int MAX_LOOKUPS = 4;
+
+  private record Use(Step.Join join, Atom atom) {}
+
   private final Schema schema;
   private final Stage stage;
   private final List<Step> steps;
@@ -66,27 +77,26 @@ public final class ArrangedReads {
 
   private ArrangedRead read(Table table) {
     String name = table.relation().name();
-    boolean onlyAnswers = true;
-    var triggers = new ArrayList<Trigger>();
-    var delays = new ArrayList<Optional<Delay>>();
+    var uses = new ArrayList<Use>();
     for (Step step : steps) {
       if (step instanceof Step.Join join) {
         for (Atom atom : atomsOf(join.body())) {
           if (atom.relation().equals(name)) {
-            triggers.add(trigger(join, atom));
-            delays.add(delay(join, atom));
-            onlyAnswers &= givesOnlyAnswers(join);
+            uses.add(new Use(join, atom));
           }
         }
       }
     }
+    var everyRow = new Atom(name, List.copyOf(table.row()), table.relation().span());
     return new ArrangedRead(
         name,
         table.arranged().orElseThrow(),
         retention(schema, table),
-        triggers,
-        delays.size() == 1 ? delays.getFirst() : Optional.empty(),
-        onlyAnswers);
+        uses.size() > MAX_TRIGGERS
+            ? List.of(new Trigger(everyRow, List.of(), List.of()))
+            : uses.stream().map(use -> trigger(use.join, use.atom)).toList(),
+        uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
+        uses.stream().allMatch(use -> givesOnlyAnswers(use.join)));
   }
 
   private boolean givesOnlyAnswers(Step.Join join) {
@@ -102,7 +112,7 @@ public final class ArrangedReads {
     Set<Variable> own = Variables.bound(comparisons, Variables.of(atom));
     var lookups = new ArrayList<Lookup>();
     for (Atom other : atomsOf(join.body())) {
-      if (!other.equals(atom) && sharesKey(other, atom)) {
+      if (lookups.size() < MAX_LOOKUPS && !other.equals(atom) && sharesKey(other, atom)) {
         lookups.add(new Lookup(false, other, comparisons, Set.of()));
       }
     }
@@ -119,7 +129,7 @@ public final class ArrangedReads {
    */
   private void addRefutations(Atom derived, Atom trigger, List<Lookup> lookups) {
     Atom current = derived;
-    for (int depth = 1; soleReader(current).orElse(null) instanceof Step.Decide decide; depth++) {
+    for (int depth = 1; depth <= MAX_LOOKUPS && soleReader(current).orElse(null) instanceof Step.Decide decide; depth++) {
       Substitution names = inTermsOf(current, decide, depth);
       List<Literal> body = names.body(decide.point().body());
       List<Atom> atoms = atomsOf(body);

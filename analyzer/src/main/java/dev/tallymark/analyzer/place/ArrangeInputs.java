@@ -39,6 +39,12 @@ final class ArrangeInputs {
     }
   }
 
+  /**
+   * Each table may need an arrangement of its own, which costs every depot and twin outside any
+   * quota. A program's further selections stay ordinary extracts.
+   */
+  private static final int MAX_TABLES = 32;
+
   private final List<Outline> outlines;
   private final Outline depots;
   private final Namespace names;
@@ -67,7 +73,7 @@ final class ArrangeInputs {
         pass.input(byKey, shards).ifPresent(inputs::add);
       }
     }
-    List<Input> chosen = pass.worthwhile(inputs);
+    List<Input> chosen = pass.worthwhile(inputs).stream().limit(MAX_TABLES).toList();
     List<Arranged> arranged = chosen.stream().map(input -> pass.arrange(input)).toList();
     if (!arranged.isEmpty()) {
       pass.dropUnusedAtDepots();

@@ -8,6 +8,8 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.share.FindExtracts;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -100,6 +102,28 @@ class ArrangedReadsTest {
                 """
             out("P1", t) :- scan{parcel: "P1", at: t}, !{ scan{parcel: "P1", at: u}, t < u, u <= t + 6h }."""))
         .isEmpty();
+  }
+
+  @Test
+  void aTableThatManyJoinsReadIsHandedOverWhole() {
+    List<ArrangedRead> reads =
+        reads(rules(40, "scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + %ds"));
+
+    assertThat(reads).singleElement().satisfies(read -> assertThat(lookups(read)).isEmpty());
+    assertThat(reads.getFirst().triggers()).singleElement().matches(one -> one.filters().isEmpty());
+  }
+
+  @Test
+  void onlySoManyOfAProgramsSelectionsAreArranged() {
+    String join = "scan{parcel: p, at: t}, dispatch{parcel: p, next: \"%d\", at: u}, t < u, u < t + 1d";
+
+    assertThat(reads(rules(40, join))).hasSize(32);
+  }
+
+  private static String rules(int count, String body) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> "out(p, u) :- " + body.formatted(number) + ".\n")
+        .collect(Collectors.joining());
   }
 
   private static List<Lookup> lookups(ArrangedRead read) {

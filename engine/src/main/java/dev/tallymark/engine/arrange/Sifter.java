@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +32,18 @@ import java.util.function.IntFunction;
 /**
  * The triggers of one arranged table, compiled to batch operators. It discards only rows from which
  * nothing can follow. So whatever the operators cannot evaluate is left out in the safe direction:
- * a filter or a condition of a semi-join is skipped, and an anti-join is skipped whole.
+ * a filter or a condition of a semi-join is skipped, and an anti-join is skipped whole. An operator
+ * that would make a batch too costly is left out too, since a batch cannot be interrupted.
  */
 final class Sifter {
   /** A definition that is used many times would otherwise make an expression of any size. */
   private static final int MOST_NODES = 64;
+
+  /**
+   * How many values the operators of one table may read or compute for a row, at the worst. That
+   * keeps a batch to a few million, and a row to far less work than it earns its program.
+   */
+  private static final long MAX_VALUES_PER_ROW = 16_384;
 
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable own;
@@ -45,7 +53,9 @@ final class Sifter {
   Sifter(String relation, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
     this.tables = tables;
     own = requireNonNull(tables.get(relation));
-    triggers.forEach(trigger -> pipelines.add(compile(trigger)));
+    for (Trigger trigger : triggers) {
+      pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
+    }
   }
 
   /** Lets only the rows pass that have one of these symbols in a column of the table. */
@@ -84,6 +94,7 @@ final class Sifter {
     scope.bind(trigger.atom(), own, column -> new OwnColumn(own.arrangement(), column));
     scope.test(trigger.filters());
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
+    var tested = new HashSet<>(trigger.filters());
     for (Lookup lookup : trigger.lookups()) {
       ArrangedTable table = requireNonNull(tables.get(lookup.atom().relation()));
       Arrangement searched = table.arrangement();
@@ -91,7 +102,7 @@ final class Sifter {
       inner.bind(lookup.atom(), table, column -> new PartnerColumn(searched, column));
       inner.test(
           lookup.conditions().stream()
-              .filter(one -> lookup.negated() || !trigger.filters().contains(one))
+              .filter(one -> lookup.negated() || !tested.contains(one))
               .toList());
       inner.filters.add(
           new Filter(
@@ -105,6 +116,29 @@ final class Sifter {
       }
     }
     return pipeline;
+  }
+
+  private static List<BatchOperator> affordable(List<BatchOperator> pipeline, long valuesPerRow) {
+    var kept = new ArrayList<BatchOperator>();
+    long left = valuesPerRow;
+    for (BatchOperator operator : pipeline) {
+      long cost = worstValuesPerRow(operator);
+      if (cost <= left) {
+        kept.add(operator);
+        left -= cost;
+      }
+    }
+    return kept;
+  }
+
+  private static long worstValuesPerRow(BatchOperator operator) {
+    return switch (operator) {
+      case Filter filter -> nodesOf(filter.left()) + nodesOf(filter.right());
+      case Membership membership -> nodesOf(membership.symbol());
+      case KeyLookup lookup ->
+          ArrangementLimits.DEFAULT.probeSteps()
+              * (1 + lookup.conditions().stream().mapToLong(Sifter::worstValuesPerRow).sum());
+    };
   }
 
   /** The variables that have values so far, and the filters that have been compiled. */

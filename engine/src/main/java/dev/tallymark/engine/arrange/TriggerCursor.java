@@ -28,6 +28,9 @@ final class TriggerCursor {
     }
   }
 
+  /** Several times what a usual anti-join takes. With costlier operators a preview is shorter. */
+  private static final long PREVIEW_VALUES_PER_ROW = 128;
+
   private final Arrangement arrangement;
   private final Sifter sifter;
   private final BatchExpression clock;
@@ -124,15 +127,16 @@ final class TriggerCursor {
     return sifted;
   }
 
-  /** Shows what the earliest ranges would hand over, within a bound, and leaves them queued. */
+  /** Shows what the earliest ranges would hand over, within bounds, and leaves them queued. */
   void preview(RowBatch batch, long mostRows, LongConsumer survivors) {
+    long untilWork = batch.work + mostRows * PREVIEW_VALUES_PER_ROW;
     var copy = new PriorityQueue<>(ranges);
     if (current != null) {
       copy.add(new Range(current.start, current.end, current.from));
     }
     OptionalLong wasSkipped = skipped;
     for (long left = mostRows; left > 0 && copy.poll() instanceof Range range; ) {
-      for (long at = range.start; at < range.end && at >= arrangement.tail(); ) {
+      for (long at = range.start; at < range.end && at >= arrangement.tail() && batch.work < untilWork; ) {
         long end = Math.min(range.end, at + batch.limits.batchRows());
         select(batch, at, end, range.from, Time.FOR_EVER);
         sifter.sift(batch);
