@@ -109,6 +109,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A depot's engine runs on pseudonyms](a-depot-runs-on-pseudonyms.md): the order of answers gave private values away; and a program may make 64 guesses.
 - [Compiling is bounded by counting reads](compiling-is-bounded-by-counting-reads.md): steps and not time, with no work for each pass.
 - [A step pays before it runs](a-step-pays-before-it-runs.md): and a pattern is sized before it is compiled.
+- [Starting a program pays for its garbage](starting-a-program-pays-for-its-garbage.md): and the sifter gives up work that it cannot afford.
 - [A program is blamed while its node still lives](a-program-is-blamed-while-the-node-lives.md): never for a death.
 - [The benchmark runs in real time](the-benchmark-runs-in-real-time.md): on a loaded history, with a sample checked, and the old design's figures on it.
 - [Against Flink](against-flink.md): the same job on Flink and Kafka.

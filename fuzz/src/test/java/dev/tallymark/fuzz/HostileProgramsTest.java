@@ -17,6 +17,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Holds hostile programs to the bounds of the compiler and the engine: a few of them, or {@code
@@ -37,6 +39,7 @@ class HostileProgramsTest {
   private static final long STACK_BYTES = 2 << 20;
 
   private static final long HANG_MINUTES = 3;
+  private static final long LONGEST_BATCH_WORK = 600_000;
 
   @Test
   void noneCostsMoreThanItIsCharged() throws IOException, InterruptedException {
@@ -77,6 +80,31 @@ class HostileProgramsTest {
     }
   }
 
+  /** Ordering the long bodies of these once made so much garbage that the watchdog blamed them. */
+  @ParameterizedTest
+  @ValueSource(longs = {5034, 5181})
+  void aLongBodyIsStartedWithinTheWatchdogsAllowance(long seed) {
+    var costs = new ProgramCosts(HostilePrograms.draw(seed).source());
+
+    assertThat(costs.outcome).isNotEqualTo("too-large");
+    assertThat(isBounded(costs)).as(costs.toString()).isTrue();
+  }
+
+  /** A batch of the sifter cannot be interrupted, and the engine counts the steps that it took. */
+  @Test
+  void noAttackOnArrangementsMakesALongBatch() {
+    var accepted = new ArrayList<String>();
+    for (HostilePrograms.Drawn drawn : HostilePrograms.onArrangements(0.2)) {
+      var costs = new ProgramCosts(drawn.source());
+      assertThat(isBounded(costs)).as("%s: %s", drawn.recipe(), costs).isTrue();
+      assertThat(costs.longestSliceWork).as(drawn.recipe()).isLessThan(LONGEST_BATCH_WORK);
+      if (!costs.outcome.equals("too-large")) {
+        accepted.add(drawn.recipe());
+      }
+    }
+    assertThat(accepted).hasSizeGreaterThan(4);
+  }
+
   /** It takes nine tenths of the budget as a draft, and more than all of it with a start point. */
   @Test
   void aStartPointDoesNotUndoTheVerdictOnADraft() {
@@ -95,6 +123,7 @@ class HostileProgramsTest {
     return !costs.outcome.equals("compiler-failed")
         && costs.examining.cpuMillis < 20_000
         && costs.starting.cpuMillis < 3_000
+        && costs.starting.allocatedMebibytes < 128
         && costs.slice.cpuMillis < 3_000
         && costs.slice.allocatedMebibytes < 128;
   }

@@ -7,9 +7,10 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.StandaloneStage;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
@@ -59,6 +60,9 @@ final class ProgramCosts {
   final Worst starting = new Worst();
   final Worst slice = new Worst();
 
+  /** The most steps that the engine counted for one slice. */
+  long longestSliceWork;
+
   /** The code of its refusal, or {@code finished}, {@code stopped} or {@code unfinished}. */
   final String outcome;
 
@@ -81,7 +85,7 @@ final class ProgramCosts {
   private String run(Source source) {
     var layout = new Layout.Fleet(GENESIS.fleet().shards().size());
     Plan plan = Compiler.compile(GENESIS.schema(), source, layout).orElseThrow();
-    var engines = new ArrayList<Engine>();
+    var engines = new ArrayList<StandaloneStage>();
     for (var stage : plan.stages()) {
       var setup = new Engine.Setup(plan.schema(), stage, GENESIS.statics(), 0);
       Engine.Sink sink =
@@ -93,18 +97,27 @@ final class ProgramCosts {
               case Send.Answer _ -> {}
             }
           };
-      engines.add(starting.measure(() -> Engines.create(setup, sink)));
+      engines.add(starting.measure(() -> new StandaloneStage(setup, sink)));
     }
-    feed(engines.getFirst());
+    // The batch operators cost most when batches are full, and keys as long as they will follow.
+    boolean arranged =
+        plan.stages().stream()
+            .flatMap(stage -> stage.tables().stream())
+            .anyMatch(table -> table.arranged().isPresent());
+    feed(
+        engines.getFirst().engine(),
+        PARCELS * (arranged ? ArrangementLimits.DEFAULT.probeSteps() : 2));
     try {
-      return engines.stream().allMatch(this::finishes) ? "finished" : "unfinished";
+      return engines.stream().map(StandaloneStage::engine).allMatch(this::finishes)
+          ? "finished"
+          : "unfinished";
     } catch (Runaway _) {
       return "stopped";
     }
   }
 
-  private static void feed(Engine depot) {
-    for (long at = 1; at <= 2 * PARCELS; at++) {
+  private static void feed(Engine depot, int facts) {
+    for (long at = 1; at <= facts; at++) {
       String parcel = "P" + at % PARCELS;
       depot.fact(
           GENESIS.schema().streamNumber("scan"),
@@ -118,12 +131,13 @@ final class ProgramCosts {
   private boolean finishes(Engine engine) {
     engine.advance(
         Cut.level(new Roster(List.of("d000")), GENESIS.schema().streams().size(), 1_000_000));
-    while (!slice.measure(() -> engine.run(SLICE))) {
-      if (engine.work() > MAX_WORK) {
-        return false;
-      }
-    }
-    return true;
+    boolean done;
+    do {
+      long before = engine.work();
+      done = slice.measure(() -> engine.run(SLICE));
+      longestSliceWork = Math.max(longestSliceWork, engine.work() - before);
+    } while (!done && engine.work() <= MAX_WORK);
+    return done;
   }
 
   @Override

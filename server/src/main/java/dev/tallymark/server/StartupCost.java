@@ -94,7 +94,8 @@ public final class StartupCost {
     for (Literal.Atom atom : atoms(stage)) {
       CompileBudget.spend(rules.getOrDefault(atom.relation(), 0L) * atom.arguments().size());
     }
-    var _ = new StandaloneStage(new Engine.Setup(genesis.schema(), stage, Map.of(), 0), (_, _) -> {});
+    var _ =
+        new StandaloneStage(new Engine.Setup(genesis.schema(), stage, Map.of(), 0), (_, _) -> {});
   }
 
   private static List<Step> steps(Stage stage) {

@@ -129,7 +129,9 @@ public final class ArrangedReads {
    */
   private void addRefutations(Atom derived, Atom trigger, List<Lookup> lookups) {
     Atom current = derived;
-    for (int depth = 1; depth <= MAX_LOOKUPS && soleReader(current).orElse(null) instanceof Step.Decide decide; depth++) {
+    for (int depth = 1;
+        depth <= MAX_LOOKUPS && soleReader(current).orElse(null) instanceof Step.Decide decide;
+        depth++) {
       Substitution names = inTermsOf(current, decide, depth);
       List<Literal> body = names.body(decide.point().body());
       List<Atom> atoms = atomsOf(body);

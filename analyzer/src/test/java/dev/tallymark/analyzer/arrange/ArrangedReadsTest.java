@@ -115,7 +115,8 @@ class ArrangedReadsTest {
 
   @Test
   void onlySoManyOfAProgramsSelectionsAreArranged() {
-    String join = "scan{parcel: p, at: t}, dispatch{parcel: p, next: \"%d\", at: u}, t < u, u < t + 1d";
+    String join =
+        "scan{parcel: p, at: t}, dispatch{parcel: p, next: \"%d\", at: u}, t < u, u < t + 1d";
 
     assertThat(reads(rules(40, join))).hasSize(32);
   }

@@ -270,7 +270,9 @@ public final class ArrangedEngine implements Engine {
     long delayed = inputs.stream().filter(input -> input.read().delay().isPresent()).count();
     for (ArrangedInput input : inputs) {
       input.previewCandidates(
-          batch, ROWS_PREVIEWED / Math.max(1, delayed), tuple -> trial.receive(input.read().relation(), tuple));
+          batch,
+          ROWS_PREVIEWED / Math.max(1, delayed),
+          tuple -> trial.receive(input.read().relation(), tuple));
     }
     boolean tried = trial.queuedBytes() > 0;
     if (tried) {

@@ -136,7 +136,8 @@ final class TriggerCursor {
     }
     OptionalLong wasSkipped = skipped;
     for (long left = mostRows; left > 0 && copy.poll() instanceof Range range; ) {
-      for (long at = range.start; at < range.end && at >= arrangement.tail() && batch.work < untilWork; ) {
+      for (long at = range.start;
+          at < range.end && at >= arrangement.tail() && batch.work < untilWork; ) {
         long end = Math.min(range.end, at + batch.limits.batchRows());
         select(batch, at, end, range.from, Time.FOR_EVER);
         sifter.sift(batch);

@@ -246,8 +246,7 @@ public final class QueryBuilder {
   }
 
   private Match match(Store store, Atom atom, int[] key) {
-    Predicate<String> used =
-        name -> wanted.contains(name) || occurrences.getOrDefault(name, 0) > 1;
+    Predicate<String> used = name -> wanted.contains(name) || occurrences.getOrDefault(name, 0) > 1;
     var match = new Match(store, atom, key, scope, used);
     if (!sources.isFixed(atom.relation())) {
       matches.add(match);

@@ -167,13 +167,63 @@ final class Attacks {
           new Attack("deep groups", 100_000, n -> matching("(".repeat(n) + "a" + ")".repeat(n))),
           new Attack("Unicode classes", 490, n -> matching("\\\\pL|".repeat(n))));
 
-  static final List<Attack> ALL =
+  /** These load the arrangements of a twin, and the batch operators in front of its engines. */
+  static final List<Attack> ON_ARRANGEMENTS =
+      List.of(
+          searches("many triggers", 1_000, "scan{parcel: p, at: u}, t < u, u <= t + #s"),
+          searches(
+              "many arrangements",
+              1_000,
+              "dispatch{parcel: p, next: \"#\", at: u}, t < u, u <= t + 1d"),
+          searches(
+              "many anti-joins", 500, "t != #, !{ scan{parcel: p, at: u}, t < u, u <= t + #d }"),
+          searches(
+              "arrangements that keep all rows", 200, "scan{parcel: p, due: x, at: u}, x < u - #"),
+          new Attack(
+              "many lookups",
+              100,
+              n ->
+                  new Fragment(
+                      repeat(n, ", ", "scan{parcel: p, at: $u#}, $u# > t + #d, $u# < t + 999d"))),
+          new Attack(
+              "a lookup with many conditions",
+              1_500,
+              n ->
+                  new Fragment(
+                      "!{ scan{parcel: p, at: $u}, %s, t + 1d < $u, $u <= t + 2d }"
+                          .formatted(repeat(n, ", ", "$u + # != t / 3 - #")))),
+          new Attack(
+              "triggers with many conditions",
+              300,
+              n ->
+                  searches(
+                      16,
+                      "scan{parcel: p, at: u}, %s, t + #d < u, u <= t + 99d"
+                          .formatted(repeat(n, ", ", "u + # != t / 3 - #")))),
+          subgoals(
+              "a chain of anti-joins",
+              200,
+              "!{ scan{parcel: p, at: $u#}, t + #d < $u#, $u# <= t + 999d }"));
+
+  static final List<Attack> ON_ENGINES =
       Stream.of(LONG_BODIES, DEEP_BODIES, MANY_RULES, LONG_TEXTS).flatMap(List::stream).toList();
 
   private Attacks() {}
 
   private static Attack subgoals(String name, int largest, String subgoal) {
     return new Attack(name, largest, n -> new Fragment(repeat(n, ", ", subgoal)));
+  }
+
+  private static Attack searches(String name, int largest, String search) {
+    return new Attack(name, largest, n -> searches(n, search));
+  }
+
+  /** A relation with so many rules, each of which searches for the parcel of a scan. */
+  private static Fragment searches(int rules, String search) {
+    return new Fragment(
+        "t > 0",
+        ".decl $r(p: symbol, t: time)\n.output $r\n"
+            + repeat(rules, "\n", "$r(p, t) :- scan{parcel: p, at: t}, " + search + "."));
   }
 
   /** The last link bounds a negation, so that the analysis has to follow the chain. */

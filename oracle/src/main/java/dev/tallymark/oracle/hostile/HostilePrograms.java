@@ -28,8 +28,13 @@ public final class HostilePrograms {
 
   record Attack(String name, int largest, IntFunction<Fragment> write) {}
 
+  /** Lower seeds draw no attack on arrangements, so the ones that found defects still replay. */
+  public static final long FIRST_SEED_ON_ARRANGEMENTS = 10_000;
+
   /** The most that the fleet takes in one request. */
   private static final int MAX_BYTES = 256 << 10;
+
+  private static final String OUTPUT = ".decl out(p: symbol, t: time)\n.output out\n";
 
   /** The first runs at depots alone. The others put the body on the shards, or under a point. */
   private static final List<String> SETTINGS =
@@ -52,13 +57,30 @@ public final class HostilePrograms {
     }
   }
 
+  /** One program for each attack on arrangements, with no other attack beside it. */
+  public static List<Drawn> onArrangements(double shareOfLargest) {
+    var programs = new ArrayList<Drawn>();
+    for (Attack attack : Attacks.ON_ARRANGEMENTS) {
+      int size = (int) Math.ceil(attack.largest * shareOfLargest);
+      Fragment fragment = attack.write.apply(size);
+      String source =
+          OUTPUT + fragment.statements + "\n" + SETTINGS.getFirst().formatted(fragment.body);
+      programs.add(new Drawn(attack.name + " " + size, source.replace("$", "k_")));
+    }
+    return programs;
+  }
+
   private static Drawn draw(long seed, SplittableRandom random) {
     int setting = random.nextBoolean() ? 0 : random.nextInt(SETTINGS.size());
     var recipe = new StringBuilder("seed " + seed + ", setting " + setting);
     var bodies = new ArrayList<String>();
-    var source = new StringBuilder(".decl out(p: symbol, t: time)\n.output out\n");
+    var source = new StringBuilder(OUTPUT);
     for (int left = 1 + random.nextInt(3); left > 0; left--) {
-      Attack attack = Attacks.ALL.get(random.nextInt(Attacks.ALL.size()));
+      List<Attack> attacks =
+          seed >= FIRST_SEED_ON_ARRANGEMENTS && random.nextInt(4) == 0
+              ? Attacks.ON_ARRANGEMENTS
+              : Attacks.ON_ENGINES;
+      Attack attack = attacks.get(random.nextInt(attacks.size()));
       int size = (int) Math.round(Math.pow(attack.largest, Math.sqrt(random.nextDouble())));
       Fragment fragment = attack.write.apply(size);
       recipe.append(", ").append(attack.name).append(' ').append(size);
