@@ -69,6 +69,22 @@ public final class Variants {
           inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 12.
           out(cat(p, c), l) :- move{parcel: p, at: t}, inside(p, c, f, l), t - 3 <= f, t <= f + #.""");
 
+  /** Tables that an engine compacts for itself, beside others that it searches in place. */
+  public static final List<String> COMPACTED =
+      List.of(
+          """
+          .state latest(parcel: symbol, weight: number)
+          +latest(p, n) @ t :- scan{parcel: p, at: t, weight: n}, n != 0.
+          -latest(p, n) @ t :- scan{parcel: p, at: t, weight: m}, latest(p, n) @ t, n != m.
+          out(cat(p, to_string(n)), t) :- move{parcel: p, at: t}, latest(p, n) @ t - #.""",
+          """
+          .state held(parcel: symbol)
+          +held(p) @ t :- move{parcel: p, at: t}.
+          -held(p) @ t :- pack{item: p, at: t}.
+          out(p, t) :- scan{parcel: p, at: t}, held(p) @ t, !{ scan{parcel: p, at: u}, t < u, u <= t + # }.""",
+          "out(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, at: v}, v < t, scan{parcel: p, at: u}, t < u, u <= t + # }.",
+          "out(p, u) :- move{parcel: p, at: t}, u = max v : { scan{parcel: p, at: v}, v < t - # }.");
+
   private Variants() {}
 
   /** A program of that shape, with a length of time up to this. */

@@ -56,6 +56,12 @@ class ArrangementsTest {
   }
 
   @Test
+  void statesThatAreCompactedBesideArrangements() {
+    List<SharedTwinTrial.Use> uses = trials(60, random -> written(Variants.COMPACTED, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 3);
+  }
+
+  @Test
   void aLinkIsKeptForARowThatIsWantedLater() {
     String program =
         Variants.member(Variants.LINEAGES.getLast().replace("#", "40"), 1, new SplittableRandom(0));
