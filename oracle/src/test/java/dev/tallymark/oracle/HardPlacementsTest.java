@@ -1,7 +1,5 @@
 package dev.tallymark.oracle;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -9,7 +7,8 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -22,14 +21,15 @@ class HardPlacementsTest {
   private static final int SEEDS = Integer.getInteger("tallymark.cases", 12);
 
   static Stream<Named<String>> programs() throws IOException {
-    return read("/hard-placements.dl");
+    return read("hard-placements.dl");
   }
 
   private static Stream<Named<String>> read(String resource) throws IOException {
-    try (InputStream in = HardPlacementsTest.class.getResourceAsStream(resource)) {
-      return Stream.of(new String(requireNonNull(in).readAllBytes(), UTF_8).split("\n\n"))
-          .map(program -> Named.of(program.lines().findFirst().orElseThrow(), program));
-    }
+    // Not from the class path, since the mutants run this test from another module.
+    Path file =
+        Path.of(System.getProperty("tallymark.home"), "oracle/src/test/resources", resource);
+    return Stream.of(Files.readString(file).split("\n\n"))
+        .map(program -> Named.of(program.lines().findFirst().orElseThrow(), program));
   }
 
   @ParameterizedTest
@@ -40,7 +40,7 @@ class HardPlacementsTest {
 
   @Test
   void supersededRowsAreDroppedAndEveryPromiseIsKept() throws IOException {
-    for (Named<String> named : read("/compacted.dl").toList()) {
+    for (Named<String> named : read("compacted.dl").toList()) {
       String program = named.getPayload();
       Plan plan = Judge.compile(RandomCases.around(program, 0), new Layout.Fleet(2)).orElseThrow();
       assertThat(plan.stages()).as(named.getName()).anyMatch(stage -> !stage.compacted().isEmpty());
