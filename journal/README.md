@@ -97,6 +97,7 @@ figures were measured and which options were only reasoned about. An entry descr
 
 ## Deploying
 - [The look-back is derived from the outputs down, and guarded in the rules](look-back-is-derived-top-down-and-guarded-in-the-rules.md): `start` chooses answers, never facts.
+- [Plans are stored in the catalog, by a codec that reads their records' declarations](plans-are-stored-by-a-reflective-codec.md): so an upgrade changes no running program.
 
 ## Measuring
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.

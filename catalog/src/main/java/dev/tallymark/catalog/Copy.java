@@ -99,6 +99,15 @@ final class Copy {
     return reached <= version ? new Delta(Math.min(version, version()), version(), items) : whole();
   }
 
+  /** The same, as that node is to have it. */
+  Delta since(long version, String node) {
+    return isTally(node) ? since(version) : since(version).forDepots();
+  }
+
+  boolean isTally(String node) {
+    return fleet.tallies().contains(node);
+  }
+
   Delta whole() {
     return Delta.whole(genesis, fleet);
   }

@@ -47,6 +47,17 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     return from == WHOLE;
   }
 
+  /** The same news with only the digest of each plan. */
+  Delta forDepots() {
+    var smaller = new TreeMap<>(items);
+    smaller.replaceAll(
+        (item, value) ->
+            item.charAt(0) == PROGRAM && value.length > 0
+                ? Forms.bytes(Deployment.read(new In(value)).forDepots(), Deployment::write)
+                : value);
+    return new Delta(from, to, smaller);
+  }
+
   Fleet over(Fleet base) {
     byte[] shards = items.get(SHARDS);
     byte[] retention = items.get(RETENTION);

@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.ProgramOptions;
@@ -79,6 +80,7 @@ final class Forms {
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
       case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
       case Change.SetPriority c -> c.priority().write(out.octet(50).natural(c.id()));
+      case Change.ReplanProgram c -> c.compiled().write(out.octet(60).natural(c.id()));
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -153,6 +155,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               Survival.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

@@ -123,7 +123,8 @@ final class Herald {
     lastRound = now;
     nextRound = NEVER;
     long soonest = NEVER;
-    var news = new HashMap<Long, byte[]>();
+    var newsForTallies = new HashMap<Long, byte[]>();
+    var newsForDepots = new HashMap<Long, byte[]>();
     for (var entry : audience.entrySet()) {
       Hearer hearer = entry.getValue();
       if (hearer.has >= copy.version()) {
@@ -134,10 +135,11 @@ final class Herald {
             hearer.has == UNHEARD || hearer.isSentNews() ? now : now + hearer.turn * TURN_MILLIS;
       }
       if (hearer.due <= now) {
+        Map<Long, byte[]> news = copy.isTally(entry.getKey()) ? newsForTallies : newsForDepots;
         byte[] body =
             hearer.isSentNews()
                 ? news.computeIfAbsent(
-                    hearer.has, has -> new Message.News(copy.since(has)).encode())
+                    hearer.has, has -> new Message.News(copy.since(has, entry.getKey())).encode())
                 : new Message.Notice().encode();
         host.network().send(entry.getKey(), Topic.CATALOG, body);
         hearer.offered = copy.version();

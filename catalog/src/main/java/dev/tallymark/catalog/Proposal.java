@@ -26,6 +26,7 @@ record Proposal(long id, long basis, Change change) {
           Change.Expire _,
           Change.AddTally _,
           Change.ResumeProgram _,
+          Change.ReplanProgram _,
           Change.SetPriority _,
           Change.CreateLog _,
           Change.ChangePair _,

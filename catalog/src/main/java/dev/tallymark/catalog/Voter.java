@@ -131,7 +131,8 @@ final class Voter implements Transport {
   }
 
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-    var reply = new Message.Reply(request.id(), outcome, copy.since(request.version()));
+    var reply =
+        new Message.Reply(request.id(), outcome, copy.since(request.version(), request.origin()));
     host.network().send(request.origin(), Topic.CATALOG, reply.encode());
   }
 

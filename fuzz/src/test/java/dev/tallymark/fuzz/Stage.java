@@ -2,6 +2,9 @@ package dev.tallymark.fuzz;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
@@ -46,6 +49,12 @@ final class Stage {
       world.start(name, host -> networks.computeIfAbsent(name, _ -> host.network()));
     }
     world.run(1_000);
+  }
+
+  static byte[] encodedPlan() {
+    var source = new Source("p", read("programs/missing_unless_contained.dl"));
+    return PlanCodec.encode(
+        Compiler.compile(GENESIS.schema(), source, new Layout.Fleet(2)).orElseThrow());
   }
 
   void tell(Envelope message) {

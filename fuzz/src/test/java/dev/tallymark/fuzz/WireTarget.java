@@ -1,5 +1,6 @@
 package dev.tallymark.fuzz;
 
+import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.catalog.CatalogDecoders;
 import dev.tallymark.depot.DepotDecoders;
 import dev.tallymark.depot.pair.PairDecoder;
@@ -67,7 +68,7 @@ public final class WireTarget {
       stage = new Stage();
     }
     if (input.length > 0) {
-      Consumer<byte[]> reader = READERS.get((input[0] & 31) % READERS.size());
+      Consumer<byte[]> reader = READERS.get((input[0] & 63) % READERS.size());
       Bounded.run(() -> refusing(() -> reader.accept(Arrays.copyOfRange(input, 1, input.length))));
     }
   }
@@ -82,6 +83,7 @@ public final class WireTarget {
       seeds.putIfAbsent(
           message.topic().name(), new Out().octet(TOPICS).raw(framed(message)).toBytes());
     }
+    seeds.put("plan", new Out().octet(READERS.size() - 1).raw(Stage.encodedPlan()).toBytes());
     return List.copyOf(seeds.values());
   }
 
@@ -107,6 +109,7 @@ public final class WireTarget {
     readers.add(TallyDecoders::meters);
     readers.add(DepotDecoders::request);
     readers.add(DepotDecoders::response);
+    readers.add(bytes -> PlanCodec.decode(bytes, Stage.GENESIS.schema()));
     return readers;
   }
 

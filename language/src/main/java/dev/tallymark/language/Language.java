@@ -2,6 +2,7 @@ package dev.tallymark.language;
 
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -10,6 +11,7 @@ import dev.tallymark.language.declare.Directives;
 import dev.tallymark.language.declare.Schemas;
 import dev.tallymark.language.parse.Parser;
 import dev.tallymark.language.rules.Clauses;
+import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.language.text.Findings;
 import java.util.List;
@@ -37,6 +39,20 @@ public final class Language {
     var findings = new Findings();
     return findings.result(
         Parser.parse(source, findings).map(tree -> program(schema, tree, findings)));
+  }
+
+  /** The outputs that a program declares, whether or not its rules are accepted. */
+  public static List<Relation> outputs(Schema schema, Source source) {
+    return Parser.parse(source, new Findings()).stream()
+        .map(tree -> program(schema, withoutRules(tree), new Findings()))
+        .flatMap(program -> program.outputs().stream().map(program::relation))
+        .toList();
+  }
+
+  private static Tree withoutRules(Tree tree) {
+    return new Tree(
+        tree.source(),
+        tree.statements().stream().filter(one -> !(one instanceof Statement.Clause)).toList());
   }
 
   private static Program program(Schema schema, Tree tree, Findings findings) {

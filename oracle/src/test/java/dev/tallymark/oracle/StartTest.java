@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -46,6 +47,11 @@ class StartTest {
   }
 
   @Test
+  void programsWithExtremeNumbers() {
+    run(300, RandomCases::extreme);
+  }
+
+  @Test
   void programsWhoseWindowsAreBounded() {
     int cases =
         run(600, seed -> RandomCases.around(WindowedPrograms.of(new SplittableRandom(seed)), seed));
@@ -81,7 +87,8 @@ class StartTest {
     Compiler.Compiled compiled = Compiler.compile(schema, source, layout, startPoint).orElseThrow();
     long earliest = compiled.lookBack().earliest();
 
-    Set<Row> answers = play(since(drawn, earliest), compiled.plan(), layout, random);
+    Plan stored = PlanCodec.decode(PlanCodec.encode(compiled.plan()), schema);
+    Set<Row> answers = play(since(drawn, earliest), stored, layout, random);
     Set<Row> model = Row.all(drawn.model());
     var wrong = new ArrayList<>(answers);
     wrong.removeAll(model);

@@ -3,7 +3,6 @@ package dev.tallymark.server;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -13,6 +12,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
@@ -29,8 +29,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Compiles a program just as every node will, before the catalog hears of it. A program that broke
- * the compiler there would stop the whole fleet, so here it breaks only its own request.
+ * Makes the plan that every node will run, before the catalog hears of the program. A program that
+ * breaks the compiler breaks only its own request.
  */
 public final class CompilingExaminer implements Examiner {
   private static final Logger LOG = LoggerFactory.getLogger(CompilingExaminer.class);
@@ -134,16 +134,15 @@ public final class CompilingExaminer implements Examiner {
     var layout = new Layout.Fleet(genesis.fleet().shards().size());
     return Compiler.compileAndExplain(checked, layout, startPoint)
         .then(
-            both -> {
-              var accepted =
-                  new Accepted(
-                      (ObjectNode) Json.tree(both.explanation()),
-                      FindExtracts.in(both.plan()),
-                      both.lookBack());
-              return startup
-                  .check(both.plan(), accepted.outline())
-                  .then(_ -> Result.of(accepted, List.of()));
-            });
+            both ->
+                CompiledProgram.of(source, both.plan(), both.lookBack())
+                    .then(compiled -> accept(both, compiled, startup)));
+  }
+
+  private static Result<Accepted> accept(
+      Compiler.Explained both, CompiledProgram compiled, StartupCost startup) {
+    var accepted = new Accepted((ObjectNode) Json.tree(both.explanation()), compiled);
+    return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 
   private static List<Diagnostic> inputs(Program program) {

@@ -86,6 +86,11 @@ final class Copies {
         program);
   }
 
+  /** Depots hold only a plan's digest, so the plan is lost if the catalog is salvaged from them. */
+  boolean mayHaveLostPlans() {
+    return mayAllBeLost;
+  }
+
   /** While the depots have every fact, nobody waits long for a copy on a silent node. */
   void watch(Envelope message) {
     if (message.topic() == Topic.COPY && Moves.noteIn(message) instanceof Note.Ask(long name)) {

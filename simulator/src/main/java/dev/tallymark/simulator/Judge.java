@@ -14,6 +14,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.seal.Cut;
@@ -66,6 +67,7 @@ final class Judge {
 
   private long maySuspendFrom = Long.MAX_VALUE;
   private long suspensions;
+  private boolean hasForeignPlan;
 
   private long expiries;
   private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
@@ -85,12 +87,23 @@ final class Judge {
 
   /** Its quotas are taken no sooner than that, and are back before the fleet is idle. */
   void expectSuspensionIn(long millis) {
-    maySuspendFrom = cluster.world().now() + millis;
+    maySuspendFrom = Math.min(maySuspendFrom, cluster.world().now() + millis);
+  }
+
+  /** It may have a plan that this build's planner cannot make again. */
+  void expectForeignPlan() {
+    hasForeignPlan = true;
   }
 
   void suspended(String reason) {
     if (Lacks.isLoss(reason)) {
       cluster.copies().checkLoss(reason, program);
+      return;
+    }
+    if (reason.startsWith(Planned.Unusable.OTHER_VERSION)
+        && hasForeignPlan
+        && cluster.copies().mayHaveLostPlans()
+        && idleSince.isEmpty()) {
       return;
     }
     boolean maySuspend = cluster.world().now() >= maySuspendFrom && idleSince.isEmpty();

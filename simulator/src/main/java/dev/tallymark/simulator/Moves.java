@@ -108,13 +108,14 @@ final class Moves {
         .toList();
   }
 
-  /** The operator gives a program a new id only to change its quotas or its priority. */
+  /** A program gets a new id only with other quotas, another priority or another plan. */
   private void countRebuilt(Fleet before, Fleet after) {
     for (Deployment now : after.programs().values()) {
       if (now.id() == after.version()
           && before.programs().get(now.name()) instanceof Deployment was
           && was.quotas() == now.quotas()
-          && was.priority() == now.priority()) {
+          && was.priority() == now.priority()
+          && was.options().plan().equals(now.options().plan())) {
         cluster.copies().checkLoss("it is evaluated afresh", was);
         counts.merge(REBUILT, 1L, Long::sum);
       }

@@ -41,6 +41,7 @@ final class Operator {
     return switch (change) {
       case Change.AddProgram add -> !fleet.retention().hasAllSince(add.since());
       case Change.ResumeProgram resume -> cannotStartAfresh(resume.id(), fleet);
+      case Change.ReplanProgram replan -> cannotStartAfresh(replan.id(), fleet);
       case Change.SetPriority set -> cannotStartAfresh(set.id(), fleet);
       default -> false;
     };

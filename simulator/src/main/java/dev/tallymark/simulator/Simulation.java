@@ -56,6 +56,7 @@ public final class Simulation {
   private final Sharing sharing;
   private final Moves moves;
   private final Priorities priorities;
+  private final Upgrades upgrades;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -74,6 +75,8 @@ public final class Simulation {
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);
     moves = new Moves(cluster);
+    upgrades =
+        new Upgrades(seed, operator, shape, cluster.genesis().fleet().retention().isReplayable());
     priorities = new Priorities(seed, operator, shape, this::tell);
   }
 
@@ -222,19 +225,20 @@ public final class Simulation {
     String name = add.name();
     operator.after(
         delay,
-        priorities.draw(workload.outlined(add)),
+        priorities.draw(upgrades.draw(workload.compiled(add))),
         fleet -> {
           Deployment program = requireNonNull(fleet.programs().get(name));
           tell("added " + program);
           var judge = new Judge(cluster, workload, program);
           judges.add(judge);
+          upgrades.added(program, judge);
           for (int i = dice.between(1, 3); i > 0; i--) {
             subscribers.add(new Subscriber(world, dice.split(), judge, cluster.tallies()));
           }
           if (toBeRemoved) {
             operator.after(
                 dice.upToOneOf(100, shape.millis() / 2),
-                new Change.RemoveProgram(program.id()),
+                new Change.RemoveProgram(program.origin()),
                 _ -> {
                   tell("removed " + name);
                   if (dice.percent(50)) {
@@ -518,6 +522,7 @@ public final class Simulation {
         cluster.fleets().values().stream().map(Fleet::shards).distinct().count() - 1);
     sharing.report(seen);
     priorities.report(seen);
+    upgrades.report(seen);
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

@@ -3,15 +3,16 @@ package dev.tallymark.simulator;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
@@ -110,16 +111,13 @@ final class Workload {
   }
 
   /** As the node that accepts it would send it on. */
-  Change.AddProgram outlined(Change.AddProgram program) {
+  Change.AddProgram compiled(Change.AddProgram program) {
     var source = new Source(program.name(), program.source());
-    var layout = new Layout.Fleet(shape.shards());
-    return program.with(
-        FindExtracts.in(
-            program.options().lookBack().isEmpty()
-                ? Compiler.compile(SCHEMA, source, layout).orElseThrow()
-                : Compiler.compile(SCHEMA, source, layout, program.startPoint())
-                    .orElseThrow()
-                    .plan()));
+    return program.with(compile(source, program.startPoint()).orElseThrow());
+  }
+
+  private Result<CompiledProgram> compile(Source source, StartPoint startPoint) {
+    return CompiledProgram.compile(SCHEMA, shape.shards(), source, startPoint);
   }
 
   /** One with a {@code start}, and mostly with windows that let it leave early facts unread. */
@@ -135,12 +133,9 @@ final class Workload {
               own.percent(15)
                   ? OptionalLong.of(eventTime(own.between(1, 6)))
                   : OptionalLong.empty());
-      Optional<Compiler.Compiled> compiled =
-          Compiler.compile(
-                  SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards()), startPoint)
-              .value();
+      Optional<CompiledProgram> compiled = compile(new Source(name, text), startPoint).value();
       if (compiled.isPresent() && !(shape.wallClock() && text.contains("tick("))) {
-        return new Change.AddProgram(name, text, 0, true).with(compiled.get().lookBack());
+        return new Change.AddProgram(name, text, 0, true).with(compiled.get());
       }
     }
   }

@@ -129,6 +129,10 @@ final class ScriptedFleet {
     return requireNonNull(catalogs.get("t0")).current();
   }
 
+  Genesis genesis() {
+    return genesis;
+  }
+
   static String example(String program) {
     return read("programs/" + program + ".dl");
   }

@@ -88,7 +88,7 @@ final class Berth {
     placement = new Placement(host, shard);
     election = new TwinElection(host, shard, propose);
     look = new Alarm(host.clock(), this::look);
-    store.dropPartialCopy();
+    store.dropUnusable();
   }
 
   Optional<Twin> twin() {

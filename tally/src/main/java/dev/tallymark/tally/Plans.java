@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -13,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,8 +25,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plans of a node's programs. New ones are compiled on a thread of their own before the twins
- * hear of them, so that no answer waits for the compiler.
+ * The plans of a node's programs. New ones are loaded on a thread of their own before the twins
+ * hear of them, so that no answer waits for that, or for the compiler if a plan has to be made
+ * again.
  */
 final class Plans {
   /** So many at once, as after a restart, are shared out among more threads. */
@@ -33,6 +37,7 @@ final class Plans {
 
   private final Host host;
   private final Genesis genesis;
+  private final Replanner replanner;
   private final Clock node;
   private final Clock compiler;
   private final List<Clock> helpers = new ArrayList<>();
@@ -40,7 +45,8 @@ final class Plans {
   private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
-  Plans(Host host, Genesis genesis) {
+  Plans(Host host, Genesis genesis, Catalog catalog) {
+    replanner = new Replanner(host.clock(), catalog);
     this.host = host;
     this.genesis = genesis;
     node = host.clock();
@@ -50,6 +56,12 @@ final class Plans {
   /** From any thread. */
   Planned of(Deployment program) {
     Planned known = plans.get(program.id());
+    if (known != null
+        && known.unusable().isPresent()
+        && known.program().planBytes() < program.planBytes()) {
+      // A twin's checkpoint has the plan that a salvaged catalog lacks.
+      return Planned.of(program, genesis);
+    }
     return known != null
         ? known
         : plans.computeIfAbsent(program.id(), _ -> Planned.of(program, genesis));
@@ -61,6 +73,11 @@ final class Plans {
     if (newest.getAndSet(fleet) == null) {
       compiler.after(0, () -> compile(requireNonNull(newest.getAndSet(null)), compiled));
     }
+  }
+
+  /** For the version that the node starts with. {@link #follow} does this for all later ones. */
+  void replanWhereNeeded(Fleet fleet) {
+    compiler.after(0, () -> compile(fleet, _ -> {}));
   }
 
   /** On the node's thread. Nobody waits for this: whoever needs a plan first compiles it. */
@@ -90,7 +107,18 @@ final class Plans {
 
   private void compile(Fleet fleet, Consumer<Fleet> compiled) {
     plans.keySet().removeIf(fleet.removed()::test);
-    fleet.programs().values().forEach(this::of);
-    node.after(0, () -> compiled.accept(fleet));
+    var replacements = new TreeMap<Long, CompiledProgram>();
+    for (Deployment program : fleet.programs().values()) {
+      of(program)
+          .unusable()
+          .flatMap(Planned.Unusable::replacement)
+          .ifPresent(plan -> replacements.put(program.id(), plan));
+    }
+    node.after(
+        0,
+        () -> {
+          compiled.accept(fleet);
+          replanner.follow(replacements);
+        });
   }
 }

@@ -66,7 +66,7 @@ public final class TallyNode implements Tally {
     this.host = host;
     this.catalog = catalog;
 
-    plans = new Plans(host, genesis);
+    plans = new Plans(host, genesis, catalog);
     plans.hasten(catalog.current());
     Map<Lane, Kennel> pools =
         Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
@@ -89,6 +89,7 @@ public final class TallyNode implements Tally {
     new Understudy(host, catalog, answers);
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
+    plans.replanWhereNeeded(catalog.current());
     catalog.refresh(_ -> versionAtStart = OptionalLong.of(catalog.current().version()));
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);

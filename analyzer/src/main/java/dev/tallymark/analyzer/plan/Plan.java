@@ -5,7 +5,7 @@ import dev.tallymark.language.core.Schema;
 import java.util.List;
 
 /**
- * A program laid out to run. Every node derives the same plan from the same source and layout.
+ * A program laid out to run. The catalog stores it, by {@link PlanCodec}, for all nodes to run.
  *
  * @param stages in a fleet, the first runs at every depot and the others on every shard, and each
  *     sends only to later ones. In one process there is just one.

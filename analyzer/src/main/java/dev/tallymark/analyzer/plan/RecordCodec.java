@@ -19,8 +19,8 @@ import java.util.function.Function;
 
 /**
  * Writes a record by reflection, so that none of its fields can be forgotten. Each field is tagged
- * with a hash of its name, and left out if it is empty. So a field can be added without changing the
- * bytes of any record that does not use it. A tag that the reader does not know is an error.
+ * with a hash of its name, and left out if it is empty. So a field can be added without changing
+ * the bytes of any record that does not use it. A tag that the reader does not know is an error.
  */
 final class RecordCodec implements ValueCodec {
   private record Field(int position, Method accessor, ValueCodec codec) {}

@@ -1,8 +1,6 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.share.Outline;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,15 +28,11 @@ public sealed interface Change {
       this(name, source, since, exactSince, Bearer.ADMIN);
     }
 
-    /** Spares the depots compiling it. */
-    public AddProgram with(Outline made) {
-      return with(options.withOutline(made));
-    }
-
-    /** It reads the facts of that look-back, whatever {@code since} it had. */
-    public AddProgram with(LookBack lookBack) {
+    /** It runs that plan on the facts of its look-back, whatever {@code since} it had. */
+    public AddProgram with(CompiledProgram compiled) {
+      long earliest = compiled.lookBack().earliest();
       return new AddProgram(
-          name, source, lookBack.earliest(), exactSince, author, options.withLookBack(lookBack));
+          name, source, earliest, exactSince, author, options.withCompiled(compiled));
     }
 
     public StartPoint startPoint() {
@@ -58,6 +52,9 @@ public sealed interface Change {
    * its facts may have expired.
    */
   record ResumeProgram(long id, int quotas) implements Change {}
+
+  /** The same with another plan, for a program whose stored plan some node cannot run. */
+  record ReplanProgram(long id, CompiledProgram compiled) implements Change {}
 
   /**
    * Evaluates it afresh under a new id, in another lane. Nothing happens if it no longer has this

@@ -48,6 +48,17 @@ public record Deployment(
     return options.startPoint(since);
   }
 
+  /** Equal to this one, but smaller. Depots need only the outline of a plan. */
+  public Deployment forDepots() {
+    return new Deployment(
+        id, name, source, since, origin, quotas, author, reign, options.withPlanDigestOnly());
+  }
+
+  /** How much of its plan this copy holds. */
+  public int planBytes() {
+    return options.plan().map(StoredPlan::bytes).orElse(0);
+  }
+
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */
   public long mark() {
     return id ^ reign;

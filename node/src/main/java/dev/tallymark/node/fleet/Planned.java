@@ -1,69 +1,66 @@
 package dev.tallymark.node.fleet;
 
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.share.Extract;
-import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * A running program with its plan for this fleet, which every node works out alike.
+ * A running program with the plan that the catalog holds for it.
  *
  * @param onEveryShard for each stage after the depots', the sends whose tuples every shard derives
+ * @param unusable present if this node must not run it. Its plan then has nothing but outputs.
  */
 public record Planned(
-    Deployment program, Plan plan, Genesis genesis, List<BitSet> onEveryShard, Outline outline) {
+    Deployment program,
+    Plan plan,
+    Genesis genesis,
+    List<BitSet> onEveryShard,
+    Outline outline,
+    Optional<Unusable> unusable) {
+
+  /**
+   * Why a node cannot run the stored plan.
+   *
+   * @param replacement this node's own plan, unless its compiler refuses the program
+   */
+  public record Unusable(String reason, Optional<CompiledProgram> replacement) {
+    public static final String OTHER_VERSION =
+        "another version of Tallymark planned it, so it must start again";
+  }
 
   private static final int RECENT_KEPT = 8;
 
-  /** Nodes that share a thread, as in the simulator, would spend most of their time compiling. */
+  /**
+   * Nodes that share a thread, as in the simulator, would spend much of their time loading plans.
+   */
   private static final ThreadLocal<Deque<Planned>> RECENT =
       ThreadLocal.withInitial(ArrayDeque::new);
 
-  /** The catalog holds only programs that were accepted. */
   public static Planned of(Deployment program, Genesis genesis) {
     Deque<Planned> recent = RECENT.get();
     for (Planned planned : recent) {
-      if (planned.genesis == genesis && planned.program.equals(program)) {
+      if (planned.genesis == genesis
+          && planned.program.equals(program)
+          && planned.program.planBytes() == program.planBytes()) {
         return planned;
       }
     }
-    recent.add(compile(program, genesis));
+    recent.add(new PlanLoader(program, genesis).load());
     if (recent.size() > RECENT_KEPT) {
       recent.removeFirst();
     }
     return recent.getLast();
-  }
-
-  private static Planned compile(Deployment program, Genesis genesis) {
-    var layout = new Layout.Fleet(genesis.fleet().shards().size());
-    var source = new Source(program.name(), program.source());
-    Plan plan =
-        program.options().lookBack().isEmpty()
-            ? Compiler.compile(genesis.schema(), source, layout).orElseThrow()
-            : Compiler.compile(genesis.schema(), source, layout, program.startPoint())
-                .orElseThrow()
-                .plan();
-    Outline outline = FindExtracts.in(plan);
-    // Depots go by the catalog's. Tuples of any other extract would be dropped, and seem absent.
-    Invariant.check(
-        program.outline().orElse(outline).equals(outline),
-        "a program has the outline that it was accepted with");
-    return new Planned(
-        program, plan, genesis, plan.stages().stream().map(EveryShard::derives).toList(), outline);
   }
 
   public long id() {

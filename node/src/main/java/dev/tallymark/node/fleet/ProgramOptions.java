@@ -15,11 +15,15 @@ import java.util.Optional;
  * @param outline made by the node that accepted the program. Without one, each depot compiles it.
  * @param lookBack its start point and what that makes it read. A program without one was deployed
  *     with a {@code since} alone.
+ * @param plan what every tally node runs
  */
 public record ProgramOptions(
-    Optional<Outline> outline, Optional<LookBack> lookBack, Lane priority) {
+    Optional<Outline> outline,
+    Optional<LookBack> lookBack,
+    Optional<StoredPlan> plan,
+    Lane priority) {
   public static final ProgramOptions DEFAULT =
-      new ProgramOptions(Optional.empty(), Optional.empty(), Lane.NORMAL);
+      new ProgramOptions(Optional.empty(), Optional.empty(), Optional.empty(), Lane.NORMAL);
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -29,17 +33,28 @@ public record ProgramOptions(
   private static final int OUTLINE_TAG = 1;
   private static final int PRIORITY_TAG = 2;
   private static final int LOOK_BACK_TAG = 3;
+  private static final int PLAN_TAG = 4;
 
-  public ProgramOptions withOutline(Outline made) {
-    return new ProgramOptions(Optional.of(made), lookBack, priority);
+  public ProgramOptions withCompiled(CompiledProgram compiled) {
+    return new ProgramOptions(
+        Optional.of(compiled.outline()),
+        Optional.of(compiled.lookBack()),
+        Optional.of(compiled.plan()),
+        priority);
   }
 
-  public ProgramOptions withLookBack(LookBack derived) {
-    return new ProgramOptions(outline, Optional.of(derived), priority);
+  /** As version 1 of the store had it: with an outline, but no plan. */
+  public ProgramOptions withOutline(Outline made) {
+    return new ProgramOptions(Optional.of(made), lookBack, plan, priority);
+  }
+
+  /** As depots have it. */
+  ProgramOptions withPlanDigestOnly() {
+    return new ProgramOptions(outline, lookBack, plan.map(StoredPlan::digestOnly), priority);
   }
 
   public ProgramOptions withPriority(Lane lane) {
-    return new ProgramOptions(outline, lookBack, lane);
+    return new ProgramOptions(outline, lookBack, plan, lane);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -52,6 +67,7 @@ public record ProgramOptions(
         .putIfPresent(OUTLINE_TAG, outline, Outline::write)
         .put(PRIORITY_TAG, priority, Lane::write)
         .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
+        .putIfPresent(PLAN_TAG, plan, StoredPlan::write)
         .write(out.octet(TAGGED));
   }
 
@@ -68,6 +84,7 @@ public record ProgramOptions(
     return new ProgramOptions(
         fields.get(OUTLINE_TAG, Outline::read),
         fields.get(LOOK_BACK_TAG, LookBack::read),
+        fields.get(PLAN_TAG, StoredPlan::read),
         fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL));
   }
 }

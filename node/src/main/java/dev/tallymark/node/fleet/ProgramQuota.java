@@ -19,6 +19,9 @@ public final class ProgramQuota {
   /** This also keeps the number of programs below what a {@code ProgramSet} can name. */
   private static final int LEAST_SIZE = 256;
 
+  /** The limits leave room in a message for text of the widest characters. */
+  private static final int MAX_BYTES_PER_CHAR = 3;
+
   /** For the reply to a caller who was refused. */
   public static final String RULES =
       ("One analyst's programs may have %d characters together. When the catalog holds %d, each may"
@@ -59,6 +62,7 @@ public final class ProgramQuota {
 
   private static long size(Deployment program) {
     long text = program.name().length() + program.author().length() + program.source().length();
-    return Math.max(LEAST_SIZE, text + program.outline().map(Outline::bytes).orElse(0));
+    long outline = program.outline().map(Outline::bytes).orElse(0);
+    return Math.max(LEAST_SIZE, text + outline + program.planBytes() / MAX_BYTES_PER_CHAR);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import java.util.Collections;
@@ -38,6 +39,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.AddProgram add -> addProgram(fleet, add, reign);
       case Change.RemoveProgram(long id) -> removeProgram(fleet, id);
       case Change.ResumeProgram resume -> resumeProgram(fleet, resume, reign);
+      case Change.ReplanProgram replan -> replanProgram(fleet, replan, reign);
       case Change.SetPriority set -> setPriority(fleet, set, reign);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
@@ -109,6 +111,20 @@ public record Transition(Fleet fleet, Outcome outcome) {
         .orElse(unchanged(fleet, true));
   }
 
+  private static Transition replanProgram(Fleet fleet, Change.ReplanProgram replan, long reign) {
+    return withId(fleet, replan.id())
+        .filter(held -> !held.options().plan().equals(Optional.of(replan.compiled().plan())))
+        .map(
+            held ->
+                evaluateAfresh(
+                    fleet,
+                    held,
+                    held.quotas(),
+                    held.options().withCompiled(replan.compiled()),
+                    reign))
+        .orElse(unchanged(fleet, true));
+  }
+
   private static Transition setPriority(Fleet fleet, Change.SetPriority set, long reign) {
     return withId(fleet, set.id())
         .filter(held -> held.priority() != set.priority())
@@ -125,7 +141,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition evaluateAfresh(
       Fleet fleet, Deployment held, int quotas, ProgramOptions options, long reign) {
-    if (!fleet.retention().hasAllSince(held.since())) {
+    long since = options.lookBack().map(LookBack::earliest).orElse(held.since());
+    if (!fleet.retention().hasAllSince(since)) {
       return unchanged(fleet, false);
     }
     var program =
@@ -133,7 +150,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.version() + 1,
             held.name(),
             held.source(),
-            held.since(),
+            since,
             held.origin(),
             quotas,
             held.author(),

@@ -19,11 +19,9 @@ class DeploymentTest {
 
   @Test
   void readsWhatItWrote() {
-    Deployment program =
-        with(
-            ProgramOptions.DEFAULT
-                .withOutline(OUTLINE)
-                .withLookBack(new LookBack(StartPoint.at(9), new TreeMap<>(Map.of("scan", -5L)))));
+    var lookBack = new LookBack(StartPoint.at(9), new TreeMap<>(Map.of("scan", -5L)));
+    var compiled = new CompiledProgram(lookBack, OUTLINE, StoredPlan.of(new byte[] {1, 2}));
+    Deployment program = with(ProgramOptions.DEFAULT.withCompiled(compiled));
     var out = new Out();
     program.write(out);
     assertThat(read(out)).isEqualTo(program);

@@ -1,9 +1,8 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.CompiledProgram;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -14,8 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
 public interface Examiner {
   sealed interface Verdict {}
 
-  /** {@code outline} goes into the catalog, for the depots. */
-  record Accepted(ObjectNode analysis, Outline outline, LookBack lookBack) implements Verdict {}
+  /** {@code compiled} goes into the catalog. */
+  record Accepted(ObjectNode analysis, CompiledProgram compiled) implements Verdict {}
 
   /** {@code text} is for people, and {@code diagnostics} the same for programs. */
   record Refused(String text, JsonNode diagnostics) implements Verdict {}

@@ -15,6 +15,7 @@ import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -107,15 +108,13 @@ final class ProgramCalls {
                   name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
           examine(
               exchange,
-              name,
-              change.source(),
+              new Source(name + ".dl", change.source()),
               startPoint,
               accepted ->
-                  add(
-                      exchange,
-                      change.with(accepted.outline()).with(accepted.lookBack()),
-                      priority,
-                      accepted.analysis()));
+                  add(exchange, change.with(accepted.compiled()), priority, accepted.analysis()),
+              refused -> {
+                throw new Problem(422, refused.text()).with("diagnostics", refused.diagnostics());
+              });
         });
   }
 
@@ -170,13 +169,19 @@ final class ProgramCalls {
         : "Give a later `start`, or " + since;
   }
 
+  /** A program goes on with its stored plan even if this build's compiler would refuse it. */
   private void replyWithAnalysis(Exchange exchange, Deployment program, ObjectNode body) {
     examine(
         exchange,
-        program.name(),
-        program.source(),
+        new Source(program.name() + ".dl", program.source()),
         program.startPoint(),
-        accepted -> exchange.reply(200, body.setAll(accepted.analysis())));
+        accepted -> exchange.reply(200, body.setAll(accepted.analysis())),
+        refused -> {
+          body.putObject("outputs");
+          List.of("rules", "leaves", "state").forEach(body::putArray);
+          body.putArray("warnings").add("this version would refuse it: " + refused.text());
+          exchange.reply(200, body);
+        });
   }
 
   void list(Exchange exchange) {
@@ -280,15 +285,15 @@ final class ProgramCalls {
 
   private void examine(
       Exchange exchange,
-      String name,
-      String source,
+      Source source,
       StartPoint startPoint,
-      Consumer<Examiner.Accepted> then) {
+      Consumer<Examiner.Accepted> then,
+      Consumer<Examiner.Refused> otherwise) {
     var abandoned = new AtomicBoolean();
     exchange.whenFinished(() -> abandoned.set(true));
     examiner.examine(
         exchange.bearer().name(),
-        new Source(name + ".dl", source),
+        source,
         startPoint,
         abandoned::get,
         verdict ->
@@ -297,8 +302,7 @@ final class ProgramCalls {
                   switch (verdict) {
                     case Examiner.Accepted accepted -> then.accept(accepted);
                     case Examiner.Busy _ -> throw Problem.overloaded();
-                    case Examiner.Refused(var text, var diagnostics) ->
-                        throw new Problem(422, text).with("diagnostics", diagnostics);
+                    case Examiner.Refused refused -> otherwise.accept(refused);
                   }
                 }));
   }

@@ -15,10 +15,12 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
@@ -247,8 +249,10 @@ class ApiTest {
             done.accept(
                 new Examiner.Accepted(
                     Json.object(),
-                    new Outline(List.of(), Optional.empty()),
-                    new LookBack(startPoint, new TreeMap<>())));
+                    new CompiledProgram(
+                        new LookBack(startPoint, new TreeMap<>()),
+                        new Outline(List.of(), Optional.empty()),
+                        StoredPlan.of(new byte[0]))));
     this.<Tally>serve(
         new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }

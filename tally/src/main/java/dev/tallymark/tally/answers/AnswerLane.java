@@ -294,6 +294,11 @@ public final class AnswerLane {
       if (!answers.isEmpty() && answers.lastKey() > fleet.version()) {
         return false;
       }
+      // They wait until the program has a plan that this node can run too, and is evaluated afresh.
+      if (answers.keySet().stream()
+          .anyMatch(id -> logs.get(id) instanceof AnswerLog log && !log.canAdd())) {
+        return false;
+      }
       if (!closes.edits().isEmpty()) {
         host.disk().write(closes);
       }

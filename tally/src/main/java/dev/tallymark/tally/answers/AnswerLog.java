@@ -7,8 +7,10 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
@@ -52,7 +54,7 @@ final class AnswerLog {
 
   private final Disk disk;
   private final long origin;
-  private final Supplier<Planned> plan;
+  private Supplier<Planned> plan;
   private final long name;
   private final long[] progressByShard;
   private final Tail tail;
@@ -68,6 +70,11 @@ final class AnswerLog {
   private boolean removed;
   private Function<Need, List<String>> lostSites = _ -> List.of();
   private boolean anyLost;
+  private Optional<StoredPlan> storedPlan = Optional.empty();
+
+  /** The progress that earlier plans made. This one may stamp its answers otherwise. */
+  private long progressOfOtherPlans = Time.NEVER;
+
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
 
@@ -137,6 +144,23 @@ final class AnswerLog {
 
   boolean isRemoved() {
     return removed;
+  }
+
+  /** The program has been added, or has started again, perhaps with another plan. */
+  void runsAs(Deployment program, Supplier<Planned> itsPlan) {
+    if (!program.options().plan().equals(storedPlan)) {
+      storedPlan = program.options().plan();
+      progressOfOtherPlans = progress;
+      // Another plan may give a shard other answers, so only what all shards had done still holds.
+      Arrays.fill(progressByShard, progress);
+    }
+    plan = itsPlan;
+    planned = null;
+  }
+
+  /** Only the plan that made an answer says which output it belongs to. */
+  boolean canAdd() {
+    return planned().unusable().isEmpty();
   }
 
   /** Both twins send each answer, and a restarted one sends some again. */
@@ -229,8 +253,7 @@ final class AnswerLog {
   /** Twins that had different parts of a lost site's log may overtake each other's progress. */
   private void checkIsAboveProgress(Tuple answer) {
     long stamp = answer.stamp();
-    if (stamp <= progress
-        && progress != Time.NEVER
+    if (isBelowProgress(stamp)
         && !anyLost
         && answer.need().writtenOff().isEmpty()) {
       Invariant.check(
@@ -251,10 +274,12 @@ final class AnswerLog {
    * programs, are held to that.
    */
   private boolean isSurelyHeld(Tuple answer) {
-    return answer.need().writtenOff().isEmpty()
-        && progress() != Time.NEVER
-        && answer.stamp() <= progress()
-        && !clerk.mayCheck();
+    return answer.need().writtenOff().isEmpty() && isBelowProgress(answer.stamp()) && !clerk.mayCheck();
+  }
+
+  private boolean isBelowProgress(long stamp) {
+    boolean ofThisPlan = progressOfOtherPlans == Time.NEVER || stamp > progressOfOtherPlans;
+    return progress != Time.NEVER && stamp <= progress && ofThisPlan;
   }
 
   /** One twin speaks for its whole shard. */

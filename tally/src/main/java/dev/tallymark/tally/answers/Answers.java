@@ -148,6 +148,7 @@ public final class Answers {
 
   private void attach(Deployment program) {
     AnswerLog log = byOrigin.computeIfAbsent(program.origin(), _ -> open(program));
+    log.runsAs(program, () -> plans.apply(program));
     log.setSuspended(Optional.empty());
     in(program.priority()).attach(program.id(), log);
   }

@@ -28,6 +28,7 @@ public final class TwinStore {
   private final List<byte[]> prefixes;
   private final byte[] holdingsKey;
   private final byte[] partialKey;
+  private final byte[] version1HoldingsKey;
   private long loan;
   private long lentUntil = Long.MIN_VALUE;
 
@@ -37,6 +38,7 @@ public final class TwinStore {
     prefixes = List.of(checkpointKey(shard), Outbox.keyOf(shard).toBytes());
     holdingsKey = holdingsKey(shard);
     partialKey = shard.keyIn(Space.COPY).octet(1).toBytes();
+    version1HoldingsKey = shard.keyIn(Space.COPY).octet(0).toBytes();
   }
 
   /** Starts every key of a checkpoint. */
@@ -111,19 +113,23 @@ public final class TwinStore {
     disk.write(new Batch().delete(partialKey));
   }
 
-  public void dropPartialCopy() {
-    if (disk.get(partialKey) != null) {
+  /**
+   * Erases a copy that broke off, and what version 1 of the store saved. That holds the state of
+   * plans which were not stored, and which this build's planner need not make again.
+   */
+  public void dropUnusable() {
+    if (disk.get(partialKey) != null || disk.get(version1HoldingsKey) != null) {
       erase();
     }
   }
 
   public void erase() {
-    disk.write(erasure().delete(partialKey));
+    disk.write(erasure().delete(partialKey).delete(version1HoldingsKey));
     disk.sync(() -> {});
   }
 
   private static byte[] holdingsKey(LaneShard shard) {
-    return shard.keyIn(Space.COPY).octet(0).toBytes();
+    return shard.keyIn(Space.COPY).octet(2).toBytes();
   }
 
   private Batch erasure() {

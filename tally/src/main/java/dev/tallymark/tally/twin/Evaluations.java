@@ -322,6 +322,13 @@ final class Evaluations {
 
   private void start(Deployment program, Iterator<InputStream> saved) throws IOException {
     long id = program.id();
+    if (plans.apply(program).unusable().orElse(null) instanceof Planned.Unusable unusable) {
+      if (saved.hasNext()) {
+        throw new IOException("this build cannot run the plan of " + program.name());
+      }
+      suspended.put(id, new Suspended(id, unusable.reason()));
+      return;
+    }
     Leash leash = kennel.leash(program, clock, () -> clock.after(0, () -> wake(id)));
     running.put(
         id,

@@ -1,0 +1,57 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanCodec;
+import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/**
+ * All that one node's compiler made of a program, for the catalog to keep. The three parts are
+ * right only together, so they are stored and replaced together.
+ */
+public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan plan) {
+  /** Before it is compressed. The largest of the examples takes about a hundredth of this. */
+  private static final int MAX_PLAN_BYTES = 2 << 20;
+
+  /** Refuses a plan that the nodes could not read back. */
+  public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
+    byte[] encoded = PlanCodec.encode(plan);
+    var stored = StoredPlan.of(encoded);
+    if (encoded.length > MAX_PLAN_BYTES || stored.decode(plan.schema()).isEmpty()) {
+      var start = new Span(source, 0, 0);
+      return Result.refused(
+          List.of(
+              Diagnostic.error("too-large", "this program's plan is too large to store", start, "")
+                  .help("have long tables added to the schema, or make several programs of it")));
+    }
+    return Result.of(new CompiledProgram(lookBack, FindExtracts.in(plan), stored), List.of());
+  }
+
+  public static Result<CompiledProgram> compile(
+      Schema schema, int shards, Source source, StartPoint startPoint) {
+    return Compiler.compile(schema, source, new Layout.Fleet(shards), startPoint)
+        .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
+  }
+
+  public void write(Out out) {
+    lookBack.write(out);
+    outline.write(out);
+    plan.write(out);
+  }
+
+  public static CompiledProgram read(In in) {
+    return new CompiledProgram(LookBack.read(in), Outline.read(in), StoredPlan.read(in));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.share.FindExtracts;
+import dev.tallymark.analyzer.share.Outline;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Invariant;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the plan that a node must run for a program. All nodes must run the same one, whatever
+ * their own planner would make, since they take each other's tuples by a position in it.
+ */
+final class PlanLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(PlanLoader.class);
+
+  private final Deployment program;
+  private final Genesis genesis;
+  private final Source source;
+  private final int shards;
+
+  PlanLoader(Deployment program, Genesis genesis) {
+    this.program = program;
+    this.genesis = genesis;
+    source = new Source(program.name(), program.source());
+    shards = genesis.fleet().shards().size();
+  }
+
+  Planned load() {
+    if (program.outline().isEmpty()) {
+      return compiledHere();
+    }
+    Optional<StoredPlan> stored = program.options().plan();
+    Optional<Plan> plan = stored.flatMap(one -> one.decode(genesis.schema()));
+    if (plan.isPresent()) {
+      return runnable(plan.get(), program.outline().get());
+    }
+    Result<CompiledProgram> again = compileAgain();
+    if (again.value().isEmpty()) {
+      return unusable("this version of Tallymark refuses it" + firstError(again), Optional.empty());
+    }
+    // A catalog that was salvaged from the depots has digests alone, but the planner may be the
+    // same.
+    CompiledProgram compiled = again.value().get();
+    return stored.equals(Optional.of(compiled.plan()))
+        ? runnable(compiled.plan().decode(genesis.schema()).orElseThrow(), program.outline().get())
+        : unusable(Planned.Unusable.OTHER_VERSION, again.value());
+  }
+
+  /** Only tests and benchmarks, whose nodes are all of one build, add a program as bare source. */
+  private Planned compiledHere() {
+    Plan plan = Compiler.compile(genesis.schema(), source, new Layout.Fleet(shards)).orElseThrow();
+    return runnable(plan, FindExtracts.in(plan));
+  }
+
+  private Result<CompiledProgram> compileAgain() {
+    try {
+      return new CompileBudget()
+          .limit(
+              source,
+              () ->
+                  CompiledProgram.compile(genesis.schema(), shards, source, program.startPoint()));
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
+      LOG.error("the compiler failed on {}", program.name(), bug);
+      return Result.refused(List.of());
+    }
+  }
+
+  private static String firstError(Result<?> refused) {
+    return refused.diagnostics().stream()
+        .filter(diagnostic -> diagnostic.severity() == Diagnostic.Severity.ERROR)
+        .findFirst()
+        .map(diagnostic -> ": " + diagnostic.message())
+        .orElse("");
+  }
+
+  private Planned runnable(Plan plan, Outline outline) {
+    return planned(plan, outline, Optional.empty());
+  }
+
+  /** It has only its outputs, so that the answers which it has given can still be read. */
+  private Planned unusable(String reason, Optional<CompiledProgram> replacement) {
+    var plan =
+        new Plan(
+            genesis.schema(),
+            List.of(new Stage(List.of(), List.of(), List.of(), true)),
+            Language.outputs(genesis.schema(), source),
+            List.of(),
+            false);
+    var outline = new Outline(List.of(), Optional.empty());
+    return planned(plan, outline, Optional.of(new Planned.Unusable(reason, replacement)));
+  }
+
+  private Planned planned(Plan plan, Outline outline, Optional<Planned.Unusable> unusable) {
+    return new Planned(
+        program,
+        plan,
+        genesis,
+        plan.stages().stream().map(EveryShard::derives).toList(),
+        outline,
+        unusable);
+  }
+}

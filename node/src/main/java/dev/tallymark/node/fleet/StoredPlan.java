@@ -1,0 +1,85 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.PlanCodec;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program's plan as the catalog holds it: compressed, and named by a digest. Depots get only the
+ * digest, so two of these are equal if their digests are.
+ */
+public final class StoredPlan {
+  private final long digest;
+
+  /** Empty if only the digest is here. */
+  private final byte[] body;
+
+  private StoredPlan(long digest, byte[] body) {
+    this.digest = digest;
+    this.body = body;
+  }
+
+  /** From the bytes of {@link PlanCodec#encode}. */
+  public static StoredPlan of(byte[] encoded) {
+    return new StoredPlan(digestOf(encoded), Squeeze.pack(encoded));
+  }
+
+  /** Empty if only the digest is here, or if this build cannot run the plan. */
+  public Optional<Plan> decode(Schema schema) {
+    try {
+      return Optional.of(Squeeze.unpack(body))
+          .filter(encoded -> digestOf(encoded) == digest)
+          .map(encoded -> PlanCodec.decode(encoded, schema));
+    } catch (In.Malformed _) {
+      return Optional.empty();
+    }
+  }
+
+  StoredPlan digestOnly() {
+    return new StoredPlan(digest, new byte[0]);
+  }
+
+  /** How much of the catalog it takes at this node. */
+  public int bytes() {
+    return Long.BYTES + body.length;
+  }
+
+  void write(Out out) {
+    out.fixed(digest).bytes(body);
+  }
+
+  static StoredPlan read(In in) {
+    return new StoredPlan(in.fixed(), in.bytes());
+  }
+
+  private static long digestOf(byte[] encoded) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(encoded)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StoredPlan plan && plan.digest == digest;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(digest);
+  }
+
+  @Override
+  public String toString() {
+    return Long.toHexString(digest);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Puts this node's plan in the catalog for each program whose stored plan it cannot run, as after
+ * an upgrade. Every node may try at once: the first plan wins, and the program then starts again.
+ */
+final class Replanner {
+  private static final int MAX_UNDER_WAY = 16;
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final Clock clock;
+  private final Catalog catalog;
+  private final SortedMap<Long, CompiledProgram> waiting = new TreeMap<>();
+
+  /** Under way, done, or refused because the facts have expired, which is final. */
+  private final Set<Long> proposed = new HashSet<>();
+
+  private int underWay;
+
+  Replanner(Clock clock, Catalog catalog) {
+    this.clock = clock;
+    this.catalog = catalog;
+  }
+
+  /** Takes the new plans for all the programs that need one now, by id. */
+  void follow(Map<Long, CompiledProgram> replacements) {
+    proposed.retainAll(replacements.keySet());
+    waiting.clear();
+    waiting.putAll(replacements);
+    waiting.keySet().removeAll(proposed);
+    proposeMore();
+  }
+
+  private void proposeMore() {
+    while (underWay < MAX_UNDER_WAY && !waiting.isEmpty()) {
+      Map.Entry<Long, CompiledProgram> next = waiting.pollFirstEntry();
+      proposed.add(next.getKey());
+      underWay++;
+      propose(new Change.ReplanProgram(next.getKey(), next.getValue()));
+    }
+  }
+
+  private void propose(Change.ReplanProgram change) {
+    catalog.propose(
+        change,
+        outcome -> {
+          if (outcome == Catalog.Outcome.UNKNOWN) {
+            clock.after(RETRY_MILLIS, () -> propose(change));
+          } else {
+            underWay--;
+            proposeMore();
+          }
+        });
+  }
+}
