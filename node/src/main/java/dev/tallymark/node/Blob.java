@@ -22,6 +22,18 @@ import java.util.stream.IntStream;
  * other whole (I4).
  */
 public final class Blob {
+  /**
+   * The disk gave the bytes, but this build makes no sense of them, as after an upgrade. That says
+   * nothing about the rest of the store, so it is not a {@link Disk.Failure}.
+   */
+  public static final class Unreadable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public Unreadable(Exception cause) {
+      super(cause);
+    }
+  }
+
   @FunctionalInterface
   public interface Section {
     void write(OutputStream out) throws IOException;
@@ -65,6 +77,7 @@ public final class Blob {
     return new Draft(header());
   }
 
+  /** Throws {@link Unreadable} if the reader makes no sense of it. */
   public <T> Optional<T> read(Reader<T> reader) {
     return header()
         .map(
@@ -78,9 +91,10 @@ public final class Blob {
               Collections.rotate(sections, header.leading);
               try {
                 return reader.read(sections.iterator());
-              } catch (IOException e) {
-                throw new Disk.Failure(
-                    Disk.Failure.Kind.CORRUPT, "a checkpoint cannot be read: " + e);
+              } catch (Disk.Failure failure) {
+                throw failure;
+              } catch (IOException | RuntimeException e) {
+                throw new Unreadable(e);
               }
             });
   }
@@ -105,7 +119,7 @@ public final class Blob {
           public InputStream nextElement() {
             byte[] bytes = disk.get(keyOf(side, next++));
             if (bytes == null) {
-              throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "a checkpoint lacks a piece");
+              throw new In.Malformed("a checkpoint lacks a piece");
             }
             return new ByteArrayInputStream(bytes);
           }

@@ -5,15 +5,13 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Route;
@@ -106,15 +104,11 @@ class SharedArrangementTest {
     fleet.scan("old", "d001", 82 * HOUR, "arrive");
     fleet.scan("under way", "d000", 83 * HOUR, "depart");
     fleet.settle();
-    LookBack lookBack =
-        Compiler.compile(
-                ScriptedFleet.SCHEMA,
-                new Source("moved", source),
-                new Layout.Fleet(1),
-                StartPoint.at(90 * HOUR))
-            .orElseThrow()
-            .lookBack();
-    fleet.catalog.apply(new Change.AddProgram("moved", source, 0, true).with(lookBack));
+    var compiled =
+        CompiledProgram.compile(
+                ScriptedFleet.SCHEMA, 1, new Source("moved", source), StartPoint.at(90 * HOUR))
+            .orElseThrow();
+    fleet.catalog.apply(new Change.AddProgram("moved", source, 0, true).with(compiled));
     fleet.settle();
     fleet.scan("under way", "d001", 91 * HOUR, "arrive");
     fleet.scan("overtaken", "d001", 92 * HOUR, "arrive");

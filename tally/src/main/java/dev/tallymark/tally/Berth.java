@@ -3,9 +3,12 @@ package dev.tallymark.tally;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
@@ -65,6 +68,9 @@ final class Berth {
 
   /** It started from nothing, and its twin has not said yet whether that was necessary. */
   private boolean hasty;
+
+  /** The checkpoint on the disk is one that this build cannot read. */
+  private boolean unreadable;
 
   private long warnings;
   private volatile boolean wasGood;
@@ -160,6 +166,10 @@ final class Berth {
   }
 
   private void startIfDue() {
+    if (unreadable) {
+      replaceUnreadable();
+      return;
+    }
     if (!search.hasHeard(fleet.tallies()) && search.millis() < PATIENCE_MILLIS) {
       search.ask(fleet.tallies());
       return;
@@ -201,7 +211,7 @@ final class Berth {
   private void consider(String from, Note.Offer offer) {
     if (offer.summary().length > 0 && isWorthCopying(offer)) {
       copyFrom(from);
-    } else if (twin == null && search.hasHeard(fleet.tallies())) {
+    } else if (twin == null && !unreadable && search.hasHeard(fleet.tallies())) {
       startIfDue();
     }
   }
@@ -221,8 +231,41 @@ final class Berth {
   }
 
   private void start() {
-    twin = start.apply(fleet, store);
+    try {
+      twin = start.apply(fleet, store);
+    } catch (Blob.Unreadable e) {
+      LOG.error("this build cannot read the checkpoint of {}", shard, e);
+      unreadable = true;
+      search.restart();
+      look.within(0);
+    }
     greet();
+  }
+
+  /**
+   * A checkpoint that cannot be read gives way to a good twin's copy, or to a replay of the depots'
+   * logs. If neither can be had it is kept, since the build that wrote it may be put back.
+   */
+  private void replaceUnreadable() {
+    boolean lostASite = fleet.sites().values().stream().anyMatch(Site::isWrittenOff);
+    List<String> irreplaceable =
+        fleet.programs().values().stream()
+            .filter(program -> lostASite || !fleet.retention().hasAllSince(program.since()))
+            .map(Deployment::name)
+            .toList();
+    if (irreplaceable.isEmpty()) {
+      store.erase();
+      unreadable = false;
+      start();
+      return;
+    }
+    if (warnings++ % (LOOKS_A_WARNING * LOOK_MILLIS / EAGER_MILLIS) == 0) {
+      LOG.error(
+          "{} waits for a copy that it can read. Run the build that wrote its checkpoint, or remove the programs whose facts are gone: {}",
+          shard,
+          irreplaceable);
+    }
+    search.ask(fleet.tallies());
   }
 
   private void stop() {
@@ -236,6 +279,7 @@ final class Berth {
     twin = null;
     fetch = null;
     hasty = false;
+    unreadable = false;
     wasGood = false;
   }
 

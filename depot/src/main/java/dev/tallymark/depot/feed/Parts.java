@@ -40,7 +40,7 @@ final class Parts {
   private static final long WORK_A_COMPILATION = 16_000;
 
   private static final String HOLE =
-      "facts that it reads have expired, and this depot has no state of it from after them. Add it again, with a later `start`, or with a `since`";
+      "facts that it reads have expired, and this depot has no state of it from after them that it can read. Add it again, with a later `start`, or with a `since`";
 
   private record Roll(List<Long> ordered, List<Long> absent) {}
 

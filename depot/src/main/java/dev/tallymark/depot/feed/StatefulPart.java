@@ -10,7 +10,6 @@ import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.node.Blob;
-import dev.tallymark.node.Disk;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.seal.Cut;
@@ -29,6 +28,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Joins, negation and counts within the depot. It reads the log once and keeps what it derives on
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * waits for. Between such entries it sleeps, and the {@link Dispatcher} reads the log for it.
  */
 final class StatefulPart {
+  private static final Logger LOG = LoggerFactory.getLogger(StatefulPart.class);
   private static final long WORK_A_TURN = 32_000;
 
   /**
@@ -97,10 +99,19 @@ final class StatefulPart {
 
   /**
    * Takes up its checkpoint, if it has one. Nothing between that and {@code idle} concerns it.
-   * False if the log no longer goes on from there.
+   * False if the log no longer goes on from there, or if this build cannot read it.
    */
   boolean resume(Optional<Long> idle, LongSupplier first) {
-    Optional<Saved> saved = checkpoint().read(this::restore);
+    Optional<Saved> saved;
+    try {
+      saved = checkpoint().read(this::restore);
+    } catch (Blob.Unreadable e) {
+      LOG.warn(
+          "program {} starts again from the log, since its checkpoint cannot be read: {}",
+          berth.id(),
+          e.getMessage());
+      return false;
+    }
     long reached = Math.max(saved.map(Saved::position).orElse(0L), idle.orElse(0L));
     if (reached < log.start() || !dropExpired()) {
       return false;
@@ -120,16 +131,23 @@ final class StatefulPart {
       return true;
     }
     Optional<Readers.Snapshot> state = log.state(berth.mark());
-    state.ifPresent(
-        found -> {
-          position = found.position();
-          derivations.beginAt(position);
-          if (found.state().length > 0) {
-            take(new Saved(position, restore(found.state())));
-            unsavedFrom = 0;
-          }
-        });
-    return state.isPresent();
+    return state.isPresent() && beginFrom(state.get());
+  }
+
+  /** False if this build cannot read the state, which then stays in the log as it is. */
+  private boolean beginFrom(Readers.Snapshot found) {
+    Optional<Engine> restored =
+        found.state().length > 0 ? restore(found.state()) : Optional.empty();
+    if (found.state().length > 0 && restored.isEmpty()) {
+      return false;
+    }
+    position = found.position();
+    derivations.beginAt(position);
+    if (restored.isPresent()) {
+      take(new Saved(position, restored.get()));
+      unsavedFrom = 0;
+    }
+    return true;
   }
 
   boolean hasCheckpoint() {
@@ -360,13 +378,15 @@ final class StatefulPart {
     derivations.keptBefore(saved.position);
   }
 
-  private Engine restore(byte[] state) {
+  private Optional<Engine> restore(byte[] state) {
     Fitting fitting = works.fit(remainder.form());
     try {
-      return Engines.restore(
-          works.setup(fitting, berth.since()), sink(fitting), new ByteArrayInputStream(state));
-    } catch (IOException e) {
-      throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "a state in the log cannot be read: " + e);
+      return Optional.of(
+          Engines.restore(
+              works.setup(fitting, berth.since()), sink(fitting), new ByteArrayInputStream(state)));
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("the state of program {} in the log cannot be read: {}", berth.id(), e.toString());
+      return Optional.empty();
     }
   }
 

@@ -6,11 +6,11 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
-import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
@@ -253,9 +253,7 @@ final class AnswerLog {
   /** Twins that had different parts of a lost site's log may overtake each other's progress. */
   private void checkIsAboveProgress(Tuple answer) {
     long stamp = answer.stamp();
-    if (isBelowProgress(stamp)
-        && !anyLost
-        && answer.need().writtenOff().isEmpty()) {
+    if (isBelowProgress(stamp) && !anyLost && answer.need().writtenOff().isEmpty()) {
       Invariant.check(
           false,
           "no answer comes after the progress that covers it: %s has one at %d, after %d"
@@ -274,7 +272,9 @@ final class AnswerLog {
    * programs, are held to that.
    */
   private boolean isSurelyHeld(Tuple answer) {
-    return answer.need().writtenOff().isEmpty() && isBelowProgress(answer.stamp()) && !clerk.mayCheck();
+    return answer.need().writtenOff().isEmpty()
+        && isBelowProgress(answer.stamp())
+        && !clerk.mayCheck();
   }
 
   private boolean isBelowProgress(long stamp) {

@@ -74,7 +74,7 @@ final class RowLog {
     for (long piece = first; piece < end; piece++) {
       byte[] rows = disk.get(keyOf(piece));
       if (rows == null) {
-        throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "an arrangement lacks a piece");
+        throw new In.Malformed("an arrangement lacks a piece");
       }
       latestClocks.add(load.applyAsLong(rows));
     }

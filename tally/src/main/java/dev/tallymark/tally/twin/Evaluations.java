@@ -21,7 +21,6 @@ import dev.tallymark.tally.exchange.StageCuts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -301,16 +300,10 @@ final class Evaluations {
   List<Long> restore(Iterator<InputStream> sections) throws IOException {
     var in = new In(sections.next().readAllBytes());
     version = in.natural();
-    var saved = new ArrayList<>(in.list(Deployment::read));
+    List<Deployment> saved = in.list(Deployment::read);
     in.list(Suspended::read).forEach(one -> suspended.put(one.program(), one));
-    var leftOut = new ArrayList<>(in.list(Deployment::read));
-    if (in.hasMore()) {
-      arrangements.restore(new In(in.bytes()));
-    } else {
-      // A build from before arrangements wrote this, for plans that this one no longer makes.
-      leftOut.addAll(saved);
-      saved.clear();
-    }
+    List<Deployment> leftOut = in.list(Deployment::read);
+    arrangements.restore(new In(in.bytes()));
     for (Deployment program : saved) {
       start(program, sections);
     }

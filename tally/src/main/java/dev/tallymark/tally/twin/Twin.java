@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.fleet.Deployment;
@@ -101,6 +102,7 @@ public final class Twin {
 
   private boolean congested;
 
+  /** Throws {@link Blob.Unreadable} if this build cannot read the checkpoint. */
   public Twin(
       Host host,
       LaneShard place,
@@ -154,15 +156,21 @@ public final class Twin {
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
     checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
-    Optional<Checkpoints.Restored> restored = checkpoints.restore();
-    arrangements.deleteOrphans();
-    outboxes =
-        new Outboxes(host, place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
-    fence = new WriteOffFence(host, place, frontier, new Fencing());
-    notary = new Notary(frontier, fence, outboxes.to(Route.ANSWERS), statements::reached);
-    savings = new Savings(host, store, inbox, outboxes.all().toList());
-    lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
-    restored.ifPresent(this::resume);
+    try {
+      Optional<Checkpoints.Restored> restored = checkpoints.restore();
+      arrangements.deleteOrphans();
+      outboxes =
+          new Outboxes(
+              host, place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
+      fence = new WriteOffFence(host, place, frontier, new Fencing());
+      notary = new Notary(frontier, fence, outboxes.to(Route.ANSWERS), statements::reached);
+      savings = new Savings(host, store, inbox, outboxes.all().toList());
+      lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
+      restored.ifPresent(this::resume);
+    } catch (Blob.Unreadable | In.Malformed e) {
+      stopAllButOutboxes();
+      throw e instanceof Blob.Unreadable ? e : new Blob.Unreadable(e);
+    }
     programs = evaluations.ids();
 
     follow(fleet);
@@ -240,6 +248,12 @@ public final class Twin {
   }
 
   public void stop() {
+    stopAllButOutboxes();
+    outboxes.all().forEach(Outbox::stop);
+  }
+
+  /** Outboxes do nothing until they have followed a fleet. */
+  private void stopAllButOutboxes() {
     evaluations.stop();
     turn.stop();
     heartbeat.stop();
@@ -247,7 +261,6 @@ public final class Twin {
     checkpoints.stop();
     frontier.stop();
     inbox.listenTo(List.of());
-    outboxes.all().forEach(Outbox::stop);
   }
 
   private void resume(Checkpoints.Restored restored) {
