@@ -38,8 +38,9 @@ public interface Engine {
       this(schema, stage, statics, since, InPlace.NONE);
     }
 
-    public Setup reading(InPlace outside) {
-      return new Setup(schema, stage, statics, since, outside);
+    /** {@code changed} is the stage without the steps that are done outside. */
+    public Setup reading(Stage changed, InPlace outside) {
+      return new Setup(schema, changed, statics, since, outside);
     }
   }
 

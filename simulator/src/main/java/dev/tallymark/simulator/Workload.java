@@ -52,6 +52,8 @@ final class Workload {
   /** In so many runs the programs are variants of one, so that they share arrangements. */
   private static final int VARIANTS_PERCENT = 20;
 
+  private static final int COUNTS_PERCENT = 8;
+
   private static final String BULKY = "c".repeat(40_000);
   private static final List<String> FED = List.of("scan", "move", "pack");
 
@@ -77,7 +79,14 @@ final class Workload {
             .get(own.nextInt(5));
     theme =
         Optional.of(shapes.get(own.nextInt(shapes.size())))
-            .filter(_ -> own.nextInt(100) < VARIANTS_PERCENT);
+            .filter(_ -> own.nextInt(100) < VARIANTS_PERCENT)
+            .or(() -> counting(own));
+  }
+
+  /** Some of the runs that have no other theme run variants of a windowed count. */
+  private static Optional<String> counting(SplittableRandom random) {
+    return Optional.of(Variants.COUNTS.get(random.nextInt(Variants.COUNTS.size())))
+        .filter(_ -> random.nextInt(100) < COUNTS_PERCENT);
   }
 
   Genesis genesis(OptionalLong factsKept) {

@@ -21,6 +21,7 @@ import java.util.Set;
  * @param triggers one for each atom of a join that reads the table, or one that passes every row
  * @param delay present if the rows are candidates that may be left unread for a time
  * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables alone
+ * @param count present if its rows are only counted, and then it needs no triggers
  */
 public record ArrangedRead(
     String relation,
@@ -28,7 +29,8 @@ public record ArrangedRead(
     List<Lag> retention,
     List<Trigger> triggers,
     Optional<Delay> delay,
-    boolean onlyAnswers) {
+    boolean onlyAnswers,
+    Optional<WindowedCount> count) {
 
   /** A row passes if it matches the atom, and satisfies the filters and every lookup. */
   public record Trigger(Atom atom, List<Comparison> filters, List<Lookup> lookups) {}
@@ -54,6 +56,9 @@ public record ArrangedRead(
 
   /** The longest time for which a row is kept after its clock. */
   public long windowMillis() {
+    if (count.isPresent()) {
+      return count.get().members().width();
+    }
     return retention.stream()
         .mapToLong(Lag::millis)
         .reduce(delay.map(Delay::millis).orElse(0L), Math::max);

@@ -96,7 +96,8 @@ public final class ArrangedReads {
             ? List.of(new Trigger(everyRow, List.of(), List.of()))
             : uses.stream().map(use -> trigger(use.join, use.atom)).toList(),
         uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
-        uses.stream().allMatch(use -> givesOnlyAnswers(use.join)));
+        uses.stream().allMatch(use -> givesOnlyAnswers(use.join)),
+        WindowedCount.of(table, stage, schema));
   }
 
   private boolean givesOnlyAnswers(Step.Join join) {

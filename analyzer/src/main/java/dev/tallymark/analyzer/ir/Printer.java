@@ -178,7 +178,8 @@ public final class Printer {
           TO_FLOAT,
           TO_STRING,
           BUCKET,
-          WRAPPING ->
+          WRAPPING,
+          SHARD_OF ->
           new Infix(functor.name().toLowerCase(Locale.ROOT), ATOMIC);
     };
   }

@@ -15,6 +15,7 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -54,9 +55,13 @@ final class ArrangeInputs {
     this.outlines = outlines;
     this.names = names;
     depots = outlines.getFirst();
+    feeds = feedsOf(outlines, ambient, names);
+  }
+
+  static Feeds feedsOf(List<Outline> outlines, List<Step> ambient, Namespace names) {
     var all = new ArrayList<>(ambient);
     outlines.forEach(outline -> all.addAll(outline.steps));
-    feeds = Feeds.of(Steps.program(all, names));
+    return Feeds.of(Steps.program(all, names));
   }
 
   /** The selections named in {@code excluded} stay as they are. */
@@ -66,31 +71,40 @@ final class ArrangeInputs {
       int shards,
       Set<String> excluded,
       Namespace names) {
+    var arranged =
+        new ArrayList<>(
+            CountOnSubjectShards.apply(outlines, feedsOf(outlines, ambient, names), shards, names));
     var pass = new ArrangeInputs(outlines, ambient, names);
+    var taken = new HashSet<>(excluded);
+    arranged.forEach(counted -> taken.add(counted.table()));
     var inputs = new ArrayList<Input>();
     for (Send send : pass.depots.sends) {
-      if (send instanceof Send.ByKey byKey && !excluded.contains(send.relation())) {
+      if (send instanceof Send.ByKey byKey && !taken.contains(send.relation())) {
         pass.input(byKey, shards).ifPresent(inputs::add);
       }
     }
-    List<Input> chosen = pass.worthwhile(inputs).stream().limit(MAX_TABLES).toList();
-    List<Arranged> arranged = chosen.stream().map(input -> pass.arrange(input)).toList();
+    pass.worthwhile(inputs).stream()
+        .limit(Math.max(0, MAX_TABLES - arranged.size()))
+        .forEach(input -> arranged.add(pass.arrange(input)));
     if (!arranged.isEmpty()) {
       pass.dropUnusedAtDepots();
     }
     return arranged;
   }
 
+  static boolean comesOnlyFromDepots(Send send, List<Outline> outlines) {
+    return outlines.stream()
+        .skip(1)
+        .noneMatch(
+            outline ->
+                outline.steps.stream().anyMatch(step -> derives(step, send.relation()))
+                    || outline.sends.stream()
+                        .anyMatch(other -> other.relation().equals(send.relation())));
+  }
+
   private Optional<Input> input(Send.ByKey send, int shards) {
     String relation = send.relation();
-    boolean hasOtherSource =
-        outlines.stream()
-            .skip(1)
-            .anyMatch(
-                outline ->
-                    outline.steps.stream().anyMatch(step -> derives(step, relation))
-                        || outline.sends.stream().anyMatch(s -> s.relation().equals(relation)));
-    if (hasOtherSource || (shards > 1 && send.key().size() != 1)) {
+    if (!comesOnlyFromDepots(send, outlines) || (shards > 1 && send.key().size() != 1)) {
       return Optional.empty();
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
@@ -206,7 +220,7 @@ final class ArrangeInputs {
     String relation = input.send.relation();
     Step.Join rows =
         input.selection.rows(
-            spec, input.selection.stream().name() + "/arranged", spanOf(relation), names);
+            spec, input.selection.stream().name() + "/arranged", spanOf(relation, depots), names);
     String table = rows.head().relation();
     depots.steps.add(rows);
     depots.sends.remove(input.send);
@@ -227,7 +241,7 @@ final class ArrangeInputs {
   /**
    * The place of the rule that the selection came from, so that `explain` can say where it runs.
    */
-  private Span spanOf(String selection) {
+  static Span spanOf(String selection, Outline depots) {
     return depots.steps.stream()
         .filter(step -> derives(step, selection))
         .findFirst()

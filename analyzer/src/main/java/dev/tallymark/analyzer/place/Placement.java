@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -135,9 +136,11 @@ public final class Placement {
       for (Arranged one : arranged) {
         if (keepsForEver(tablesNamed(one.table(), stages.get(one.stage())))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
-          Stage own = plain.get(one.stage());
-          if (own.compacted().contains(one.selection())
-              || tablesNamed(one.selection(), own).allMatch(Placement::forgets)) {
+          if (plain.stream().anyMatch(stage -> stage.compacted().contains(one.selection()))
+              || plain.stream()
+                  .skip(1)
+                  .flatMap(stage -> tablesNamed(one.selection(), stage))
+                  .allMatch(Placement::forgets)) {
             excluded.add(one.selection());
           }
         }
@@ -164,7 +167,7 @@ public final class Placement {
   }
 
   private static List<Outline> copy(List<Outline> outlines) {
-    return outlines.stream().map(Outline::copy).toList();
+    return outlines.stream().map(Outline::copy).collect(Collectors.toCollection(ArrayList::new));
   }
 
   private List<Stage> build(

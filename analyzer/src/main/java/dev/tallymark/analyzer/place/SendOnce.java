@@ -14,7 +14,6 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,9 +59,7 @@ final class SendOnce {
 
   private static List<SendOnce> passes(
       List<Outline> outlines, List<Step> ambient, Set<String> arranged, Namespace names) {
-    var all = new ArrayList<>(ambient);
-    outlines.forEach(outline -> all.addAll(outline.steps));
-    Feeds feeds = Feeds.of(Steps.program(all, names));
+    Feeds feeds = ArrangeInputs.feedsOf(outlines, ambient, names);
     return outlines.stream()
         .map(sender -> new SendOnce(outlines, sender, arranged, feeds))
         .toList();

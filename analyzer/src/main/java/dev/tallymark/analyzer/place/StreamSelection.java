@@ -95,7 +95,8 @@ record StreamSelection(
                 literal instanceof Comparison test
                     && (test.operator() == Operator.NOT_EQUAL
                         || guardOf(test).isPresent()
-                        || isDefinition(test)));
+                        || isDefinition(test)
+                        || startsTheClock(test)));
   }
 
   /** Whether it is about one depot, or one value of the key. */
@@ -159,11 +160,14 @@ record StreamSelection(
    * Whether it links the stream's subject to other columns, and so folds few facts into one tuple.
    */
   boolean linksSubject() {
-    int subject = subjectOf(stream);
-    return subject >= 0
-        && head.contains(fact.arguments().get(subject))
+    return subjectInHead() >= 0
         && head.size() > 1
         && head.stream().allMatch(fact.arguments()::contains);
+  }
+
+  /** The column that has the stream's subject, or -1. */
+  int subjectInHead() {
+    return subjectOf(stream) < 0 ? -1 : head.indexOf(fact.arguments().get(subjectOf(stream)));
   }
 
   boolean isGuarded() {
@@ -222,6 +226,13 @@ record StreamSelection(
             && fact.arguments().contains(other)
         ? Optional.of(new Guard(fact.arguments().indexOf(other), constant))
         : Optional.empty();
+  }
+
+  /** True of the lower bound that a start puts on the clock. */
+  private boolean startsTheClock(Comparison test) {
+    return test.operator() == Operator.GREATER_OR_EQUAL
+        && test.left().equals(fact.arguments().get(stream.indexOf(Column.Role.CLOCK)))
+        && isExactConstant(test.right());
   }
 
   private boolean isDefinition(Comparison test) {

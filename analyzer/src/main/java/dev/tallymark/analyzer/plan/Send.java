@@ -12,6 +12,15 @@ public sealed interface Send {
         || (this instanceof Broadcast broadcast && broadcast.stage() == stage);
   }
 
+  /** The same, in a plan that has gained a stage before its target. */
+  default Send oneStageLater() {
+    return switch (this) {
+      case ByKey byKey -> new ByKey(byKey.relation(), byKey.stage() + 1, byKey.key(), byKey.home());
+      case Broadcast broadcast -> new Broadcast(broadcast.relation(), broadcast.stage() + 1);
+      case Answer answer -> answer;
+    };
+  }
+
   /**
    * To the table of the same name in a later stage, on the shard that the key columns hash to.
    *

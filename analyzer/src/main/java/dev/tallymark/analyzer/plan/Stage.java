@@ -33,4 +33,9 @@ public record Stage(
     }
     return names;
   }
+
+  /** The same stage with other tables and steps. */
+  public Stage with(List<Table> otherTables, List<List<Step>> otherStrata) {
+    return new Stage(otherTables, otherStrata, sends, stateless, compactions);
+  }
 }

@@ -1,6 +1,9 @@
 package dev.tallymark.engine.arrange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -13,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -42,8 +46,13 @@ public final class ArrangedEngine implements Engine {
             new ArrangedTable(plain.schema(), read.spec(), plain.since(), choice.apply(read));
         tables.put(read.relation(), table);
       }
+      Stage stage = plain.stage();
+      for (ArrangedRead read : reads) {
+        stage = read.count().isPresent() ? read.count().get().applyTo(stage) : stage;
+      }
       setup =
           plain.reading(
+              stage,
               new InPlace(
                   Map.copyOf(tables),
                   reads.stream()
@@ -110,10 +119,16 @@ public final class ArrangedEngine implements Engine {
     history = new HistorySkip(wiring.start);
     inputs =
         wiring.reads.stream()
-            .map(
+            .<ArrangedInput>map(
                 read ->
-                    new ArrangedInput(
-                        wiring.setup.schema(), read, wiring.tables, history, wallMillis))
+                    read.count().isPresent()
+                        ? new CountedInput(
+                            wiring.setup.schema(),
+                            read,
+                            requireNonNull(wiring.tables.get(read.relation())),
+                            batch.limits)
+                        : new SiftedInput(
+                            wiring.setup.schema(), read, wiring.tables, history, wallMillis))
             .toList();
     settle();
     inputs.forEach(ArrangedInput::open);
@@ -136,16 +151,18 @@ public final class ArrangedEngine implements Engine {
    * work, or waits for an earlier time than it did.
    */
   public boolean poll(long fuel) {
-    boolean changed = false;
+    List<OptionalLong> awaited = awaitedCloses();
     for (ArrangedInput input : inputs) {
       if (input.hasNewRows()) {
-        var before = input.nextDue();
         input.queueNewRows();
-        changed |= input.read().delay().isPresent() && !input.nextDue().equals(before);
       }
     }
     long handedBefore = handedSinceCut;
-    return !handOver(fuel) || changed || handedSinceCut != handedBefore;
+    return !handOver(fuel) || !awaitedCloses().equals(awaited) || handedSinceCut != handedBefore;
+  }
+
+  private List<OptionalLong> awaitedCloses() {
+    return inputs.stream().map(ArrangedInput::awaitedClose).toList();
   }
 
   public void close() {
@@ -215,7 +232,7 @@ public final class ArrangedEngine implements Engine {
     handedSinceCut += 1 + tuple.values().length / BYTES_PER_ROW;
     listener.passed(tuple.values());
     work += FUEL_PER_SURVIVOR;
-    engine.receive(input.read().relation(), tuple);
+    engine.receive(input.receiver(), tuple);
     return !isPartDue();
   }
 
@@ -272,15 +289,18 @@ public final class ArrangedEngine implements Engine {
       input.previewCandidates(
           batch,
           ROWS_PREVIEWED / Math.max(1, delayed),
-          tuple -> trial.receive(input.read().relation(), tuple));
+          tuple -> trial.receive(input.receiver(), tuple));
     }
     boolean tried = trial.queuedBytes() > 0;
     if (tried) {
       trial.run(PREVIEW_FUEL);
     }
     var earliest = new LinkedHashMap<List<Object>, Holdup>();
-    Stream.concat(
-            engine.holdups(cut).stream(), tried ? trial.holdups(cut).stream() : Stream.empty())
+    Stream.of(
+            engine.holdups(cut).stream(),
+            tried ? trial.holdups(cut).stream() : Stream.<Holdup>empty(),
+            inputs.stream().flatMap(input -> input.holdups(cut).stream()))
+        .flatMap(holdups -> holdups)
         .forEach(
             holdup ->
                 earliest.merge(
@@ -325,12 +345,20 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public long stateBytes() {
-    return engine.stateBytes();
+    return engine.stateBytes() + inputBytes();
   }
 
   @Override
   public long unpagedBytes() {
-    return engine.unpagedBytes();
+    return engine.unpagedBytes() + inputBytes();
+  }
+
+  private long inputBytes() {
+    long bytes = 0;
+    for (ArrangedInput input : inputs) {
+      bytes += input.bytes();
+    }
+    return bytes;
   }
 
   @Override

@@ -1,198 +1,126 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
-import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
-import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.engine.Due;
+import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One arranged table of one stage at work. It turns cuts into two times: how far its rows must have
- * been handed to the engine, and how far they may be forgotten.
- *
- * <p>Candidates are sifted as late as their needs allow, since by then nearly all have met a
- * witness. Where each row names the depot that it waits for, they fall due by the most advanced
- * depot, so that none waits for a depot that it does not need (I5). A depot that has closed ahead
- * or for ever does not set that pace. The rows that name it are picked out by a second cursor.
+ * been worked through, and how far they may be forgotten. Nothing of it is saved. It follows from
+ * the arrangement and the cut under which the engine has settled.
  */
-public final class ArrangedInput {
-  /** Candidates are sifted up to this fraction of their delay early, so that batches are full. */
-  private static final int LOOKAHEAD_DIVISOR = 16;
-
+public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
   /** A sleeping program is woken this many times in a window, to let old rows go. */
   private static final int RELEASES_PER_WINDOW = 64;
 
-  /** To a {@link Due}, any named depots stand for the one that has closed furthest. */
-  private static final Depots SOME_DEPOT = Depots.named(List.of(""));
-
-  /** How far rows fall due under a cut, and the depots whose own rows are all due. */
-  private record DueRows(long dueThrough, List<String> ahead) {}
-
   private final Schema schema;
   private final ArrangedRead read;
-  private final Map<String, ArrangedTable> tables;
   private final ArrangedTable table;
-  private final HistorySkip history;
-  private final LongSupplier wallMillis;
-  private final @Nullable Delay delay;
-  private @Nullable TriggerCursor cursor;
-  private @Nullable TriggerCursor aheadCursor;
-  private DueRows dueRows;
 
   /** The cut under which the engine has forgotten its own state, and drops repeats. */
   private @Nullable Cut settled;
 
-  /** The time of day affects only how early rows are sifted. */
-  ArrangedInput(
-      Schema schema,
-      ArrangedRead read,
-      Map<String, ArrangedTable> tables,
-      HistorySkip history,
-      LongSupplier wallMillis) {
-    this.history = history;
+  ArrangedInput(Schema schema, ArrangedRead read, ArrangedTable table) {
     this.schema = schema;
     this.read = read;
-    this.tables = tables;
-    this.wallMillis = wallMillis;
-    table = Optional.ofNullable(tables.get(read.relation())).orElseThrow();
-    delay = read.delay().orElse(null);
-    dueRows = new DueRows(delay == null ? Time.FOR_EVER : Time.NEVER, List.of());
+    this.table = table;
   }
 
-  public ArrangedRead read() {
+  public final ArrangedRead read() {
     return read;
   }
 
   /** This table will never again use a row with an earlier clock. */
-  public long floor() {
-    long floor = firstUnsifted();
-    for (Lag lag : read.retention()) {
-      floor = Math.min(floor, after(before(settledClose(lag.stream()), lag.millis())));
-    }
-    return Math.max(floor, table.since());
+  public abstract long floor();
+
+  public abstract boolean hasNewRows();
+
+  /** The engine's table that it hands tuples to. */
+  abstract String receiver();
+
+  /** Starts from what the settled cut implies. Tuples that were handed over may come once more. */
+  abstract void open();
+
+  abstract void close();
+
+  /** From now on, whatever this cut may decide is due. */
+  abstract void aimAt(Cut cut);
+
+  abstract void queueNewRows();
+
+  /** A cut in which no depot has closed this far asks for nothing that is left. */
+  abstract OptionalLong nextDue();
+
+  /** The earliest close that would give it work. Empty if only new rows could. */
+  abstract OptionalLong awaitedClose();
+
+  abstract boolean hasRowsDue();
+
+  /**
+   * Does a little of what is due, and returns how many rows it looked at.
+   *
+   * @param survivors takes a tuple for the engine, and says whether it wants more now
+   */
+  abstract int siftNext(RowBatch batch, Predicate<Tuple> survivors);
+
+  /** At rest: whether the cut would make something due, or let its floor rise by a step. */
+  abstract boolean awaits(Cut cut);
+
+  /** Adds a bound on {@link #awaits}. */
+  abstract void addTo(Due due);
+
+  /** Shows the earliest candidates that the engine has not been handed yet. */
+  void previewCandidates(RowBatch batch, long mostRows, Consumer<Tuple> survivors) {}
+
+  /** Who holds back what it keeps from the engine, apart from candidates. */
+  List<Engine.Holdup> holdups(Cut cut) {
+    return List.of();
   }
 
-  public boolean hasNewRows() {
-    return cursor != null && cursor.hasNewRows();
+  /** The memory that it takes itself. */
+  long bytes() {
+    return 0;
   }
 
-  ArrangedTable table() {
+  final ArrangedTable table() {
     return table;
   }
 
-  /** Starts from what the settled cut implies. Rows that were handed over may come once more. */
-  void open() {
-    close();
-    if (!read.triggers().isEmpty()) {
-      cursor = new TriggerCursor(table.arrangement(), newSifter(), pastHistory(firstUnsifted()));
-      openAheadCursor();
-    }
-  }
-
-  void close() {
-    if (cursor != null) {
-      cursor.close();
-      cursor = null;
-    }
-    closeAheadCursor();
-  }
-
-  void settle(@Nullable Cut cut) {
+  final void settle(@Nullable Cut cut) {
     settled = cut;
   }
 
-  /** From now on, the rows that this cut may decide are due. */
-  void aimAt(Cut cut) {
-    DueRows before = dueRows;
-    dueRows = dueUnder(cut);
-    if (!before.ahead.containsAll(dueRows.ahead) || dueRows.ahead.isEmpty()) {
-      openAheadCursor();
-    }
-  }
-
-  void queueNewRows() {
-    if (cursor != null) {
-      cursor.queueNewRows(pastHistory(firstIncomplete()));
-    }
-    if (aheadCursor != null) {
-      aheadCursor.queueNewRows(firstIncomplete());
-    }
-  }
-
-  /** A cut in which no depot has closed this far asks for none of the rows that are left. */
-  OptionalLong nextDue() {
-    OptionalLong earliest = cursor == null ? OptionalLong.empty() : cursor.earliest();
-    if (aheadCursor != null) {
-      earliest = LongStream.concat(earliest.stream(), aheadCursor.earliest().stream()).min();
-    }
-    return earliest.isEmpty() || delay == null
-        ? earliest
-        : OptionalLong.of(Saturating.add(earliest.getAsLong(), delay.millis()));
-  }
-
-  boolean hasRowsDue() {
-    return (cursor != null
-            && dueRows.dueThrough != Time.NEVER
-            && cursor.hasRowsThrough(dueRows.dueThrough))
-        || (aheadCursor != null && aheadCursor.hasRowsThrough(Time.FOR_EVER));
-  }
-
-  /** Sifts a batch of the rows that are due, and returns how many that was. */
-  int siftNext(RowBatch batch, Predicate<Tuple> survivors) {
-    boolean ahead = aheadCursor != null && aheadCursor.hasRowsThrough(Time.FOR_EVER);
-    TriggerCursor next = ahead ? aheadCursor : cursor;
-    long through = ahead ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
-    return next == null
-        ? 0
-        : next.siftNext(batch, through, position -> survivors.test(tupleAt(position)));
-  }
-
-  void previewCandidates(RowBatch batch, long mostRows, Consumer<Tuple> survivors) {
-    if (cursor != null && delay != null) {
-      cursor.preview(batch, mostRows, position -> survivors.accept(tupleAt(position)));
-    }
-  }
-
-  /** At rest: whether the cut would make rows due, or let its floor rise by a step. */
-  boolean awaits(Cut cut) {
-    var steps = new Due(cut.streams());
-    addStepsTo(steps);
-    DueRows then = dueUnder(cut);
-    return steps.isReachedBy(cut)
-        || (cursor != null && cursor.hasRowsThrough(then.dueThrough))
-        || !dueRows.ahead.containsAll(then.ahead);
-  }
-
-  /** Adds a bound on {@link #awaits}. */
-  void addTo(Due due) {
-    if (delay != null && nextDue().isPresent()) {
-      Depots owners = delay.depotColumn().isPresent() ? SOME_DEPOT : delay.owners();
-      due.awaitClose(schema.streamNumber(delay.stream()), owners, nextDue().getAsLong());
-    }
-    addStepsTo(due);
-  }
-
-  private void addStepsTo(Due due) {
+  /** Asks to be woken when its floor could rise by a step. */
+  final void addStepsTo(Due due) {
     addStep(due, ownStream());
     read.retention().forEach(lag -> addStep(due, lag.stream()));
-    if (delay != null) {
-      addStep(due, Optional.of(delay.stream()));
+    read.delay().ifPresent(delay -> addStep(due, Optional.of(delay.stream())));
+  }
+
+  /** How far every depot has closed the stream. Without one, how far ticks are known. */
+  final long settledClose(Optional<String> stream) {
+    if (settled == null) {
+      return Time.NEVER;
     }
+    return stream.isPresent()
+        ? settled.through(schema.streamNumber(stream.get()))
+        : settled.ticksKnownThrough();
+  }
+
+  final Optional<String> ownStream() {
+    return Optional.of(schema.streams().get(read.spec().stream()).name());
   }
 
   private void addStep(Due due, Optional<String> stream) {
@@ -203,105 +131,5 @@ public final class ArrangedInput {
           name -> due.awaitClose(schema.streamNumber(name), Depots.ALL, time),
           () -> due.awaitTicks(time));
     }
-  }
-
-  private DueRows dueUnder(Cut cut) {
-    if (delay == null) {
-      return dueRows;
-    }
-    int stream = schema.streamNumber(delay.stream());
-    if (delay.depotColumn().isEmpty()) {
-      return new DueRows(before(cut.through(stream, delay.owners()), delay.millis()), List.of());
-    }
-    long present =
-        Math.max(wallMillis.getAsLong(), Saturating.add(cut.through(stream), lookaheadMillis()));
-    if (cut.furthest(stream) <= present) {
-      return new DueRows(before(cut.furthest(stream), delay.millis()), List.of());
-    }
-    List<String> depots = cut.roster().names();
-    long leading =
-        depots.stream()
-            .mapToLong(depot -> cut.through(stream, depot))
-            .filter(close -> close <= present)
-            .max()
-            .orElseThrow();
-    return new DueRows(
-        before(leading, delay.millis()),
-        depots.stream().filter(depot -> cut.through(stream, depot) > present).toList());
-  }
-
-  private void openAheadCursor() {
-    closeAheadCursor();
-    if (delay != null && !dueRows.ahead.isEmpty()) {
-      Sifter sifter = newSifter();
-      sifter.restrict(delay.depotColumn().orElseThrow(), dueRows.ahead);
-      aheadCursor = new TriggerCursor(table.arrangement(), sifter, firstUnsifted());
-    }
-  }
-
-  private void closeAheadCursor() {
-    if (aheadCursor != null) {
-      aheadCursor.close();
-      aheadCursor = null;
-    }
-  }
-
-  private long pastHistory(long clock) {
-    return read.onlyAnswers() ? Math.max(clock, history.firstClock()) : clock;
-  }
-
-  private Sifter newSifter() {
-    return new Sifter(read.relation(), read.triggers(), tables);
-  }
-
-  private long lookaheadMillis() {
-    return delay == null ? 0 : delay.millis() / LOOKAHEAD_DIVISOR;
-  }
-
-  /** A row that arrives now with an earlier clock is a repeat. */
-  private long firstIncomplete() {
-    return Math.max(table.since(), after(settledClose(ownStream())));
-  }
-
-  /** Every row with an earlier clock was sifted before the settled cut reached the engine. */
-  private long firstUnsifted() {
-    if (delay == null) {
-      return firstIncomplete();
-    }
-    long due = before(settledClose(Optional.of(delay.stream())), delay.millis());
-    return Math.max(table.since(), Math.min(firstIncomplete(), after(due)));
-  }
-
-  /** How far every depot has closed the stream. Without one, how far ticks are known. */
-  private long settledClose(Optional<String> stream) {
-    if (settled == null) {
-      return Time.NEVER;
-    }
-    return stream.isPresent()
-        ? settled.through(schema.streamNumber(stream.get()))
-        : settled.ticksKnownThrough();
-  }
-
-  private Optional<String> ownStream() {
-    return Optional.of(schema.streams().get(read.spec().stream()).name());
-  }
-
-  private Tuple tupleAt(long position) {
-    Arrangement rows = table.arrangement();
-    return new Tuple(table.row(position), rows.get(position, rows.clockColumn()), Need.NOTHING);
-  }
-
-  /** The two ends of time stay where they are. */
-  private static long before(long close, long millis) {
-    if (millis == Lag.UNBOUNDED && close != Time.FOR_EVER) {
-      return Time.NEVER;
-    }
-    return close == Time.FOR_EVER || close == Time.NEVER
-        ? close
-        : Math.min(Time.FOR_EVER - 1, Saturating.subtract(close, millis));
-  }
-
-  private static long after(long close) {
-    return close == Time.NEVER ? close : Saturating.add(close, 1);
   }
 }

@@ -59,6 +59,7 @@ final class Functors {
                   Numbers.fromDouble(
                       StrictMath.pow(Numbers.toDouble(x, type), Numbers.toDouble(y, type)), type));
       case WRAPPING -> unary(x -> x);
+      case SHARD_OF -> binary((symbol, shards) -> texts.shardOf(symbol, (int) shards));
       case BIT_NOT -> unary(x -> ~x);
       case BIT_AND -> binary((x, y) -> x & y);
       case BIT_OR -> binary((x, y) -> x | y);

@@ -3,7 +3,10 @@ package dev.tallymark.engine.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.Runaway;
+import dev.tallymark.engine.Values;
 import dev.tallymark.engine.store.Symbols;
+import dev.tallymark.seal.Out;
+import java.util.List;
 
 /** The functors that make symbols. They burn fuel by the length of what they make. */
 final class Texts {
@@ -66,5 +69,12 @@ final class Texts {
   long of(String text) {
     machine.spend(text.length() / 2);
     return symbols.intern(text.getBytes(UTF_8));
+  }
+
+  long shardOf(long symbol, int shards) {
+    var encoded = new Out();
+    machine.symbols().write(symbol, encoded);
+    machine.spend(encoded.size() / BYTES_PER_FUEL);
+    return Values.shardOf(encoded.toBytes(), List.of(0), shards);
   }
 }

@@ -38,5 +38,7 @@ public enum Functor {
    * The value of its argument, in which all arithmetic wraps around. No program can spell it. It
    * marks the parts of a need that are not to be computed over the integers, as the rest is.
    */
-  WRAPPING
+  WRAPPING,
+  /** The shard that a symbol is sent to, among so many. No program can spell it. */
+  SHARD_OF
 }

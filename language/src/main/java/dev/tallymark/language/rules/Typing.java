@@ -166,7 +166,7 @@ final class Typing {
           LOGICAL_OR,
           LOGICAL_XOR ->
           uniform(call, Slot.INTEGRAL);
-      case BUCKET, WRAPPING -> uniform(call, Set.of(Type.NUMBER));
+      case BUCKET, WRAPPING, SHARD_OF -> uniform(call, Set.of(Type.NUMBER));
       case CAT -> uniform(call, Set.of(Type.SYMBOL));
       case STRLEN -> fixed(call, Type.NUMBER, Type.SYMBOL);
       case SUBSTR -> fixed(call, Type.SYMBOL, Type.SYMBOL, Type.NUMBER, Type.NUMBER);

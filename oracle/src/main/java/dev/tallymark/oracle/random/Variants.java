@@ -54,6 +54,26 @@ public final class Variants {
           late(p, t) :- move{parcel: p, next: "d001", at: t}, !{ pack{item: p, at: u}, t < u, u <= t + # }.
           out(p, u) :- late(p, t), scan{parcel: p, at: u}, t - 4 < u, u < t + 20.""");
 
+  /** Counts of distinct parcels by window. */
+  public static final List<String> COUNTS =
+      List.of(
+          """
+          .decl seen(p: symbol, k: number, w: time)
+          seen(p, k, w) :- scan{parcel: p, at: t, weight: k}, w = bucket(t, #).
+          out(cat(to_string(k), "/", to_string(n)), w) :- seen(_, k, w), n = count : { seen(_, k, w) }.""",
+          """
+          .decl seen(p: symbol, e: symbol, w: time)
+          seen(p, e, w) :- move{parcel: p, next: e, at: t}, e != "gone", w = bucket(t, #).
+          out(cat(e, to_string(n)), w) :- seen(_, e, w), n = count : { seen(_, e, w) }.""",
+          """
+          .decl seen(p: symbol, w: time)
+          seen(p, w) :- scan{parcel: p, at: t, weight: k}, k != 1, w = bucket(t, #).
+          out(to_string(n), w) :- seen(_, w), n = count : { seen(_, w) }.""",
+          """
+          .decl seen(p: symbol, w: time)
+          seen(p, w) :- scan{parcel: p, at: t, weight: 1}, w = bucket(t, 4).
+          out(to_string(n + #), w) :- tick(4, w), n = count : { seen(_, w) }.""");
+
   /** Recursions whose rows keep their key and the time of the first. */
   public static final List<String> LINEAGES =
       List.of(

@@ -44,6 +44,16 @@ class ArrangementsTest {
   }
 
   @Test
+  void countsThatAreFoldedFromAnArrangement() {
+    List<SharedTwinTrial.Use> uses = trials(100, random -> written(Variants.COUNTS, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::forgot).hasSizeGreaterThan(uses.size() / 3);
+    trials(
+        40,
+        random -> written(Variants.COUNTS, random),
+        SharedTwinTrial::runFromCheckpointToCheckpoint);
+  }
+
+  @Test
   void narrowProgramsOverBroadExtracts() {
     List<SharedTwinTrial.Use> uses = trials(150, random -> written(Variants.JOINS, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);

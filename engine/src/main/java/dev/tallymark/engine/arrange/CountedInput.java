@@ -1,0 +1,154 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.WindowedCount;
+import dev.tallymark.engine.Due;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * An arranged table whose rows are only counted. The engine is handed the totals of a window once
+ * every depot has closed it and every row that came before those closes has been folded in.
+ */
+final class CountedInput extends ArrangedInput {
+  private final WindowedCount count;
+  private final ArrangementLimits limits;
+  private final int stream;
+  private WindowCounter counter;
+
+  /** The rows before this position must be folded in before a total is handed over. */
+  private long queued;
+
+  /** How far every depot has closed, by the furthest cut that it has been aimed at. */
+  private long closed = Time.NEVER;
+
+  /** The totals of all earlier rows have been handed over, so one that comes now is a repeat. */
+  private long firstUncounted = Time.NEVER;
+
+  CountedInput(Schema schema, ArrangedRead read, ArrangedTable table, ArrangementLimits limits) {
+    super(schema, read, table);
+    this.limits = limits;
+    count = read.count().orElseThrow();
+    stream = read.spec().stream();
+    counter = new WindowCounter(table, count.members(), limits);
+  }
+
+  @Override
+  public long floor() {
+    return Math.max(table().since(), windowAfter(settledClose(ownStream())));
+  }
+
+  @Override
+  public boolean hasNewRows() {
+    return queued < table().arrangement().head();
+  }
+
+  @Override
+  String receiver() {
+    return count.counted().relation().name();
+  }
+
+  @Override
+  long bytes() {
+    return counter.bytes();
+  }
+
+  @Override
+  void open() {
+    counter.close();
+    counter = new WindowCounter(table(), count.members(), limits);
+    firstUncounted = floor();
+    queueNewRows();
+  }
+
+  @Override
+  void close() {
+    counter.close();
+  }
+
+  @Override
+  void aimAt(Cut cut) {
+    closed = Math.max(closed, cut.through(stream));
+  }
+
+  @Override
+  void queueNewRows() {
+    queued = table().arrangement().head();
+  }
+
+  @Override
+  OptionalLong nextDue() {
+    return counter.hasRowsBefore(queued) ? OptionalLong.of(firstUncounted) : counter.firstEnd();
+  }
+
+  @Override
+  boolean hasRowsDue() {
+    boolean due =
+        counter.hasRowsBefore(queued) || counter.firstEnd().stream().anyMatch(end -> end <= closed);
+    if (!due) {
+      firstUncounted = Math.max(firstUncounted, windowAfter(closed));
+    }
+    return due;
+  }
+
+  @Override
+  int siftNext(RowBatch batch, Predicate<Tuple> survivors) {
+    if (counter.hasRowsBefore(queued)) {
+      return counter.foldSome(queued, firstUncounted, batch);
+    }
+    long end = counter.firstEnd().orElseThrow();
+    firstUncounted = Math.max(firstUncounted, end + 1);
+    WindowCounter.Total total = counter.takeTotal();
+    var values = new Out().raw(table().row(total.position()));
+    Values.writeNumber(values, total.count());
+    var need = new Need(List.of(new Need.Part(stream, end, Depots.ALL)));
+    var _ = survivors.test(new Tuple(values.toBytes(), end, need));
+    return 0;
+  }
+
+  @Override
+  OptionalLong awaitedClose() {
+    return counter.firstEnd();
+  }
+
+  @Override
+  List<Engine.Holdup> holdups(Cut cut) {
+    return cut.roster().names().stream()
+        .flatMap(
+            depot ->
+                counter.firstEndAfter(cut.through(stream, depot)).stream()
+                    .mapToObj(end -> new Engine.Holdup(depot, stream, end)))
+        .toList();
+  }
+
+  @Override
+  boolean awaits(Cut cut) {
+    var due = new Due(cut.streams());
+    addTo(due);
+    return due.isReachedBy(cut);
+  }
+
+  @Override
+  void addTo(Due due) {
+    counter.firstEnd().ifPresent(end -> due.awaitClose(stream, Depots.ALL, end));
+    addStepsTo(due);
+  }
+
+  /** The start of the first window that a close leaves open. */
+  private long windowAfter(long close) {
+    if (close == Time.FOR_EVER || close < -(1L << 62)) {
+      return close == Time.FOR_EVER ? close : Time.NEVER;
+    }
+    return close + 1 - Math.floorMod(close + 1, count.members().width());
+  }
+}
