@@ -2,7 +2,7 @@ package dev.tallymark.server.host;
 
 /** Whether a store is being written to heavily. It says so at once, and takes it back slowly. */
 final class Pace {
-  private static final long BUSY_BYTES = 1 << 20;
+  private static final long BUSY_BYTES = 512 << 10;
   private static final long WINDOW_MILLIS = 10_000;
   private static final int QUIET_WINDOWS = 6;
 

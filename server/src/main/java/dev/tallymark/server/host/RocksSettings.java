@@ -1,5 +1,9 @@
 package dev.tallymark.server.host;
 
+import static java.util.Collections.nCopies;
+import java.util.ArrayList;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -23,11 +27,13 @@ public record RocksSettings(
   public static final RocksSettings TALLY = new RocksSettings(32 << 20, 32 << 20, 128 << 20, 4);
 
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final long FIRST_LEVEL_BYTES = 8 << 20;
 
-  /** A depot's data stays for long, and most of it may never reach the last level. */
-  private CompressionType compression() {
-    return equals(DEPOT) ? CompressionType.ZSTD_COMPRESSION : CompressionType.LZ4_COMPRESSION;
-  }
+  /** On facts it is both quicker and smaller than the default of 3. */
+  private static final int ZSTD_LEVEL = 1;
+
+  /** A key's first bytes are its space and its kind in that space. */
+  private static final int KIND_BYTES = 2;
 
   Options options() {
     // The options keep their own references to the cache and the filter.
@@ -43,13 +49,13 @@ public record RocksSettings(
               .setIndexType(IndexType.kTwoLevelIndexSearch)
               .setCacheIndexAndFilterBlocks(true)
               .setPinL0FilterAndIndexBlocksInCache(true);
-      return new Options()
+      Options options = new Options()
           .setCreateIfMissing(true)
           .setTableFormatConfig(tables)
           .setWriteBufferSize(memtableBytes)
           .setMaxWriteBufferNumber(4)
           .setArenaBlockSize(memtableBytes / 8)
-          .setCompressionType(compression())
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setMaxBackgroundJobs(backgroundJobs)
           .setMaxOpenFiles(512)
@@ -63,6 +69,26 @@ public record RocksSettings(
           .setKeepLogFileNum(2)
           .setStatsDumpPeriodSec(0)
           .setStatsPersistPeriodSec(0);
+      return equals(DEPOT) ? forAppendOnlyLog(options) : options;
+    }
+  }
+
+  /**
+   * Makes RocksDB compress each entry of a depot's log about once. Entries arrive in the order of
+   * their keys, so a file that has nothing else moves down the levels without being rewritten. Only
+   * the first level is rewritten with each compaction, so it is kept small. A flush is not
+   * compressed, since it is soon rewritten anyway.
+   */
+  private static Options forAppendOnlyLog(Options options) {
+    var levels = new ArrayList<>(nCopies(options.numLevels(), CompressionType.ZSTD_COMPRESSION));
+    levels.set(0, CompressionType.NO_COMPRESSION);
+    try (var byKind = new SstPartitionerFixedPrefixFactory(KIND_BYTES);
+        var fast = new CompressionOptions().setLevel(ZSTD_LEVEL)) {
+      return options
+          .setCompressionPerLevel(levels)
+          .setCompressionOptions(fast)
+          .setSstPartitionerFactory(byKind)
+          .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES);
     }
   }
 }
