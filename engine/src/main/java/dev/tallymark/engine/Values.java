@@ -18,6 +18,9 @@ import java.util.List;
  * else it is the zigzag form of the value's 64 bits.
  */
 public final class Values {
+  /** The most that a number takes, or the length in front of a symbol. */
+  public static final int MAX_HEAD_BYTES = 10;
+
   private static final int SYMBOL = 0x40;
   private static final int MORE = 0x80;
   private static final int LOW_BITS = 6;
@@ -151,6 +154,29 @@ public final class Values {
   public static void writeSymbol(Out out, byte[] utf8, int from, int length) {
     head(out, SYMBOL, length);
     out.raw(utf8, from, length);
+  }
+
+  /** Writes a number into an array that has room for it, and returns where it ends. */
+  public static int putNumber(byte[] target, int at, long number) {
+    return putHead(target, at, 0, (number << 1) ^ (number >> 63));
+  }
+
+  /** Writes a symbol into an array that has room for it, and returns where it ends. */
+  public static int putSymbol(byte[] target, int at, byte[] utf8, int from, int length) {
+    int start = putHead(target, at, SYMBOL, length);
+    System.arraycopy(utf8, from, target, start, length);
+    return start + length;
+  }
+
+  private static int putHead(byte[] target, int start, int kind, long number) {
+    int at = start;
+    int octet = kind | ((int) number & LOW);
+    for (long rest = number >>> LOW_BITS; rest != 0; rest >>>= 7) {
+      target[at++] = (byte) (octet | MORE);
+      octet = (int) rest & ~MORE;
+    }
+    target[at] = (byte) octet;
+    return at + 1;
   }
 
   /** Reads one value after another in place, without making objects. */

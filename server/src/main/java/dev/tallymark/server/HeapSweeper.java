@@ -11,6 +11,9 @@ final class HeapSweeper {
   private static final long PERIOD_MILLIS = 10 * SECOND;
   private static final long LEAST_GROWTH = 2 << 20;
 
+  /** A heap that is still growing fast would be back at its size soon after a collection. */
+  private static final long BUSY_GROWTH = 24 << 20;
+
   /** A collection takes longer the more there is to keep, so above this the heap may double. */
   private static final long SMALL_HEAP = 24 << 20;
 
@@ -22,15 +25,19 @@ final class HeapSweeper {
 
   private static void run() {
     long swept = 0;
+    long lastSeen = Long.MAX_VALUE;
     try {
       while (true) {
         // Closes are due on the second, and every fleet-wide answer waits for the slowest.
         long phase = ThreadLocalRandom.current().nextLong(SECOND / 4, 3 * SECOND / 4);
         Thread.sleep(PERIOD_MILLIS + phase - System.currentTimeMillis() % SECOND);
-        if (Runtime.getRuntime().totalMemory() > nextSweepAt(swept)) {
+        long heap = Runtime.getRuntime().totalMemory();
+        boolean busy = heap - lastSeen > LEAST_GROWTH;
+        if (heap > nextSweepAt(swept) + (busy ? BUSY_GROWTH : 0)) {
           System.gc();
           swept = Runtime.getRuntime().totalMemory();
         }
+        lastSeen = Runtime.getRuntime().totalMemory();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

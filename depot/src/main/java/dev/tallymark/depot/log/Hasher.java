@@ -1,5 +1,7 @@
 package dev.tallymark.depot.log;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -9,6 +11,9 @@ import java.nio.ByteOrder;
  */
 final class Hasher {
   record Hash(long first, long second) {}
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private long v0;
   private long v1;
@@ -29,11 +34,8 @@ final class Hasher {
     v1 = key1 ^ 0x646f72616e646f6dL ^ 0xee;
     v2 = key0 ^ 0x6c7967656e657261L;
     v3 = key1 ^ 0x7465646279746573L;
-    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    int at = 0;
-    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
-      absorb(words.getLong(at));
-    }
+    int at = bytes.length & -Long.BYTES;
+    absorbWords(bytes, at);
     long last = (long) bytes.length << 56;
     for (int shift = 0; at < bytes.length; at++, shift += Byte.SIZE) {
       last |= (bytes[at] & 0xffL) << shift;
@@ -43,6 +45,34 @@ final class Hasher {
     long first = squeeze();
     v1 ^= 0xdd;
     return new Hash(first, squeeze());
+  }
+
+  /** The same as {@link #absorb} of each word, with no call and no field in the loop. */
+  private void absorbWords(byte[] bytes, int end) {
+    long a = v0;
+    long b = v1;
+    long c = v2;
+    long d = v3;
+    for (int at = 0; at < end; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      d ^= word;
+      for (int round = 0; round < 2; round++) {
+        a += b;
+        c += d;
+        b = (b << 13 | b >>> 51) ^ a;
+        d = (d << 16 | d >>> 48) ^ c;
+        a = (a << 32 | a >>> 32) + d;
+        c += b;
+        b = (b << 17 | b >>> 47) ^ c;
+        d = (d << 21 | d >>> 43) ^ a;
+        c = c << 32 | c >>> 32;
+      }
+      a ^= word;
+    }
+    v0 = a;
+    v1 = b;
+    v2 = c;
+    v3 = d;
   }
 
   private void absorb(long word) {

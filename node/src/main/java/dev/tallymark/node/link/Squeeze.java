@@ -1,5 +1,7 @@
 package dev.tallymark.node.link;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -24,11 +26,44 @@ public final class Squeeze {
   private static final ThreadLocal<Inflater> INFLATER =
       ThreadLocal.withInitial(() -> new Inflater(true));
 
+  /** Both twins of a shard are mostly sent the same body, one soon after the other. */
+  private static final ThreadLocal<ArrayDeque<Packed>> UNREPEATED =
+      ThreadLocal.withInitial(ArrayDeque::new);
+
+  private static final int MAX_UNREPEATED = 32;
+  private static final int MAX_UNREPEATED_BYTES = 512 << 10;
+
+  private record Packed(byte[] items, byte[] body) {}
+
   private Squeeze() {}
 
-  /** The length of the items, or 0 if they are not compressed; and then the rest. */
+  /** The length of the items, or 0 if they are not compressed; and then the rest. Neither array may be changed afterwards. */
   public static byte[] pack(byte[] items) {
-    if (items.length >= WORTHWHILE_BYTES) {
+    if (items.length < WORTHWHILE_BYTES) {
+      return plain(items);
+    }
+    ArrayDeque<Packed> unrepeated = UNREPEATED.get();
+    long heldBytes = items.length;
+    for (Packed earlier : unrepeated) {
+      if (Arrays.equals(earlier.items, items)) {
+        unrepeated.remove(earlier);
+        return earlier.body;
+      }
+      heldBytes += earlier.items.length;
+    }
+    byte[] body = deflate(items);
+    unrepeated.add(new Packed(items, body));
+    while (unrepeated.size() > MAX_UNREPEATED || heldBytes > MAX_UNREPEATED_BYTES) {
+      heldBytes -= unrepeated.removeFirst().items.length;
+    }
+    return body;
+  }
+
+  private static byte[] plain(byte[] items) {
+    return new Out().natural(0).followedBy(items, 0);
+  }
+
+  private static byte[] deflate(byte[] items) {
       Deflater deflater = DEFLATER.get();
       deflater.reset();
       deflater.setInput(items);
@@ -41,8 +76,7 @@ public final class Squeeze {
             .raw(shorter, 0, Math.max(length, items.length / MAX_RATIO))
             .toBytes();
       }
-    }
-    return new Out().natural(0).raw(items).toBytes();
+    return plain(items);
   }
 
   public static byte[] unpack(byte[] body) {

@@ -14,6 +14,9 @@ import java.util.TreeMap;
 public record Tokens(String admin, String analyst, SortedMap<String, String> depots) {
   private static final int RANDOM_BYTES = 24;
 
+  /** Each request hashes a token, and finding the algorithm costs more than using it. */
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Tokens::sha256);
+
   public static Tokens create(Collection<String> depots) {
     var byDepot = new TreeMap<String, String>();
     depots.forEach(depot -> byDepot.put(depot, fresh()));
@@ -28,9 +31,12 @@ public record Tokens(String admin, String analyst, SortedMap<String, String> dep
   }
 
   public static String hash(String token) {
+    return HexFormat.of().formatHex(SHA_256.get().digest(token.getBytes(UTF_8)));
+  }
+
+  private static MessageDigest sha256() {
     try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8));
-      return HexFormat.of().formatHex(digest);
+      return MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

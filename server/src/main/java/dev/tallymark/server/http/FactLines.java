@@ -21,12 +21,14 @@ final class FactLines {
   static final int MAX_LINE_BYTES = 1 << 20;
 
   private final PlainFactParser plain;
-  private final FactParser parser;
+  private final Relation stream;
+  private final String depot;
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private FactBatch.Builder rows = new FactBatch.Builder();
   private final IntArrayList lines = new IntArrayList();
   private final Out partial = new Out();
-  private CharBuffer text = CharBuffer.allocate(256);
+  private CharBuffer text = CharBuffer.allocate(0);
+  private @Nullable FactParser parser;
   private int line;
 
   // Kept until the end, so that a body that is also too large is refused for that.
@@ -34,22 +36,27 @@ final class FactLines {
 
   FactLines(Relation stream, String depot) {
     plain = new PlainFactParser(stream, depot);
-    parser = new FactParser(stream, depot);
+    this.stream = stream;
+    this.depot = depot;
   }
 
   void accept(byte[] piece) {
     int start = 0;
-    for (int at = 0; at < piece.length && firstProblem == null; at++) {
-      if (piece[at] != '\n') {
-        continue;
-      }
-      if (partial.size() == 0) {
-        endLine(ByteBuffer.wrap(piece, start, at - start));
+    while (firstProblem == null) {
+      // Most lines are plain and within one piece. Those are read in one pass.
+      int limit = Math.min(piece.length, start + MAX_LINE_BYTES);
+      int end = partial.size() == 0 ? plain.parse(piece, start, limit) : PlainFactParser.NOT_PLAIN;
+      if (end != PlainFactParser.NOT_PLAIN && end < limit && piece[end] == '\n') {
+        plain.addTo(rows, piece);
+        lines.add(line++);
       } else {
-        endLine(ByteBuffer.wrap(partial.raw(piece, start, at - start).toBytes()));
-        partial.clear();
+        end = endOfLine(piece, start);
+        if (end == piece.length) {
+          break;
+        }
+        endLine(piece, start, end);
       }
-      start = at + 1;
+      start = end + 1;
     }
     if (firstProblem == null) {
       keep(piece, start);
@@ -100,14 +107,41 @@ final class FactLines {
     return positions.stream().map(lines::getInt).toList();
   }
 
+  private static int endOfLine(byte[] piece, int start) {
+    int end = start;
+    while (end < piece.length && piece[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+
+  private FactParser parser() {
+    if (parser == null) {
+      parser = new FactParser(stream, depot);
+    }
+    return parser;
+  }
+
+  private void endLine(byte[] piece, int start, int end) {
+    if (partial.size() == 0) {
+      endLine(ByteBuffer.wrap(piece, start, end - start));
+    } else {
+      endLine(ByteBuffer.wrap(partial.raw(piece, start, end - start).toBytes()));
+      partial.clear();
+    }
+  }
+
   private void endLine(ByteBuffer bytes) {
     try {
       if (trim(bytes).hasRemaining()) {
         if (bytes.remaining() > MAX_LINE_BYTES) {
           throw tooLong();
         }
-        byte[] row = plain.parse(bytes.array(), bytes.position(), bytes.limit());
-        rows.add(row != null ? row : parser.parse(decode(bytes), line));
+        if (plain.parse(bytes.array(), bytes.position(), bytes.limit()) == bytes.limit()) {
+          plain.addTo(rows, bytes.array());
+        } else {
+          rows.add(parser().parse(decode(bytes), line));
+        }
         lines.add(line);
       }
       line++;

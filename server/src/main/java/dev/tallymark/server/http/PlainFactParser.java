@@ -2,138 +2,210 @@ package dev.tallymark.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Out;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A short cut for the lines that scanners mostly send: ASCII with no escapes, and integers. It
  * refuses nothing. Whatever else it meets, right or wrong, it leaves to {@link FactParser}.
+ *
+ * <p>A scanner writes all its lines alike. So the parser remembers the text between the values of
+ * the last line, and while that repeats it only compares it.
  */
 final class PlainFactParser {
+  /** What the methods that return a place in the line return when they give up. */
+  static final int NOT_PLAIN = -1;
+
   /** So few that they cannot overflow. */
   private static final int MAX_DIGITS = 18;
 
-  private final Column[] columns;
+  private final int columns;
   private final byte[][] names;
+  private final Type[] types;
+  private final int ownerColumn;
+  private final int clockColumn;
   private final byte[] depot;
-  private final boolean[] seen;
-  private final long[] numbers;
-  private final byte[][] symbols;
-  private final Out row = new Out();
-  private byte[] line = {};
-  private int at;
-  private int end;
+
+  // The layout of the last line: the text before each value, and the column of that value.
+  private final byte[][] separators;
+  private final int[] order;
+  private boolean hasLayout;
+
+  /** For each column its number, or where its symbol starts. */
+  private final long[] values;
+
+  private final int[] symbolLengths;
+  private int symbolBytes;
+  private byte[] row = {};
 
   PlainFactParser(Relation stream, String depot) {
     this.depot = depot.getBytes(UTF_8);
-    columns = stream.columns().toArray(Column[]::new);
-    names = new byte[columns.length][];
-    Arrays.setAll(names, i -> columns[i].name().getBytes(UTF_8));
-    seen = new boolean[columns.length];
-    numbers = new long[columns.length];
-    symbols = new byte[columns.length][];
+    columns = stream.columns().size();
+    names = new byte[columns][];
+    types = new Type[columns];
+    for (int column = 0; column < columns; column++) {
+      names[column] = stream.columns().get(column).name().getBytes(UTF_8);
+      types[column] = stream.columns().get(column).type();
+    }
+    ownerColumn = stream.indexOf(Column.Role.OWNER);
+    clockColumn = stream.indexOf(Column.Role.CLOCK);
+    separators = new byte[columns][];
+    order = new int[columns];
+    values = new long[columns];
+    symbolLengths = new int[columns];
   }
 
-  /** The same fact as {@link FactParser} would give, or null. */
-  byte @Nullable [] parse(byte[] bytes, int from, int to) {
-    line = bytes;
-    at = from;
-    end = to;
-    Arrays.fill(seen, false);
-    for (int member = 0; member < columns.length; member++) {
-      if (!skip(member == 0 ? '{' : ',') || !member(member)) {
-        return null;
+  /**
+   * Reads the object that starts at {@code from}, and the blanks after it.
+   *
+   * @return where it stopped, which is at most {@code to}, or {@link #NOT_PLAIN}
+   */
+  int parse(byte[] line, int from, int to) {
+    int at = hasLayout ? membersAsBefore(line, from, to) : NOT_PLAIN;
+    if (at == NOT_PLAIN) {
+      at = membersInAnyLayout(line, from, to);
+      hasLayout = at != NOT_PLAIN;
+    }
+    return at == NOT_PLAIN ? NOT_PLAIN : mark('}', line, at, to);
+  }
+
+  /** Adds the fact that it has just parsed. {@link FactParser} would give the same. */
+  void addTo(FactBatch.Builder rows, byte[] line) {
+    int most = symbolBytes + Values.MAX_HEAD_BYTES * columns;
+    if (row.length < most) {
+      row = new byte[2 * most];
+    }
+    int size = 0;
+    for (int column = 0; column < columns; column++) {
+      size =
+          types[column] == Type.SYMBOL
+              ? Values.putSymbol(row, size, line, (int) values[column], symbolLengths[column])
+              : Values.putNumber(row, size, values[column]);
+    }
+    rows.add(row, 0, size);
+  }
+
+  private int membersAsBefore(byte[] line, int from, int to) {
+    symbolBytes = 0;
+    int at = from;
+    for (int member = 0; member < columns && at != NOT_PLAIN; member++) {
+      byte[] separator = separators[member];
+      if (separator.length > to - at || !startsWith(line, at, separator)) {
+        return NOT_PLAIN;
       }
+      at = value(order[member], line, at + separator.length, to);
     }
-    return skip('}') && at == end ? encode() : null;
+    return at;
   }
 
-  private boolean member(int usualColumn) {
-    int start = string();
-    for (int i = 0; start >= 0 && i < columns.length; i++) {
-      int column = (usualColumn + i) % columns.length;
-      if (!seen[column]
-          && Arrays.equals(line, start, at - 1, names[column], 0, names[column].length)) {
-        seen[column] = true;
-        return skip(':') && value(column);
+  private int membersInAnyLayout(byte[] line, int from, int to) {
+    symbolBytes = 0;
+    boolean[] seen = new boolean[columns];
+    int at = from;
+    for (int member = 0; member < columns && at != NOT_PLAIN; member++) {
+      int name = mark(member == 0 ? '{' : ',', line, at, to);
+      int afterName = name == NOT_PLAIN ? NOT_PLAIN : string(line, name, to);
+      int column = afterName == NOT_PLAIN ? -1 : columnNamed(line, name + 1, afterName - 1);
+      int value = column < 0 || seen[column] ? NOT_PLAIN : mark(':', line, afterName, to);
+      if (value == NOT_PLAIN) {
+        return NOT_PLAIN;
       }
+      seen[column] = true;
+      order[member] = column;
+      separators[member] = Arrays.copyOfRange(line, at, value);
+      at = value(column, line, value, to);
     }
-    return false;
+    return at;
   }
 
-  private boolean value(int column) {
-    Type type = columns[column].type();
-    Column.Role role = columns[column].role();
-    if (type == Type.SYMBOL) {
-      int start = string();
-      if (start < 0 || at - 1 - start > FactParser.MAX_SYMBOL_BYTES) {
-        return false;
-      }
-      symbols[column] = Arrays.copyOfRange(line, start, at - 1);
-      return role != Column.Role.OWNER || Arrays.equals(symbols[column], depot);
-    }
-    return (type == Type.NUMBER || type == Type.TIME)
-        && integer(column)
-        && (role != Column.Role.CLOCK || Times.isClock(numbers[column]));
-  }
-
-  /** Passes a string, and returns where its content starts, or -1. */
-  private int string() {
-    if (at == end || line[at] != '"') {
-      return -1;
-    }
-    int start = at + 1;
-    for (int i = start; i < end && line[i] >= ' ' && line[i] != '\\'; i++) {
-      if (line[i] == '"') {
-        at = i + 1;
-        return start;
+  private int columnNamed(byte[] line, int from, int to) {
+    for (int column = 0; column < columns; column++) {
+      if (names[column].length == to - from && startsWith(line, from, names[column])) {
+        return column;
       }
     }
     return -1;
   }
 
-  private boolean integer(int column) {
-    boolean negative = at < end && line[at] == '-';
-    int start = negative ? ++at : at;
+  private int value(int column, byte[] line, int from, int to) {
+    Type type = types[column];
+    if (type != Type.SYMBOL) {
+      int end = type == Type.NUMBER || type == Type.TIME ? integer(column, line, from, to) : NOT_PLAIN;
+      return column != clockColumn || Times.isClock(values[column]) ? end : NOT_PLAIN;
+    }
+    int end = string(line, from, to);
+    int length = end - from - 2;
+    if (end == NOT_PLAIN
+        || length > FactParser.MAX_SYMBOL_BYTES
+        || (column == ownerColumn
+            && (length != depot.length || !startsWith(line, from + 1, depot)))) {
+      return NOT_PLAIN;
+    }
+    values[column] = from + 1;
+    symbolLengths[column] = length;
+    symbolBytes += length;
+    return end;
+  }
+
+  private int integer(int column, byte[] line, int from, int to) {
+    boolean negative = from < to && line[from] == '-';
+    int start = negative ? from + 1 : from;
+    int at = start;
     long value = 0;
-    for (; at < end && line[at] >= '0' && line[at] <= '9'; at++) {
-      value = 10 * value + (line[at] - '0');
+    for (; at < to; at++) {
+      int digit = line[at] - '0';
+      if (digit < 0 || digit > 9) {
+        break;
+      }
+      value = 10 * value + digit;
     }
-    numbers[column] = negative ? -value : value;
+    values[column] = negative ? -value : value;
     int digits = at - start;
-    return digits == 1 || (digits > 1 && digits <= MAX_DIGITS && line[start] != '0');
+    boolean plain = digits == 1 || (digits > 1 && digits <= MAX_DIGITS && line[start] != '0');
+    return plain ? at : NOT_PLAIN;
   }
 
-  /** Passes a mark and the blanks around it. */
-  private boolean skip(char mark) {
-    skipBlanks();
-    if (at == end || line[at++] != mark) {
-      return false;
+  /** Passes a string and its quotes. */
+  private static int string(byte[] line, int from, int to) {
+    if (from == to || line[from] != '"') {
+      return NOT_PLAIN;
     }
-    skipBlanks();
-    return true;
-  }
-
-  private void skipBlanks() {
-    while (at < end && (line[at] == ' ' || line[at] == '\r')) {
-      at++;
-    }
-  }
-
-  private byte[] encode() {
-    row.clear();
-    for (int i = 0; i < columns.length; i++) {
-      if (columns[i].type() == Type.SYMBOL) {
-        Values.writeSymbol(row, symbols[i]);
-      } else {
-        Values.writeNumber(row, numbers[i]);
+    for (int at = from + 1; at < to; at++) {
+      byte next = line[at];
+      if (next == '"') {
+        return at + 1;
+      } else if (next < ' ' || next == '\\') {
+        break;
       }
     }
-    return row.toBytes();
+    return NOT_PLAIN;
+  }
+
+  /** Passes a punctuation mark and the blanks around it. */
+  private static int mark(char mark, byte[] line, int from, int to) {
+    int at = blanks(line, from, to);
+    return at < to && line[at] == mark ? blanks(line, at + 1, to) : NOT_PLAIN;
+  }
+
+  private static int blanks(byte[] line, int from, int to) {
+    int at = from;
+    while (at < to && (line[at] == ' ' || line[at] == '\r')) {
+      at++;
+    }
+    return at;
+  }
+
+  // These texts are too short for Arrays.equals to be worth its checks.
+  private static boolean startsWith(byte[] line, int from, byte[] text) {
+    for (int i = 0; i < text.length; i++) {
+      if (line[from + i] != text[i]) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.depot.log.FactBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,8 +32,10 @@ class PlainFactParserTest {
     for (int i = 0; i < 100_000; i++) {
       String line = damagedLine(random);
       byte[] bytes = ("[" + line + "]").getBytes(UTF_8);
-      byte[] row = plain.parse(bytes, 1, bytes.length - 1);
-      if (row != null) {
+      if (plain.parse(bytes, 1, bytes.length - 1) == bytes.length - 1) {
+        var rows = new FactBatch.Builder();
+        plain.addTo(rows, bytes);
+        byte[] row = rows.build().getFirst();
         taken++;
         assertThat(full.parse(CharBuffer.wrap(line.toCharArray()), 0)).as(line).isEqualTo(row);
       }
@@ -42,7 +45,9 @@ class PlainFactParserTest {
 
   private static String damagedLine(Random random) {
     var members = new ArrayList<>(MEMBERS);
-    Collections.shuffle(members, random);
+    if (random.nextBoolean()) { // else the layout repeats, which the parser makes use of
+      Collections.shuffle(members, random);
+    }
     if (random.nextInt(10) == 0) {
       members.set(0, members.get(1));
     }
