@@ -1,8 +1,7 @@
 package dev.tallymark.depot.log;
 
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
-import java.nio.ByteBuffer;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**

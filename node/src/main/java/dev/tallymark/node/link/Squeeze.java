@@ -1,10 +1,10 @@
 package dev.tallymark.node.link;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -37,7 +37,10 @@ public final class Squeeze {
 
   private Squeeze() {}
 
-  /** The length of the items, or 0 if they are not compressed; and then the rest. Neither array may be changed afterwards. */
+  /**
+   * The length of the items, or 0 if they are not compressed; and then the rest. Neither array may
+   * be changed afterwards.
+   */
   public static byte[] pack(byte[] items) {
     if (items.length < WORTHWHILE_BYTES) {
       return plain(items);
@@ -64,18 +67,18 @@ public final class Squeeze {
   }
 
   private static byte[] deflate(byte[] items) {
-      Deflater deflater = DEFLATER.get();
-      deflater.reset();
-      deflater.setInput(items);
-      deflater.finish();
-      byte[] shorter = new byte[items.length];
-      int length = deflater.deflate(shorter);
-      if (deflater.finished()) {
-        return new Out()
-            .natural(items.length)
-            .raw(shorter, 0, Math.max(length, items.length / MAX_RATIO))
-            .toBytes();
-      }
+    Deflater deflater = DEFLATER.get();
+    deflater.reset();
+    deflater.setInput(items);
+    deflater.finish();
+    byte[] shorter = new byte[items.length];
+    int length = deflater.deflate(shorter);
+    if (deflater.finished()) {
+      return new Out()
+          .natural(items.length)
+          .raw(shorter, 0, Math.max(length, items.length / MAX_RATIO))
+          .toBytes();
+    }
     return plain(items);
   }
 

@@ -1,17 +1,18 @@
 package dev.tallymark.server.host;
 
 import static java.util.Collections.nCopies;
+
 import java.util.ArrayList;
-import org.rocksdb.CompressionOptions;
-import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WALRecoveryMode;
 
 /**
@@ -49,26 +50,28 @@ public record RocksSettings(
               .setIndexType(IndexType.kTwoLevelIndexSearch)
               .setCacheIndexAndFilterBlocks(true)
               .setPinL0FilterAndIndexBlocksInCache(true);
-      Options options = new Options()
-          .setCreateIfMissing(true)
-          .setTableFormatConfig(tables)
-          .setWriteBufferSize(memtableBytes)
-          .setMaxWriteBufferNumber(4)
-          .setArenaBlockSize(memtableBytes / 8)
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-          .setMaxBackgroundJobs(backgroundJobs)
-          .setMaxOpenFiles(512)
-          .setMaxFileOpeningThreads(1)
-          .setAllowFAllocate(false)
-          // A torn tail is an ordinary power cut, and must not condemn the whole store.
-          .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-          // What a killed process wrote but never synced is made durable before it is read back.
-          .setAvoidFlushDuringRecovery(false)
-          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-          .setKeepLogFileNum(2)
-          .setStatsDumpPeriodSec(0)
-          .setStatsPersistPeriodSec(0);
+      Options options =
+          new Options()
+              .setCreateIfMissing(true)
+              .setTableFormatConfig(tables)
+              .setWriteBufferSize(memtableBytes)
+              .setMaxWriteBufferNumber(4)
+              .setArenaBlockSize(memtableBytes / 8)
+              .setCompressionType(CompressionType.LZ4_COMPRESSION)
+              .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+              .setMaxBackgroundJobs(backgroundJobs)
+              .setMaxOpenFiles(512)
+              .setMaxFileOpeningThreads(1)
+              .setAllowFAllocate(false)
+              // A torn tail is an ordinary power cut, and must not condemn the whole store.
+              .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+              // What a killed process wrote but never synced is made durable before it is read
+              // back.
+              .setAvoidFlushDuringRecovery(false)
+              .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+              .setKeepLogFileNum(2)
+              .setStatsDumpPeriodSec(0)
+              .setStatsPersistPeriodSec(0);
       return equals(DEPOT) ? forAppendOnlyLog(options) : options;
     }
   }

@@ -134,7 +134,8 @@ final class PlainFactParser {
   private int value(int column, byte[] line, int from, int to) {
     Type type = types[column];
     if (type != Type.SYMBOL) {
-      int end = type == Type.NUMBER || type == Type.TIME ? integer(column, line, from, to) : NOT_PLAIN;
+      int end =
+          type == Type.NUMBER || type == Type.TIME ? integer(column, line, from, to) : NOT_PLAIN;
       return column != clockColumn || Times.isClock(values[column]) ? end : NOT_PLAIN;
     }
     int end = string(line, from, to);

@@ -114,12 +114,12 @@ class RocksStoreTest {
       for (int key = 0; key < 200; key++) {
         byte[] value = new byte[10_000];
         random.nextBytes(value);
-        store.write(new Batch().put(bytes(1, key), value));
+        store.write(new Batch().put(bytes(1, 2, key), value));
       }
     }
     try (Store store = place().open()) {
       assertThat(store.bytes()).isGreaterThan(2_000_000);
-      store.write(new Batch().deleteRange(bytes(1, 0), bytes(1, 150)));
+      store.write(new Batch().deleteRange(bytes(1, 2, 0), bytes(1, 2, 150)));
       store.tidy();
       assertThat(store.bytes()).isBetween(500_000L, 550_000L);
     }

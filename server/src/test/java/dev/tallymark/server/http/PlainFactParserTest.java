@@ -1,9 +1,9 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.depot.log.FactBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.language.core.Relation;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
