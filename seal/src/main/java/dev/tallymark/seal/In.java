@@ -86,6 +86,11 @@ public final class In {
     return position - (int) length;
   }
 
+  /** Copies what has been read since a position that {@link #skip} gave. */
+  public byte[] since(int start) {
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
   public byte[] rest() {
     return raw(bytes.length - position);
   }

@@ -21,11 +21,21 @@ final class RowProjection {
     private int[] starts = new int[8];
     private int hashedKey;
     private int shard;
+    private boolean located;
 
     void open(byte[] fact) {
       bytes = fact;
       hashedKey = -1;
-      reader.open(fact);
+      located = false;
+    }
+
+    /** Most facts belong to another shard, and are never located. */
+    private void locate() {
+      if (located) {
+        return;
+      }
+      located = true;
+      reader.open(bytes);
       for (int column = 1; reader.hasMore(); column++) {
         reader.next();
         starts = column < starts.length ? starts : Arrays.copyOf(starts, 2 * column);
@@ -80,6 +90,10 @@ final class RowProjection {
 
   /** Writes the fact's row, if the arrangement has one for it on this shard, and says so. */
   boolean project(LocatedFact fact, Out out) {
+    if (fact.shardBy(key, shards) != shard) {
+      return false;
+    }
+    fact.locate();
     for (int i = 0; i < guardedColumns.length; i++) {
       int from = fact.starts[guardedColumns[i]];
       int to = fact.starts[guardedColumns[i] + 1];
@@ -87,7 +101,7 @@ final class RowProjection {
         return false;
       }
     }
-    if (fact.shardBy(key, shards) != shard || fact.number(clock) < since) {
+    if (fact.number(clock) < since) {
       return false;
     }
     for (int column : columns) {

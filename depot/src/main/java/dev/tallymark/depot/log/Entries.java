@@ -83,7 +83,7 @@ public final class Entries {
 
   private static Entry.Facts facts(int kind, In in) {
     if (kind == FACTS) {
-      return new Entry.Facts(in.index(), in.list(In::bytes));
+      return new Entry.Facts(in.index(), FactBatch.readList(in));
     } else if (kind != SALTED_FACTS) {
       throw new In.Malformed("an entry of the wrong kind");
     }

@@ -101,7 +101,20 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
 
   public static FactBatch read(In in) {
     int size = in.index();
-    byte[] bytes = in.bytes();
+    return of(size, in.bytes());
+  }
+
+  /** Reads rows that were written as a plain list, as older logs have them, with a single copy. */
+  static FactBatch readList(In in) {
+    int size = in.index();
+    int start = in.skip(0);
+    for (int row = 0; row < size; row++) {
+      in.skip(in.index());
+    }
+    return of(size, in.since(start));
+  }
+
+  private static FactBatch of(int size, byte[] bytes) {
     if (size > bytes.length) {
       throw new In.Malformed("a batch has more rows than bytes");
     }
