@@ -1,0 +1,54 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Twins may differ in which answers they give from before a program's start. */
+class AnswersBeforeStartTest {
+  private static final String MOVED =
+      """
+      .decl moved(parcel: symbol, at: time)
+      .output moved
+      moved(p, u) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: e, at: u}, d != e, t < u, u <= t + 12h.""";
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+
+  @Test
+  void oneThatOnlyTheSlowerTwinGivesComesAfterProgressAndHaltsNoNode() {
+    Deployment moved = deployStartingAt(90 * HOUR);
+    fleet.tally("t1").crash();
+    fleet.scan("old", "d000", 81 * HOUR, "depart");
+    fleet.scan("old", "d001", 82 * HOUR, "arrive");
+    fleet.close(85 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", moved)).isEmpty();
+
+    fleet.scan("old", "d000", 91 * HOUR, "arrive");
+    ScriptedFleet.site("d001").forEach(name -> fleet.member(name).pause());
+    fleet.tally("t1").start();
+    fleet.settle();
+    ScriptedFleet.site("d001").forEach(name -> fleet.member(name).resume());
+    fleet.settle();
+
+    assertThat(fleet.answers("t0", moved))
+        .containsExactly(List.of("old", 91 * HOUR), List.of("old", 82 * HOUR));
+  }
+
+  private Deployment deployStartingAt(long start) {
+    var compiled =
+        CompiledProgram.compile(
+                ScriptedFleet.SCHEMA, 1, new Source("moved", MOVED), StartPoint.at(start))
+            .orElseThrow();
+    fleet.catalog.apply(new Change.AddProgram("moved", MOVED, 0, true).with(compiled));
+    fleet.settle();
+    return requireNonNull(fleet.catalog.fleet().programs().get("moved"));
+  }
+}
