@@ -3,6 +3,7 @@ package dev.tallymark.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallymark.seal.Time;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -158,5 +159,23 @@ class RunawayTest {
             .collect(Collectors.joining());
     assertThat(new Rig(HITS + "hit(p) :- scan(p, _, _)" + atoms + ".").engine.stateBytes())
         .isGreaterThan(1 << 20);
+  }
+
+  @Test
+  void aCycleThatCannotBePutInOrderStopsRatherThanGuess() {
+    var rig =
+        new Rig(
+            """
+            .decl due(x: time)
+            due(x) :- scan(p, _, t), x = to_number(p), t <= x.
+            .decl a, b(x: time)
+            .output a
+            a(x) :- due(x), !{ b(y), y <= x }.
+            b(x) :- due(x), !{ a(y), y < x }.
+            """);
+    rig.scan("5", "d0", 1);
+    rig.scan(String.valueOf(Long.MAX_VALUE), "d0", 1);
+    rig.close(Time.FOR_EVER);
+    assertThatThrownBy(() -> rig.finish(1000)).isInstanceOf(Runaway.class);
   }
 }

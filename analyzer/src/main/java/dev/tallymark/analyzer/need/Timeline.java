@@ -27,11 +27,18 @@ import java.util.stream.IntStream;
 record Timeline(Map<String, Integer> columns, long scale, Map<String, Long> offsets) {
   private static final long MAX_WORK = 20_000_000;
 
-  /** The level of a rule's head. */
+  /**
+   * The level of a rule's head. If that is more than its time, the time is marked {@link
+   * Functor#WRAPPING}: the level then lacks a value just where it leaves 64 bits itself.
+   */
   Term level(Literal.Atom head) {
     Term time = head.arguments().get(requireNonNull(columns.get(head.relation())));
     long offset = offsets.getOrDefault(head.relation(), 0L);
-    Term scaled = scale == 1 ? time : call(Functor.MULTIPLY, time, scale);
+    if (scale == 1 && offset == 0) {
+      return time;
+    }
+    Term marked = new Term.Call(Functor.WRAPPING, List.of(time), Type.TIME);
+    Term scaled = scale == 1 ? marked : call(Functor.MULTIPLY, marked, scale);
     return offset == 0 ? scaled : call(Functor.ADD, scaled, offset);
   }
 

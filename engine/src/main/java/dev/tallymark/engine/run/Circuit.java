@@ -195,7 +195,11 @@ final class Circuit implements QueryBuilder.Sources {
             pending,
             new Waiting(context, pending, columns, step.need()),
             delta(concat(test, step.then()), 0, step.head().arguments()),
-            step.order().map(time -> delta(List.of(candidate), 0, List.of(time))).orElse(null));
+            step.order()
+                .map(
+                    level ->
+                        new TurnOrder(level, time -> delta(List.of(candidate), 0, List.of(time))))
+                .orElse(null));
     decisions.add(decision);
 
     decisionsByStratum.computeIfAbsent(shape.stratum(head), _ -> new ArrayList<>()).add(decision);

@@ -25,7 +25,7 @@ final class Decision implements Holder {
   private final Store pending;
   private final Waiting waiting;
   private final Query verdict;
-  private final @Nullable Query order;
+  private final @Nullable TurnOrder order;
   private final IntConsumer makeReady = this::makeReady;
   private Runnable onReady = () -> {};
   private @Nullable Covered open;
@@ -39,7 +39,7 @@ final class Decision implements Holder {
       Store pending,
       Waiting waiting,
       Query verdict,
-      @Nullable Query order) {
+      @Nullable TurnOrder order) {
     this.machine = machine;
     this.cuts = cuts;
     this.head = head;
@@ -139,12 +139,7 @@ final class Decision implements Holder {
   }
 
   private void makeReady(int row) {
-    long turn = Time.NEVER;
-    if (order != null) {
-      order.start(row);
-      turn = order.next() == Outcome.FOUND ? order.results()[0] : Time.NEVER;
-    }
-    waiting.makeReady(turn, row);
+    waiting.makeReady(order == null ? Time.NEVER : order.of(row), row);
   }
 
   @Override
