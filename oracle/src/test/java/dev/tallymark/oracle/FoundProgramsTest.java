@@ -65,6 +65,17 @@ class FoundProgramsTest {
       out(p, t) :- pack{container: p, at: t}, !{ seen(p, u), u < t }.
       """;
 
+  /** A state's changes were sent whole, so the planner's last check refused the program. */
+  private static final String STATE_OF_PRIVATE_VALUES_READ_AT_A_CONSTANT =
+      """
+      .state signed(signer: symbol)
+      +signed(s) @ t :- scan{at: t, signer: s, weight: 1}.
+      -signed(s) @ t :- scan{at: t, signer: s, weight: 2}.
+      .decl out(parcel: symbol, at: time)
+      .output out
+      out(p, t) :- move{parcel: p, at: t}, signed("SIGNER-x") @ t.
+      """;
+
   @ParameterizedTest(name = "program {index}")
   @ValueSource(
       strings = {
@@ -73,7 +84,8 @@ class FoundProgramsTest {
         WITNESS_OF_A_MINIMUM_ON_A_TEMPORAL_CYCLE,
         STATE_READ_AT_A_MAXIMUM_WITH_ITS_WITNESS,
         PRIVATE_FILTER_ON_AN_ATOM_THAT_WAITS_FOR_A_COUNT,
-        NEGATION_OF_A_THRESHOLD_THAT_ALWAYS_HOLDS
+        NEGATION_OF_A_THRESHOLD_THAT_ALWAYS_HOLDS,
+        STATE_OF_PRIVATE_VALUES_READ_AT_A_CONSTANT
       })
   void keepsEveryPromiseInEveryLayout(String program) {
     for (long seed = 0; seed < 12; seed++) {

@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.privacy.PrivateColumns;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,11 +77,15 @@ public final class Placement {
   private List<Stage> inFleet(List<Step> steps, int shards) {
     Division rough = divide(steps);
     var onShards = new HashSet<>(rough.onShards());
+    Set<String> whole = changesOfStates(steps);
     Division division =
         divide(
             ProjectInputs.apply(
                 steps,
-                (step, relation) -> onShards.contains(step) && rough.homes().local(relation),
+                (step, relation) ->
+                    onShards.contains(step)
+                        && rough.homes().local(relation)
+                        && !whole.contains(relation),
                 names));
     if (shards == 1) {
       return arrangeAndBuild(forOneShard(division), division, shards);
@@ -88,6 +94,27 @@ public final class Placement {
     List<Outline> outlines = Exchanges.lay(lifted, outputs, names);
     ChooseHome.apply(outlines, shards);
     return arrangeAndBuild(outlines, lifted, shards);
+  }
+
+  /**
+   * The inserts and deletes that travel as they are, since they can be compacted only while they
+   * match. A read needs all their columns, unless it picks a private one by a constant.
+   */
+  private Set<String> changesOfStates(List<Step> steps) {
+    Set<String> derived =
+        steps.stream().map(step -> step.head().relation()).collect(Collectors.toSet());
+    var changes = new HashSet<String>();
+    for (String deletes : derived) {
+      if (deletes.startsWith("-")
+          && derived.contains("+" + deletes.substring(1))
+          && !deletes.contains("/")) {
+        changes.addAll(List.of(deletes, "+" + deletes.substring(1)));
+      }
+    }
+    if (!changes.isEmpty()) {
+      changes.removeIf(new PrivateColumns(Steps.program(steps, names))::anyIn);
+    }
+    return changes;
   }
 
   private List<Outline> forOneShard(Division division) {

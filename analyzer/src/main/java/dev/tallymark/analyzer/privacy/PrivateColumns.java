@@ -16,13 +16,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Which columns hold private values: those that the schema names, and those that rules copy. */
-final class PrivateColumns {
+public final class PrivateColumns {
   private record Position(String relation, int column) {}
 
   /** For each, the schema's column that its values come from, as in {@code scan.signer}. */
   private final Map<Position, String> sources = new HashMap<>();
 
-  PrivateColumns(Program program) {
+  public PrivateColumns(Program program) {
     for (Relation stream : program.schema().streams()) {
       for (int i = 0; i < stream.columns().size(); i++) {
         Column column = stream.columns().get(i);
@@ -35,6 +35,10 @@ final class PrivateColumns {
       before = sources.size();
       program.rules().forEach(this::follow);
     }
+  }
+
+  public boolean anyIn(String relation) {
+    return sources.keySet().stream().anyMatch(position -> position.relation().equals(relation));
   }
 
   Optional<String> source(String relation, int column) {

@@ -45,17 +45,10 @@ public final class ProjectInputs {
       List<Step> steps, BiPredicate<Step, String> travels, Namespace names) {
     var pass = new ProjectInputs(steps, names);
     for (Step step : steps) {
-      Step projected =
-          pass.project(
-              step, name -> names.isStream(name) || (travels.test(step, name) && !isChanges(name)));
+      Step projected = pass.project(step, name -> names.isStream(name) || travels.test(step, name));
       pass.steps.add(projected);
     }
     return List.copyOf(pass.steps);
-  }
-
-  /** A state's inserts and deletes stay whole: they can be compacted only while they match. */
-  private static boolean isChanges(String relation) {
-    return (relation.startsWith("+") || relation.startsWith("-")) && !relation.contains("/");
   }
 
   private Step project(Step step, Predicate<String> wanted) {
