@@ -284,6 +284,20 @@ paths:
           content: {application/json: {schema: {type: object, required: [depots], properties: {depots: {type: array, items: {$ref: '#/components/schemas/Holdup'}}, troubles: {$ref: '#/components/schemas/Troubles'}}}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/held:
+    get:
+      operationId: held
+      tags: [programs]
+      summary: 'What would be answers, but for the depots that are behind'
+      description: Takes an analyst's token. Nothing in it is final.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: '`incomplete` says that there may be more.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Held'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/seals/{id}:
     get:
       operationId: evidence
@@ -914,6 +928,21 @@ components:
         through: {$ref: '#/components/schemas/TimeIn'}
         streams: {type: array, items: {type: string}}
         ahead: {type: boolean, description: 'Allows a time in the future. It takes the admin''s token.'}
+    Held:
+      type: object
+      required: [held]
+      properties:
+        incomplete: {const: true}
+        held:
+          type: array
+          items:
+            type: object
+            required: [relation, row, final, awaits]
+            properties:
+              relation: {type: string}
+              row: {$ref: '#/components/schemas/Row'}
+              final: {const: false}
+              awaits: {type: array, items: {type: string}}
     Lateness:
       type: object
       required: [keep, depots]

@@ -62,6 +62,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A site that is an old copy stops](an-old-copy-is-recorded-in-the-catalog.md): the catalog records a point that its log lacks; tally nodes settle a dispute of clocks.
 - [A close ahead is saved by the fleet](a-close-ahead-is-saved-by-the-fleet.md): so that restarted twins and new programs do without a depot that is off.
 - [A write-off chooses a checkpoint](a-write-off-chooses-a-checkpoint.md): by a random token, since a position does not name a state.
+- [`held` runs a copy of the engine](held-runs-a-copy-of-the-engine.md): under the closes that are missing, so it is exact for any rule.
 
 ## Long life on the tally nodes
 - [A twin is copied with its outboxes](a-twin-is-copied-with-its-outboxes.md): trimming, floors, and what to do when nobody has a copy.

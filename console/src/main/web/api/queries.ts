@@ -1,7 +1,17 @@
 import { keepPreviousData, QueryClient, useQuery } from "@tanstack/react-query";
 import { json, Problem, programPath } from "./http";
 import { onSessionChange, signOut } from "./session";
-import type { Analysis, Fleet, Mark, Me, Program, ProgramDetail, Schema, Waiting } from "./types";
+import type {
+  Analysis,
+  Fleet,
+  HeldRow,
+  Mark,
+  Me,
+  Program,
+  ProgramDetail,
+  Schema,
+  Waiting,
+} from "./types";
 
 // A tab that is hidden does not poll.
 const POLL_MS = 3_000;
@@ -65,6 +75,13 @@ export const useWaiting = (name: string, enabled = true, pollMs = POLL_MS) =>
     refetchInterval: pollMs,
     staleTime: pollMs,
     enabled,
+  });
+
+/** Each call has every shard run a copy of the program, so it is made only when somebody asks. */
+export const useHeld = (name: string) =>
+  useQuery({
+    ...get<{ held: HeldRow[]; incomplete?: boolean }>(`${programPath(name)}/held`),
+    refetchInterval: 15_000,
   });
 
 export const useSeal = (id: string) =>

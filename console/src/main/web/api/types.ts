@@ -136,4 +136,5 @@ export type ProgramDetail = {
     backfill?: { depots_behind: number; through: number };
   };
 };
+export type HeldRow = { relation: string; row: Row; awaits: string[] };
 export type Waiting = { depot: string; stream: string; through: number; needed: number };

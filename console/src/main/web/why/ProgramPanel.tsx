@@ -5,6 +5,7 @@ import type { Cost, Fleet, Program, Schema, Waiting } from "../api/types";
 import { bytes, count, duration, listed, moment, roughly, some, time } from "../format";
 import { Badge, Bar } from "../ui/Bits";
 import { Loaded, Notice } from "../ui/States";
+import { Held } from "./Held";
 import { Suspension } from "../watch/Actions";
 import { namesOf } from "./Holders";
 import { dueOf, type Holder, holdersOf, isSilent, outputUsed, quotaTone, workUsed } from "./lag";
@@ -51,7 +52,7 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
               </Notice>
             ))}
             <Loaded query={waiting}>
-              {(all) => <Verdict waiting={all} fleet={fleet} schema={schema} />}
+              {(all) => <Verdict name={program.name} waiting={all} fleet={fleet} schema={schema} />}
             </Loaded>
           </>
         )}
@@ -63,7 +64,17 @@ export function ProgramPanel({ program, fleet, schema }: Props) {
   );
 }
 
-function Verdict({ waiting, fleet, schema }: { waiting: Waiting[]; fleet: Fleet; schema: Schema }) {
+function Verdict({
+  name,
+  waiting,
+  fleet,
+  schema,
+}: {
+  name: string;
+  waiting: Waiting[];
+  fleet: Fleet;
+  schema: Schema;
+}) {
   const holders = holdersOf(waiting, fleet, schema);
   const next = waiting.toSorted((a, b) => a.needed - b.needed)[0];
   const silent = fleet.depots.filter(isSilent).map(({ depot }) => depot);
@@ -85,6 +96,7 @@ function Verdict({ waiting, fleet, schema }: { waiting: Waiting[]; fleet: Fleet;
             And {count(holders.length - MOST_SHOWN)} more, which are less far behind.
           </p>
         )}
+        <Held name={name} />
       </div>
     );
   }

@@ -21,6 +21,7 @@ import dev.tallymark.cli.fleet.UpCommand;
 import dev.tallymark.cli.lsp.LspCommand;
 import dev.tallymark.cli.remote.DeployCommand;
 import dev.tallymark.cli.remote.DepotCommand;
+import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
 import dev.tallymark.cli.remote.SealCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.Model.CommandSpec;
       ProgramsCommand.class,
       TailCommand.class,
       WaitingCommand.class,
+      HeldCommand.class,
       SealCommand.class,
       VerifyCommand.class,
       StatusCommand.class,

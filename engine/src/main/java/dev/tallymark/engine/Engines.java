@@ -1,6 +1,8 @@
 package dev.tallymark.engine;
 
 import dev.tallymark.engine.run.StageEngine;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -32,6 +34,14 @@ public final class Engines {
   public static Engine restore(Engine.Setup setup, Engine.Sink sink, InputStream saved)
       throws IOException {
     return restore(setup, sink, Pages.HEAP, saved);
+  }
+
+  /** A copy on the heap of an engine that is at rest, and is not being saved. */
+  public static Engine copy(Engine engine, Engine.Setup setup, Engine.Sink sink)
+      throws IOException {
+    var saved = new ByteArrayOutputStream();
+    engine.save(saved);
+    return restore(setup, sink, new ByteArrayInputStream(saved.toByteArray()));
   }
 
   public static Engine restore(Engine.Setup setup, Engine.Sink sink, Pages pages, InputStream saved)

@@ -338,6 +338,8 @@ public final class Simulation {
       for (Deployment program : cluster.newestFleet().programs().values()) {
         String asked = machine.name() + " asks who holds back " + program.name();
         open.add(asked);
+        // A preview must change nothing, which the judges see afterwards.
+        machine.call(node -> node.tally().held(program, held -> held.ifPresent(this::checkHeld)));
         machine.call(node -> node.tally().usage(program, usage -> checkStops(usage, program)));
         machine.call(
             node ->
@@ -379,6 +381,12 @@ public final class Simulation {
     usage.stops().stream()
         .filter(stop -> Lacks.isLoss(stop.reason()))
         .forEach(stop -> cluster.copies().checkLoss(stop.toString(), program));
+  }
+
+  private void checkHeld(Tally.Held held) {
+    seen.merge("rows shown as held", (long) held.rows().size(), Long::sum);
+    held.rows()
+        .forEach(row -> Violation.check(!row.awaits().isEmpty(), "a held row awaits a depot", row));
   }
 
   private void checkWaiting(Tally.Waiting waiting) {

@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.tally.twin.Preview;
 import dev.tallymark.tally.twin.Twin;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Asks a twin of each shard about a program, and answers such questions. No seal carries this. */
 final class Inquiries {
@@ -29,13 +31,15 @@ final class Inquiries {
   private enum Kind {
     WAITING,
     METERS,
-    CLOSES
+    CLOSES,
+    PREVIEW
   }
 
   private record Inquiry(
       Kind kind,
       Lane lane,
       long program,
+      IntFunction<byte[]> details,
       Map<Integer, In> byShard,
       Consumer<Optional<Collection<In>>> done) {}
 
@@ -83,9 +87,31 @@ final class Inquiries {
     }
   }
 
+  /** {@code questions} has one for each shard, and the replies are in the same order. */
+  void preview(
+      Deployment program,
+      List<Preview.Question> questions,
+      Consumer<Optional<List<Preview>>> done) {
+    start(
+        Kind.PREVIEW,
+        program.priority(),
+        program.id(),
+        shard -> questions.get(shard).encode(),
+        replies -> done.accept(replies.map(all -> all.stream().map(Preview::read).toList())));
+  }
+
   private void start(Kind kind, Lane lane, long program, Consumer<Optional<Collection<In>>> done) {
+    start(kind, lane, program, _ -> new byte[0], done);
+  }
+
+  private void start(
+      Kind kind,
+      Lane lane,
+      long program,
+      IntFunction<byte[]> details,
+      Consumer<Optional<Collection<In>>> done) {
     long name = host.random().nextLong();
-    open.put(name, new Inquiry(kind, lane, program, new TreeMap<>(), done));
+    open.put(name, new Inquiry(kind, lane, program, details, new TreeMap<>(), done));
     ask(name, TRIES);
   }
 
@@ -108,6 +134,7 @@ final class Inquiries {
               .octet(inquiry.kind.ordinal())
               .octet(inquiry.lane.ordinal())
               .natural(inquiry.program)
+              .raw(inquiry.details.apply(shard))
               .toBytes();
       if (!inquiry.byShard.containsKey(shard)) {
         shards.get(shard).forEach(node -> host.network().send(node, Topic.WAITING, question));
@@ -126,7 +153,7 @@ final class Inquiries {
       long program = in.natural();
       twins.ask(
           place,
-          twin -> answer(twin, kind, program),
+          twin -> answer(twin, kind, program, in),
           reply ->
               host.network()
                   .send(
@@ -142,8 +169,9 @@ final class Inquiries {
     }
   }
 
-  private static Optional<byte[]> answer(Twin twin, Kind kind, long program) {
+  private static Optional<byte[]> answer(Twin twin, Kind kind, long program, In details) {
     return switch (kind) {
+      case PREVIEW -> twin.preview(program, Preview.Question.read(details)).map(Preview::encode);
       case WAITING -> twin.readings().waiting(program).map(Inquiries::encode);
       case METERS -> twin.readings().meters(program).map(Meters::encode);
       case CLOSES -> {

@@ -62,6 +62,12 @@ public interface Tally {
   /** {@code through} is how far the depot has closed, and {@code needed} how far it has to next. */
   record Waiting(String depot, String stream, long through, long needed) {}
 
+  /** A row that would be an answer, but for the closes of the depots that it {@code awaits}. */
+  record HeldRow(Relation relation, byte[] values, List<String> awaits) {}
+
+  /** {@code complete} is false if there may be more than could be worked out. */
+  record Held(List<HeldRow> rows, boolean complete) {}
+
   record Witness(String depot, String stream, Mark mark) {}
 
   sealed interface Evidence {}
@@ -92,6 +98,11 @@ public interface Tally {
 
   /** Furthest behind first. Calls back once, with nothing if some shard could not be asked. */
   void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done);
+
+  /** Calls back once, with nothing if some shard could not be asked. */
+  default void held(Deployment program, Consumer<Optional<Held>> done) {
+    done.accept(Optional.empty());
+  }
 
   Evidence evidence(String seal);
 

@@ -108,6 +108,15 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public void held(Deployment program, Consumer<Optional<Held>> done) {
+    if (suspended(program).isPresent()) {
+      done.accept(Optional.of(new Held(List.of(), false)));
+    } else {
+      new HeldAnswers(inquiries, planOf(program), done).gather();
+    }
+  }
+
+  @Override
   public void usage(Deployment program, Consumer<Usage> done) {
     AnswerLane lane = answers.in(program.priority());
     inquiries.meters(

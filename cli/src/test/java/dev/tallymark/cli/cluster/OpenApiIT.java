@@ -125,6 +125,7 @@ class OpenApiIT {
         "P3 to wait",
         () ->
             !api.call(tally, "GET", MISSING + "/waiting", "", 200).json().get("depots").isEmpty());
+    api.call(tally, "GET", MISSING + "/held", "", 200);
     var reply =
         tally.http().send(tally.request(MISSING + "/answers").build(), BodyHandlers.ofLines());
     api.check(

@@ -79,6 +79,15 @@ class WriteOffIT {
       cluster.node("d002-a").kill();
       cluster.node("d002-b").kill();
       cluster.faults("{}");
+      Shell.eventually(
+          "held alerts",
+          () ->
+              admin
+                  .insist("GET", "/v1/programs/missing/held", "")
+                  .text()
+                  .contains("\"final\":false,\"awaits\":[\"d002\"]"));
+      assertThat(tallymark("held", "-c", cluster.dir(), "missing").output())
+          .contains("NOT FINAL", "d002");
       admin.insist("POST", WRITE_OFF, FIRE).is(200);
 
       long confirmed = System.currentTimeMillis();

@@ -11,6 +11,7 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,6 +103,7 @@ public final class ArrangedEngine implements Engine {
   private final Engine engine;
   private final RowBatch batch;
   private final Listener listener;
+  private final LongSupplier wallMillis;
 
   /** The last cut that it was given, until the engine has been given it too. */
   private @Nullable Cut pending;
@@ -116,6 +118,7 @@ public final class ArrangedEngine implements Engine {
     this.engine = engine;
     this.batch = batch;
     this.listener = listener;
+    this.wallMillis = wallMillis;
     history = new HistorySkip(wiring.start);
     inputs =
         wiring.reads.stream()
@@ -133,6 +136,13 @@ public final class ArrangedEngine implements Engine {
     settle();
     inputs.forEach(ArrangedInput::open);
     engine.finished().ifPresent(cut -> inputs.forEach(input -> input.aimAt(cut)));
+  }
+
+  /** A copy that reads the same arrangements, and changes nothing in them. It must be closed. */
+  public ArrangedEngine copy(Sink sink) throws IOException {
+    Invariant.check(pending == null, "an arranged engine is copied at rest");
+    return new ArrangedEngine(
+        wiring, Engines.copy(engine, wiring.setup, sink), batch, wallMillis, _ -> {});
   }
 
   public List<ArrangedInput> inputs() {

@@ -6,8 +6,11 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.SiteTrouble;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Optional;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -63,6 +66,45 @@ final class AnswerCalls {
           .put("needed", one.needed());
     }
     return troubles.isEmpty() ? body : body.set("troubles", FleetJson.troubles(troubles));
+  }
+
+  void held(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
+    ProgramCalls.find(
+        session,
+        program ->
+            session.<Optional<Tally.Held>>await(
+                (machines, done) -> machines.role().held(program, done),
+                held ->
+                    exchange.reply(
+                        "application/json",
+                        Future.succeededFuture(
+                            Buffer.buffer(
+                                text(
+                                    held.orElseThrow(
+                                        () -> Problem.unavailable("a shard did not answer"))))))));
+  }
+
+  /** With no seal, and {@code final} false, so that no row can be taken for an answer. */
+  private static String text(Tally.Held held) {
+    var text = new JsonText();
+    JsonGenerator json = text.json().writeStartObject().writeArrayPropertyStart("held");
+    for (Tally.HeldRow row : held.rows()) {
+      json.writeStartObject()
+          .writeStringProperty("relation", row.relation().name())
+          .writeName("row");
+      text.row(row.relation(), row.values());
+      json.writeBooleanProperty("final", false)
+          .writeName("awaits")
+          .writeArray(row.awaits().toArray(String[]::new), 0, row.awaits().size())
+          .writeEndObject();
+    }
+    json.writeEndArray();
+    if (!held.complete()) {
+      json.writeBooleanProperty("incomplete", true);
+    }
+    json.writeEndObject();
+    return text.raw("\n").finish();
   }
 
   void seal(Exchange exchange) {

@@ -28,6 +28,7 @@ public final class Api {
   private static final String PROGRAM = PROGRAMS + "/:name";
   private static final String ANSWERS = PROGRAM + "/answers";
   private static final String WAITING = PROGRAM + "/waiting";
+  private static final String HELD = PROGRAM + "/held";
   private static final String RESUME = PROGRAM + "/resume";
   private static final String PRIORITY = PROGRAM + "/priority";
   private static final String SNAPSHOT = "/v1/snapshot";
@@ -76,7 +77,7 @@ public final class Api {
     routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));
 
     Consumer<Exchange> elsewhere = gate.forAnalysts(misdirected("a depot", "a tally node"));
-    Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, SEAL)
+    Stream.of(PROGRAMS, PROGRAM, ANSWERS, WAITING, HELD, SEAL)
         .forEach(path -> routes.add("GET", path, elsewhere));
     routes.add("PUT", PROGRAM, elsewhere);
     routes.add("DELETE", PROGRAM, elsewhere);
@@ -111,6 +112,7 @@ public final class Api {
     routes.add("PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies)::put));
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
+    routes.add("GET", HELD, gate.forAnalysts(answers::held));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
     var retention = new RetentionCalls(supervisor, bodies);
     routes.add("GET", "/v1/retention", gate.forAnalysts(retention::get));

@@ -151,6 +151,11 @@ final class Checkpoints {
     step.within(0);
   }
 
+  /** Whether the program is being written just now. */
+  boolean isSaving(long program) {
+    return writing != null && writing.program().id() == program;
+  }
+
   /** The other twin is away, and cannot cover for this one until it has come back and caught up. */
   void putOff() {
     putOffUntil = Math.min(now() + CATCH_UP_MILLIS, dueAt + LONGEST_DELAY_MILLIS);

@@ -265,6 +265,10 @@ final class Evaluation implements InputOwner {
     return stages.values().stream().flatMap(stage -> stage.engine().holdups(cut).stream());
   }
 
+  Engine engine(int stage) {
+    return requireNonNull(stages.get(stage)).engine();
+  }
+
   List<Engine.Saving> beginSave() {
     return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
   }

@@ -82,6 +82,7 @@ public final class Twin {
   private final Savings savings;
   private final Lacks lacks;
   private final WriteOffFence fence;
+  private final Previewer previewer;
   private final Alarm turn;
   private final Alarm heartbeat;
   private final ProgramBudgets budgets;
@@ -155,7 +156,8 @@ public final class Twin {
     long room = kennel.maxQueuedBytes() / fleet.shards().size();
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
-    checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
+    previewer = new Previewer(host.clock(), frontier, evaluations);
+checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
       arrangements.deleteOrphans();
@@ -227,6 +229,11 @@ public final class Twin {
 
   public FencedState durablyFenced() {
     return savings.durablyFenced();
+  }
+
+  /** Empty if it cannot say just now. */
+  public Optional<Preview> preview(long program, Preview.Question question) {
+    return checkpoints.isSaving(program) ? Optional.empty() : previewer.preview(program, question);
   }
 
   public Readings readings() {

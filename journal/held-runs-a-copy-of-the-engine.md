@@ -1,0 +1,17 @@
+# `held` runs a copy of the engine under a cut that nobody has made
+
+**Problem.** While a depot is silent, people want to see the alerts that only it holds back. They must never be mistaken for answers, and showing them must not change any.
+
+| option | why not |
+| --- | --- |
+| List the candidates that wait in the engine | This was the plan. But a candidate is not an answer: it may be refuted only at its verdict, and most programs join, count or negate again after it. With arrangements most candidates are not in the engine at all |
+| Keep a second, optimistic engine for each program | Every program would pay for it all the time, for a list that is seldom looked at |
+| **Copy the engine when asked, and give the copy the missing closes** | chosen |
+
+The copy is made by saving and restoring, which checkpoints already test, and reads the same arrangements. It is given a cut in which every depot has closed as far as the leading one.
+What it sends is exactly what the real engine would send if those closes came with no more facts, for any rule. Each row's need says whom it awaits.
+
+A plan with several stages is previewed one stage at a time. The node that was asked carries the tuples from shard to shard in its questions, so no guess ever enters a flow or an outbox.
+
+**The price** is a copy of the program's own state for each look, on the twin's thread. So it is bounded in size and time, and says `incomplete` where a bound is reached.
+Running the copy in slices between the twin's other work would lift the bound on time. It was left out because the arrangements drop rows, and readers move between them, while a slice waits.

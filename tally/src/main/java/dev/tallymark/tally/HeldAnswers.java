@@ -1,0 +1,110 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.tally.twin.Preview;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Gathers what would be a program's answers if the depots that are behind had closed. It asks the
+ * shards for a preview of each stage in turn, and carries the tuples between them itself, so that
+ * no guess ever enters a flow.
+ */
+final class HeldAnswers {
+  /** Of tuples for one shard, so that a question always fits one message. */
+  private static final long MAX_INPUT_BYTES = 2 << 20;
+
+  private static final long BYTES_A_TUPLE = 48;
+
+  private record Identity(int output, ByteBuffer values) {}
+
+  private final Inquiries inquiries;
+  private final Planned planned;
+  private final Consumer<Optional<Tally.Held>> done;
+  private final List<List<Item.Derived>> inputs = new ArrayList<>();
+  private final Map<Identity, Tally.HeldRow> rows = new LinkedHashMap<>();
+
+  HeldAnswers(Inquiries inquiries, Planned planned, Consumer<Optional<Tally.Held>> done) {
+    this.inquiries = inquiries;
+    this.planned = planned;
+    this.done = done;
+    planned.genesis().fleet().shards().forEach(_ -> inputs.add(new ArrayList<>()));
+  }
+
+  void gather() {
+    ask(1, List.of());
+  }
+
+  private void ask(int stage, List<Long> closes) {
+    List<Preview.Question> questions =
+        inputs.stream()
+            .map(
+                all ->
+                    new Preview.Question(
+                        stage,
+                        closes,
+                        all.stream().filter(item -> targetOf(item) == stage).toList()))
+            .toList();
+    inquiries.preview(
+        planned.program(),
+        questions,
+        replies ->
+            replies.ifPresentOrElse(all -> take(stage, all), () -> done.accept(Optional.empty())));
+  }
+
+  private void take(int stage, List<Preview> previews) {
+    previews.forEach(preview -> preview.sent().forEach(this::file));
+    boolean complete =
+        previews.stream().allMatch(Preview::complete)
+            && inputs.stream().allMatch(HeldAnswers::fits);
+    // With only a part of its inputs, a later stage would count too few and negate too much.
+    if (!complete || stage == planned.plan().stages().size() - 1) {
+      done.accept(Optional.of(new Tally.Held(List.copyOf(rows.values()), complete)));
+      return;
+    }
+    ask(
+        stage + 1,
+        IntStream.range(0, previews.getFirst().closes().size())
+            .mapToObj(
+                stream ->
+                    previews.stream()
+                        .mapToLong(one -> one.closes().get(stream))
+                        .min()
+                        .orElseThrow())
+            .toList());
+  }
+
+  private void file(Preview.Sent sent) {
+    Item.Derived item = sent.item();
+    Send send = planned.send(item.stage(), item.send());
+    if (send instanceof Send.Answer answer) {
+      byte[] values = item.tuple().values();
+      rows.putIfAbsent(
+          new Identity(answer.output(), ByteBuffer.wrap(values)),
+          new Tally.HeldRow(planned.plan().outputs().get(answer.output()), values, sent.awaits()));
+    } else {
+      planned.route(send, item.tuple(), shard -> inputs.get(shard).add(item));
+    }
+  }
+
+  private int targetOf(Item.Derived item) {
+    return switch (planned.send(item.stage(), item.send())) {
+      case Send.ByKey byKey -> byKey.stage();
+      case Send.Broadcast broadcast -> broadcast.stage();
+      case Send.Answer _ -> -1;
+    };
+  }
+
+  private static boolean fits(List<Item.Derived> items) {
+    return items.stream().mapToLong(item -> BYTES_A_TUPLE + item.tuple().values().length).sum()
+        <= MAX_INPUT_BYTES;
+  }
+}
