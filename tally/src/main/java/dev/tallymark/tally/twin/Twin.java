@@ -157,7 +157,7 @@ public final class Twin {
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
     previewer = new Previewer(host.clock(), frontier, evaluations);
-checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
+    checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
       arrangements.deleteOrphans();
