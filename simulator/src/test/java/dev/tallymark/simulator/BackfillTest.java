@@ -60,6 +60,17 @@ class BackfillTest {
     assertThat(sent).noneMatch(BackfillTest::isBackfill);
   }
 
+  /** It reads a column that the live program's arrangement lacks, so a new one is backfilled. */
+  @Test
+  void aProgramIsSealedNoFurtherThanItsNewArrangement() {
+    Deployment late =
+        add(
+            "late",
+            example("missing").replace("at: u},", "at: u, route: r}, r != p,"));
+    fleet.world.run(20_000);
+    assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
+  }
+
   @Test
   void aBackfillThatStandsStillHoldsUpNoLiveProgramOfItsLane() {
     Runnable mend = fleet.world.network().lose(BackfillTest::isBackfill);

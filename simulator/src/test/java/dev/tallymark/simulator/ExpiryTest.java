@@ -164,7 +164,16 @@ class ExpiryTest {
 
   @Test
   void withEveryCopyOfItsStateLostAProgramStopsRatherThanRunOverTheHole() {
-    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+ loseEveryCopy(ScriptedFleet.example("missing"));
+  }
+
+  @Test
+  void withEveryCopyLostAProgramOfExtractsStopsToo() {
+ loseEveryCopy(ScriptedFleet.unarrangedMissing());
+  }
+
+  private void loseEveryCopy(String source) {
+    Deployment missing = fleet.deploy("missing", source);
     fleet.scan("P1", DEPOT, 1, "arrive");
     age(5 * HOUR);
     fleet.tally("t0").wipe();

@@ -34,9 +34,14 @@ class InvariantsTest {
 
   @Test
   void aDepotThatHasNotHeardOfAProgramDoesNotSealItEmpty() {
+ deployUnheard(example("missing"));
+ deployUnheard(ScriptedFleet.unarrangedMissing());
+  }
+
+  private static void deployUnheard(String source) {
     var fleet = new ScriptedFleet(2, 2, 1);
     site("d001").forEach(node -> fleet.catalog.setCutOff(node, true));
-    Deployment missing = fleet.deploy("missing", example("missing"));
+    Deployment missing = fleet.deploy("missing", source);
     fleet.scan("found", "d000", 1, "arrive");
     fleet.scan("lost", "d000", 1, "arrive");
     fleet.scan("found", "d001", 2, "delivered");
@@ -49,8 +54,13 @@ class InvariantsTest {
 
   @Test
   void aDepotThatHasHeardOfARemovalDoesNotSealTheProgramEmpty() {
+ removeUnheard(example("missing"));
+ removeUnheard(ScriptedFleet.unarrangedMissing());
+  }
+
+  private static void removeUnheard(String source) {
     var fleet = new ScriptedFleet(2, 1, 1);
-    Deployment missing = fleet.deploy("missing", example("missing"));
+    Deployment missing = fleet.deploy("missing", source);
     fleet.scan("found", "d000", 1, "arrive");
     fleet.settle();
     fleet.catalog.setCutOff("t0", true);
@@ -103,8 +113,13 @@ class InvariantsTest {
 
   @Test
   void aClaimIsNeverNewerThanTheStateBehindIt() {
+ cutPowerRepeatedly(example("missing"));
+ cutPowerRepeatedly(ScriptedFleet.unarrangedMissing());
+  }
+
+  private static void cutPowerRepeatedly(String source) {
     var fleet = new ScriptedFleet(2, 1, 1);
-    Deployment missing = fleet.deploy("missing", example("missing"));
+    Deployment missing = fleet.deploy("missing", source);
     var expected = new ArrayList<List<Object>>();
     for (long i = 1; i <= 12; i++) {
       fleet.scan("lost" + i, "d000", i, "arrive");
@@ -146,6 +161,7 @@ class InvariantsTest {
   void anEngineKeepsAWitnessForADepotThatIsCutOff() {
     aWitnessIsKeptFor(
         example("missing").replace("at: u},", "depot: e, at: u}, cat(d, e) != \"\","));
+    aWitnessIsKeptFor(ScriptedFleet.unarrangedMissing());
   }
 
   /** A program sleeps while the slowest depot stands still, so here that one creeps on. */

@@ -137,6 +137,16 @@ final class ScriptedFleet {
     return read("programs/" + program + ".dl");
   }
 
+  /**
+   * It has the answers of {@code missing}. Its tests of a private column keep it from reading an
+   * arrangement, so the depots send it extracts and its engine keeps them.
+   */
+  static String unarrangedMissing() {
+    return example("missing")
+        .replace("status: s},", "status: s, signer: n}, n != \"nobody\",")
+        .replace("at: u},", "at: u, signer: m}, m != \"nobody\",");
+  }
+
   static List<String> site(String depot) {
     return SmallFleet.nodes(depot, 0);
   }
