@@ -47,6 +47,10 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A sieve sifts in the order of time](a-sieve-sifts-in-the-order-of-time.md): `missing` with fifty bounds in the memory of one.
 - [What a scan costs a twin](what-a-scan-costs-a-twin.md): taking the sieve's work off the close's path, with 20 million parcels.
 
+## Arrangements
+- [Programs search shared arrangements in place](programs-search-arrangements-in-place.md): memory follows the facts, and batch operators only sift. It replaces the sieve and the shelf.
+- [A twin orders its arrangements](a-twin-orders-its-arrangements.md): who decides their columns, and why each lane has its own.
+
 ## The depot
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.

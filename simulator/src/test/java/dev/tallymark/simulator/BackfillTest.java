@@ -64,9 +64,7 @@ class BackfillTest {
   @Test
   void aProgramIsSealedNoFurtherThanItsNewArrangement() {
     Deployment late =
-        add(
-            "late",
-            example("missing").replace("at: u},", "at: u, route: r}, r != p,"));
+        add("late", example("missing").replace("at: u},", "at: u, route: r}, r != p,"));
     fleet.world.run(20_000);
     assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
   }

@@ -164,12 +164,12 @@ class ExpiryTest {
 
   @Test
   void withEveryCopyOfItsStateLostAProgramStopsRatherThanRunOverTheHole() {
- loseEveryCopy(ScriptedFleet.example("missing"));
+    loseEveryCopy(ScriptedFleet.example("missing"));
   }
 
   @Test
   void withEveryCopyLostAProgramOfExtractsStopsToo() {
- loseEveryCopy(ScriptedFleet.unarrangedMissing());
+    loseEveryCopy(ScriptedFleet.unarrangedMissing());
   }
 
   private void loseEveryCopy(String source) {

@@ -34,8 +34,8 @@ class InvariantsTest {
 
   @Test
   void aDepotThatHasNotHeardOfAProgramDoesNotSealItEmpty() {
- deployUnheard(example("missing"));
- deployUnheard(ScriptedFleet.unarrangedMissing());
+    deployUnheard(example("missing"));
+    deployUnheard(ScriptedFleet.unarrangedMissing());
   }
 
   private static void deployUnheard(String source) {
@@ -54,8 +54,8 @@ class InvariantsTest {
 
   @Test
   void aDepotThatHasHeardOfARemovalDoesNotSealTheProgramEmpty() {
- removeUnheard(example("missing"));
- removeUnheard(ScriptedFleet.unarrangedMissing());
+    removeUnheard(example("missing"));
+    removeUnheard(ScriptedFleet.unarrangedMissing());
   }
 
   private static void removeUnheard(String source) {
@@ -113,8 +113,8 @@ class InvariantsTest {
 
   @Test
   void aClaimIsNeverNewerThanTheStateBehindIt() {
- cutPowerRepeatedly(example("missing"));
- cutPowerRepeatedly(ScriptedFleet.unarrangedMissing());
+    cutPowerRepeatedly(example("missing"));
+    cutPowerRepeatedly(ScriptedFleet.unarrangedMissing());
   }
 
   private static void cutPowerRepeatedly(String source) {
