@@ -63,8 +63,8 @@ final class AheadCloses {
   }
 
   /** To be called once the close is committed. It says whether the fleet has saved it in time. */
-  void publish(Consumer<Boolean> done) {
-    ClosedAhead ahead = summary();
+  void publish(long through, Consumer<Boolean> done) {
+    ClosedAhead ahead = summary(through);
     catalog.propose(new Change.CloseAhead(depot, ahead), _ -> {});
     await(ahead.end().position(), PATIENCE_MILLIS, done);
   }
@@ -98,9 +98,11 @@ final class AheadCloses {
         .isPresent();
   }
 
-  private ClosedAhead summary() {
+  private ClosedAhead summary(long through) {
     CommittedLog.Prefix all = log.prefix(log.committed());
-    long latestFact = lead.now();
+    // Any time will do to start from, since every later fact is looked at. This one leaves few.
+    long closedBefore = log.prefix(Math.min(log.firstFor(through), all.position())).horizon();
+    long latestFact = Math.min(lead.now(), closedBefore);
     long first = log.firstFor(latestFact);
     // One fact with a wrong clock may lie far back. Then nothing is claimed about the facts.
     latestFact = all.position() - first > MOST_ENTRIES_READ ? Time.FOR_EVER : latestFact;

@@ -139,6 +139,7 @@ final class Owner {
     lead.whenCommitted(
         () ->
             aheadCloses.publish(
+                close.through(),
                 saved ->
                     done.accept(
                         new Response.Replied(

@@ -117,7 +117,8 @@ class WallClockTest {
   void aCloseAheadIsBoundedAndTheClockTakesOverAfterIt() {
     long reopening = rig.world.wallMillis() + 60_000;
     assertThat(closeAhead(reopening * 1000)).isInstanceOf(Depot.Refused.class);
-    // No tally node runs here, so none has saved it.
+    // Without the catalog it is closed all the same, but must not be switched off.
+    rig.site.forEach(member -> rig.catalog.setCutOff(member.name(), true));
     assertThat(closeAhead(reopening))
         .isEqualTo(new Depot.ClosedAheadReply(new Depot.Closed(reopening), false));
     assertThat(rig.append(rig.a, scan("P1", reopening))).isInstanceOf(Depot.Late.class);

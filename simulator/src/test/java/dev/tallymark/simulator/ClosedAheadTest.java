@@ -25,7 +25,6 @@ class ClosedAheadTest {
       hourly(h, n) :- scan{at: t}, h = bucket(t, 1h), n = count : { scan{at: u}, h <= u, u < h + 1h }.
       """;
 
-  /** Each depot says of itself that it was idle, which takes no fact. */
   private static final String IDLE =
       """
       .decl idle(depot: symbol, hour: time)
@@ -55,6 +54,8 @@ class ClosedAheadTest {
 
   @Test
   void aProgramThatReadsOnlyLaterFactsDoesNotWaitForIt() {
+    // The time of day says nothing of the facts where closes are made by hand.
+    fleet.world.setWallMillis(1_000 * HOUR);
     fleet.scan("early", "d001", 2 * HOUR, "arrive");
     switchOff();
     Deployment hourly = deploySince("hourly", HOURLY, 3 * HOUR);
@@ -90,13 +91,10 @@ class ClosedAheadTest {
   }
 
   @Test
-  void noAnswerThatTheDepotDerivesWithoutFactsIsLost() {
+  void aNewProgramFindsItIdleWhileItIsOff() {
     switchOff();
     Deployment idle = deploySince("idle", IDLE, 70 * HOUR);
     fleet.close(REOPENING, "d000");
-    fleet.settle();
-
-    site("d001").forEach(node -> fleet.member(node).start());
 
     assertThat(fleet.answers("t0", idle))
         .contains(List.of("d001", 71 * HOUR), List.of("d000", 71 * HOUR));

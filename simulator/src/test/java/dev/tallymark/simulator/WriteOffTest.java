@@ -5,17 +5,21 @@ import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Transition;
+import dev.tallymark.node.link.LinkText;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Tally;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The site d001 is destroyed, having sent the twin on t1 more than the twin on t0. */
@@ -115,6 +119,40 @@ class WriteOffTest {
   }
 
   @Test
+  void whatOnlyTheLosingTwinDerivesReachesNeitherTwinOfAnotherShard() {
+    var wide = new ScriptedFleet(2, 2, 2);
+    Deployment busy = wide.deploy("busy", WriteOffUnderFaultsTest.BUSY);
+    List<String> parcels = IntStream.range(0, 20).mapToObj(number -> "p" + number).toList();
+    // The twins on t1 win, with a later seal. Only those on t0 get the site's last scans.
+    Runnable mend =
+        loseFromSite(
+            wide,
+            message ->
+                message.to().equals("t0") && LinkText.isSeal(message.topic(), message.body()));
+    wide.close(HOUR, "d001");
+    wide.settle();
+    Runnable mendToo = loseFromSite(wide, message -> message.to().equals("t1"));
+    wide.scans(parcels, "d001", 2 * HOUR, "arrive");
+    wide.settle();
+    site("d001").forEach(node -> wide.member(node).crash());
+    wide.world.run(20_000);
+    mend.run();
+    mendToo.run();
+
+    // Both have fenced and saved, and t0 goes on deriving, since it does not hear that it has lost.
+    wide.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    wide.world.run(20);
+    wide.catalog.setCutOff("t0", true);
+    wide.settle();
+    wide.scans(parcels, "d000", 3 * HOUR, "arrive");
+    wide.scan("p0", "d000", 4 * HOUR, "arrive");
+    wide.settle();
+    wide.close(100 * HOUR, "d000");
+
+    assertThat(wide.answers("t1", busy)).containsExactly(List.of("d000", 0L, 1L));
+  }
+
+  @Test
   void aLostSponsorAdmitsNobody() {
     destroySite();
     writeOff();
@@ -151,6 +189,12 @@ class WriteOffTest {
     if (closeTheOther) {
       fleet.close(60 * HOUR, "d000");
     }
+  }
+
+  private static Runnable loseFromSite(ScriptedFleet of, Predicate<Envelope> lost) {
+    return of.world
+        .network()
+        .lose(message -> site("d001").contains(message.from()) && lost.test(message));
   }
 
   private void writeOff() {

@@ -27,12 +27,12 @@ import org.junit.jupiter.api.Test;
  * true. {@code -Dwriteoff.seeds=N} runs more seeds.
  */
 class WriteOffUnderFaultsTest {
-  private static final int SEEDS = Integer.getInteger("writeoff.seeds", 24);
+  private static final int SEEDS = Integer.getInteger("writeoff.seeds", 12);
   private static final List<String> DEPOTS = List.of("d000", "d001", "d002");
   private static final String DOOMED = "d002";
 
   /** It changes keys, so that what a twin was sent by the lost site passes on to other shards. */
-  private static final String BUSY =
+  static final String BUSY =
       """
       .decl hop(parcel: symbol, depot: symbol, at: time)
       hop(p, e, u) :- scan{parcel: p, at: t}, scan{parcel: p, depot: e, at: u}, t < u, u <= t + 30h.

@@ -127,7 +127,7 @@ final class SwitchedOffDepots {
   }
 
   /** False if ticks or static relations alone can make the depots' stage send something. */
-  private static boolean sendsOnlyForFacts(Stage stage) {
+  static boolean sendsOnlyForFacts(Stage stage) {
     var withoutFacts = new HashSet<String>();
     List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
     for (Table table : stage.tables()) {
