@@ -45,6 +45,11 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
   /** This table will never again use a row with an earlier clock. */
   public abstract long floor();
 
+  /** How far every depot had closed this table's stream in the last cut that the engine settled. */
+  public final long settledThrough() {
+    return settledClose(ownStream());
+  }
+
   public abstract boolean hasNewRows();
 
   /** The engine's table that it hands tuples to. */

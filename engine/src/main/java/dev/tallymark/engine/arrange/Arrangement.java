@@ -132,7 +132,7 @@ public final class Arrangement {
     if (!oldest.isPacked() && oldest.earliest() < floor) {
       endSegment(oldest);
     }
-    return oldest.latest() < floor && drop(oldest, floor);
+    return oldest.latestKept() < floor && drop(oldest);
   }
 
   /** Drops the oldest segment whatever it holds, and says whether there was one. */
@@ -140,7 +140,7 @@ public final class Arrangement {
     if (tail < head && !segmentAt(tail).isPacked()) {
       endSegment(segmentAt(tail));
     }
-    return tail < head && drop(segmentAt(tail), Long.MAX_VALUE);
+    return tail < head && drop(segmentAt(tail));
   }
 
   /** Gives back its pages. It may not be used again, and its symbols stay in the dictionary. */
@@ -151,8 +151,8 @@ public final class Arrangement {
     }
   }
 
-  private boolean drop(Segment oldest, long floor) {
-    forgetRows(oldest, floor);
+  private boolean drop(Segment oldest) {
+    forgetRows(oldest);
     oldest.release(values.disk());
     rows -= oldest.size();
     segmentBytes -= oldest.heapBytes();
@@ -184,12 +184,12 @@ public final class Arrangement {
   }
 
   /** Every position below this one has been dropped. */
-  long tail() {
+  public long tail() {
     return tail;
   }
 
   /** The position of the next row. */
-  long head() {
+  public long head() {
     return head;
   }
 
@@ -367,7 +367,7 @@ public final class Arrangement {
   }
 
   /** Releases the symbols of the oldest segment, and the keys whose last row is in it. */
-  private void forgetRows(Segment oldest, long floor) {
+  private void forgetRows(Segment oldest) {
     for (int i = 0; i < oldest.size(); i++) {
       if (i % LOOKUP_BATCH == 0) {
         long sum = 0;
@@ -388,7 +388,7 @@ public final class Arrangement {
         if (isLast) {
           hotKeys.remove(key);
         } else {
-          index.dropBefore(floor);
+          index.remove(oldest.get(i, fieldOf(clockColumn)), tail + i);
           indexedRows += index.size();
         }
       }

@@ -106,6 +106,10 @@ final class CountedInput extends ArrangedInput {
     if (counter.hasRowsBefore(queued)) {
       return counter.foldSome(queued, firstUncounted, batch);
     }
+    if (counter.hasFirstMoved()) {
+      open();
+      return 0;
+    }
     long end = counter.firstEnd().orElseThrow();
     firstUncounted = Math.max(firstUncounted, end + 1);
     WindowCounter.Total total = counter.takeTotal();

@@ -36,6 +36,7 @@ final class Segment {
   private boolean packed;
   private long earliest = Long.MAX_VALUE;
   private long latest = Long.MIN_VALUE;
+  private long keptThrough = Long.MAX_VALUE;
 
   Segment(int fields) {
     this.fields = fields;
@@ -62,6 +63,16 @@ final class Segment {
 
   long latest() {
     return latest;
+  }
+
+  /** The latest clock among the rows that have not been moved elsewhere. */
+  long latestKept() {
+    return Math.min(latest, keptThrough);
+  }
+
+  /** Its rows with later clocks have been moved: see {@link FutureRows}. */
+  void keepOnlyThrough(long clock) {
+    keptThrough = clock;
   }
 
   long heapBytes() {

@@ -1,6 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -84,16 +83,18 @@ final class TimeIndex {
     return next == null ? null : next.getValue().get(0);
   }
 
-  /** Drops the leading leaves whose clocks are all earlier than this. */
-  void dropBefore(long clock) {
-    while (leaves.size() > 1) {
-      Leaf first = leaves.firstEntry().getValue();
-      if (Arrays.stream(first.clocks, 0, first.size).anyMatch(own -> own >= clock)) {
-        return;
-      }
-      size -= first.size;
-      leaves.pollFirstEntry();
-      leaves.put(LOWEST, leaves.pollFirstEntry().getValue());
+  /** The entry must be in the index. */
+  void remove(long clock, long position) {
+    var entry = new Entry(clock, position);
+    Map.Entry<Entry, Leaf> filed = leaves.floorEntry(entry);
+    Leaf leaf = filed.getValue();
+    int after = leaf.rank(entry);
+    System.arraycopy(leaf.clocks, after, leaf.clocks, after - 1, leaf.size - after);
+    System.arraycopy(leaf.positions, after, leaf.positions, after - 1, leaf.size - after);
+    leaf.size--;
+    size--;
+    if (leaf.size == 0 && !filed.getKey().equals(LOWEST)) {
+      leaves.remove(filed.getKey());
     }
   }
 

@@ -45,6 +45,8 @@ final class TriggerCursor {
   /** Every earlier position is in a range, or done. */
   private long queued;
 
+  private int rangesAfterPurge;
+
   // The range that is being sifted, how far, up to which clock, and the least clock that it
   // skipped.
   private @Nullable Range current;
@@ -80,6 +82,11 @@ final class TriggerCursor {
         queue(queued, end, earliest, from);
       }
       queued = segment.isPacked() ? arrangement.segmentEnd(queued) : end;
+    }
+    // The range of a future row that has been moved would otherwise wait until its time came.
+    if (ranges.size() > 2 * rangesAfterPurge) {
+      ranges.removeIf(range -> range.start < arrangement.tail());
+      rangesAfterPurge = ranges.size();
     }
   }
 

@@ -135,6 +135,16 @@ final class WindowCounter {
     return start == null ? OptionalLong.empty() : OptionalLong.of(start + width - 1);
   }
 
+  /** Whether the earliest window must be counted again, by a new counter. */
+  boolean hasFirstMoved() {
+    return hasMoved(windows.firstEntry().getValue());
+  }
+
+  /** Only {@link FutureRows} lets the rows of an open window leave their positions. */
+  private boolean hasMoved(Window window) {
+    return window.firstPosition < rows.tail();
+  }
+
   /** Takes one group out of the earliest window. No more rows of that window may be folded in. */
   Total takeTotal() {
     Map.Entry<Long, Window> first = windows.firstEntry();
@@ -155,6 +165,9 @@ final class WindowCounter {
   /** Returns how many links it walked. */
   private int fold(long at, long group, long clock, long from) {
     Window window = windowOf(clock, at);
+    if (hasMoved(window)) {
+      return 0;
+    }
     LongOpenHashSet seen = window.crowdedKeys.isEmpty() ? null : window.crowdedKeys.get(keyAt(at));
     int links = 0;
     for (long earlier = rows.previous(at);

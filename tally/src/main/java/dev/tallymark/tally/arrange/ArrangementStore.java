@@ -41,7 +41,7 @@ final class ArrangementStore {
   private final List<RowLog> retiredLogs = new ArrayList<>();
 
   /** While a checkpoint is under way, the floors as they were when it began. */
-  private @Nullable Map<SharedArrangement, Long> saving;
+  private @Nullable Map<SharedArrangement, RowLog.Floor> saving;
 
   private long nextId;
   private long accountedBytes;
@@ -107,7 +107,7 @@ final class ArrangementStore {
       }
     }
     for (SharedArrangement one : live.values()) {
-      while (left > 0 && one.rows.dropOldestBelow(one.floor)) {
+      while (left > 0 && (one.rows.dropOldestBelow(one.floor) || one.moveFutureRows())) {
         left--;
       }
     }
@@ -149,7 +149,9 @@ final class ArrangementStore {
    * The depots must send the rows from this clock on. A restart could go back to the saved floor.
    */
   long orderedFloor(SharedArrangement one) {
-    return saving == null ? one.floor : saving.getOrDefault(one, one.floor);
+    return saving != null && saving.get(one) instanceof RowLog.Floor saved
+        ? saved.clock()
+        : one.floor;
   }
 
   boolean isSaving() {
@@ -158,19 +160,19 @@ final class ArrangementStore {
 
   /** Programs that are saved from now on need no row below the present floors. */
   void beginCheckpoint() {
-    var floors = new LinkedHashMap<SharedArrangement, Long>();
-    live.values().forEach(one -> floors.put(one, one.floor));
+    var floors = new LinkedHashMap<SharedArrangement, RowLog.Floor>();
+    live.values().forEach(one -> floors.put(one, new RowLog.Floor(one.floor, one.rows.tail())));
     saving = floors;
   }
 
   /** Every row that has come by now is part of the checkpoint. */
   void save(Out out) {
-    Map<SharedArrangement, Long> floors = saving == null ? Map.of() : saving;
+    Map<SharedArrangement, RowLog.Floor> floors = saving == null ? Map.of() : saving;
     out.natural(nextId).natural(floors.size());
     floors.forEach(
         (one, floor) -> {
           one.spec().write(out.natural(one.id));
-          one.log.save(floor, out.signed(floor));
+          one.log.save(floor, out.signed(floor.clock()));
         });
   }
 
@@ -190,8 +192,10 @@ final class ArrangementStore {
           in,
           rows -> {
             makeRoom();
-            return one.rows.append(rows);
+            long latest = one.rows.append(rows);
+            return new RowLog.Extent(latest, one.rows.head());
           });
+      one.futureRows.countArrivals(one.rows.rows());
     }
   }
 

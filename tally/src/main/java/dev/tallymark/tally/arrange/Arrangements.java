@@ -302,6 +302,12 @@ public final class Arrangements {
       }
     }
     needed.forEach((one, floor) -> one.floor = Math.max(one.floor, floor));
+    for (SharedArrangement one : store.all()) {
+      one.readers.stream()
+          .mapToLong(reader -> reader.input.settledThrough())
+          .min()
+          .ifPresent(one.futureRows::release);
+    }
   }
 
   /** The reader that holds the largest arrangement furthest back has to go. */

@@ -7,22 +7,34 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 
 /**
  * An arrangement's rows on disk, as numbered pieces that are written once and in order. A
  * checkpoint names the pieces that it relies on, so its cost does not grow with the window.
  */
 final class RowLog {
+  /** Of some rows: their latest clock, and the position in the arrangement that follows them. */
+  record Extent(long latestClock, long end) {}
+
+  /** Rows with an earlier clock are not needed, nor are those at an earlier position. */
+  record Floor(long clock, long position) {
+    boolean isAbove(Extent rows) {
+      return rows.latestClock < clock || rows.end <= position;
+    }
+  }
+
+  private static final Extent NO_ROWS = new Extent(Time.NEVER, 0);
+
   private final Disk disk;
   private final byte[] prefix;
   private final int pieceBytes;
 
-  /** For each piece on the disk, from the first on, the latest clock among its rows. */
-  private final Deque<Long> latestClocks = new ArrayDeque<>();
+  /** Of each piece on the disk, from the first on. */
+  private final Deque<Extent> extents = new ArrayDeque<>();
 
   private final Out unwritten = new Out();
-  private long unwrittenLatest = Time.NEVER;
+  private Extent unwrittenExtent = NO_ROWS;
   private long first;
 
   /** The first piece that the checkpoint which was written last relies on. */
@@ -35,18 +47,19 @@ final class RowLog {
     this.pieceBytes = pieceBytes;
   }
 
-  void append(byte[] rows, long latestClock) {
+  void append(byte[] rows, Extent extent) {
     unwritten.raw(rows);
-    unwrittenLatest = Math.max(unwrittenLatest, latestClock);
+    unwrittenExtent =
+        new Extent(Math.max(unwrittenExtent.latestClock, extent.latestClock), extent.end);
     if (unwritten.size() >= pieceBytes) {
       flush();
     }
   }
 
   /** Writes out all rows, and names the pieces that hold those from the floor on. */
-  void save(long floor, Out checkpoint) {
+  void save(Floor floor, Out checkpoint) {
     flush();
-    firstNeeded = first + latestClocks.stream().takeWhile(latest -> latest < floor).count();
+    firstNeeded = first + extents.stream().takeWhile(floor::isAbove).count();
     checkpoint.natural(firstNeeded).natural(end());
   }
 
@@ -55,7 +68,7 @@ final class RowLog {
     var batch = new Batch();
     for (; first < firstNeeded; first++) {
       batch.delete(keyOf(first));
-      latestClocks.remove();
+      extents.remove();
     }
     if (!batch.edits().isEmpty()) {
       disk.write(batch);
@@ -65,9 +78,9 @@ final class RowLog {
   /**
    * Reads the pieces that a checkpoint names, and deletes any others.
    *
-   * @param load takes the rows of a piece, and returns their latest clock
+   * @param load takes the rows of a piece, and returns their extent
    */
-  void restore(In checkpoint, ToLongFunction<byte[]> load) {
+  void restore(In checkpoint, Function<byte[], Extent> load) {
     first = checkpoint.natural();
     firstNeeded = first;
     long end = checkpoint.natural();
@@ -76,7 +89,7 @@ final class RowLog {
       if (rows == null) {
         throw new In.Malformed("an arrangement lacks a piece");
       }
-      latestClocks.add(load.applyAsLong(rows));
+      extents.add(load.apply(rows));
     }
     deleteIfAny(disk, keyOf(0), keyOf(first));
     deleteIfAny(disk, keyOf(end), keyOf(Long.MAX_VALUE));
@@ -96,15 +109,15 @@ final class RowLog {
   }
 
   private long end() {
-    return first + latestClocks.size();
+    return first + extents.size();
   }
 
   private void flush() {
     if (unwritten.size() > 0) {
       disk.write(new Batch().put(keyOf(end()), unwritten.toBytes()));
-      latestClocks.add(unwrittenLatest);
+      extents.add(unwrittenExtent);
       unwritten.clear();
-      unwrittenLatest = Time.NEVER;
+      unwrittenExtent = NO_ROWS;
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
+import dev.tallymark.engine.arrange.FutureRows;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ final class SharedArrangement {
   final Arrangement rows;
   final RowLog log;
   final BackfillWindow backfill;
+  final FutureRows futureRows;
   final List<Binding> readers = new ArrayList<>();
 
   /** It has every row from this clock on that its cut covers. The floor only rises. */
@@ -40,6 +42,7 @@ final class SharedArrangement {
     this.log = log;
     this.floor = floor;
     backfill = new BackfillWindow(floor);
+    futureRows = new FutureRows(rows);
   }
 
   ArrangementSpec spec() {
@@ -63,9 +66,24 @@ final class SharedArrangement {
 
   void append(byte[] encoded) {
     long before = rows.rows();
-    log.append(encoded, rows.append(encoded));
+    store(encoded);
     bytesReceived += encoded.length;
     backfill.count(rows.rows() - before);
+    futureRows.countArrivals(rows.rows() - before);
+  }
+
+  /** Moves the far-future rows out of one old segment, and says whether there was one. */
+  boolean moveFutureRows() {
+    if (cut == null) {
+      return false;
+    }
+    futureRows.raiseHorizon(Math.max(cut.horizon(), cut.through(spec().stream())));
+    return futureRows.moveSome(floor, this::store);
+  }
+
+  private void store(byte[] encoded) {
+    long latest = rows.append(encoded);
+    log.append(encoded, new RowLog.Extent(latest, rows.head()));
   }
 
   /** Whether it has every row that the other's cut covers. */

@@ -93,6 +93,31 @@ class ArrangementsTest {
   }
 
   @Test
+  void rowsFromTheFutureAreMovedAndStillFound() {
+    for (long seed = FIRST_SEED;
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 200);
+        seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> programs =
+          written(
+              List.of(Variants.SILENCES, Variants.JOINS, Variants.COUNTS).get((int) (seed % 3)),
+              random);
+      Case subject = RandomCases.lengthyAround(String.join("\n", programs), seed);
+      // A fact may come as early as its scanner likes.
+      var history = new ArrayList<Event>();
+      for (Event event : subject.history()) {
+        boolean early = event instanceof Fact && random.nextInt(5) == 0;
+        history.add(early ? random.nextInt(1 + history.size() / 4) : history.size(), event);
+      }
+      try {
+        new SharedTwinTrial(subject.withHistory(history), programs, 1, random).run();
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
+      }
+    }
+  }
+
+  @Test
   void randomProgramsAndTheirVariants() {
     List<SharedTwinTrial.Use> uses = trials(40, DRAWN);
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 10);
