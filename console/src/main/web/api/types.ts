@@ -116,10 +116,12 @@ export type Cost = {
   output_owed: number;
   output_quota: number;
 };
+export type Priority = "critical" | "normal" | "background";
 export type Program = {
   name: string;
   id: number;
   author: string;
+  priority: Priority;
   start: number | null;
   since: number;
   through: number | null;

@@ -4,9 +4,10 @@ import { useState } from "react";
 import { useLocation } from "wouter";
 import { programPath, text } from "../api/http";
 import { refreshPrograms, useMe } from "../api/queries";
-import type { Program } from "../api/types";
+import type { Priority, Program } from "../api/types";
 import { some } from "../format";
 import { Dialog } from "../ui/Bits";
+import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 
 function useMayChange(program: Program) {
@@ -48,6 +49,28 @@ export function Remove({ program }: { program: Program }) {
           </footer>
         </Dialog>
       )}
+    </>
+  );
+}
+
+export function ChangePriority({ program }: { program: Program }) {
+  const mayChange = useMayChange(program);
+  const change = useMutation({
+    mutationFn: (priority: Priority) =>
+      text(`${programPath(program.name)}/priority`, {
+        method: "PUT",
+        body: JSON.stringify({ priority }),
+      }),
+    onSuccess: refreshPrograms,
+  });
+  return (
+    <>
+      {change.error && <Notice tone="bad">{change.error.message}</Notice>}
+      <PrioritySelect
+        value={program.priority}
+        disabled={!mayChange || change.isPending}
+        onChange={change.mutate}
+      />
     </>
   );
 }

@@ -7,7 +7,7 @@ import { roughly, time } from "../format";
 import { Badge, Filter, matcher } from "../ui/Bits";
 import { Empty, Loaded } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
-import { Remove, Suspension } from "./Actions";
+import { ChangePriority, Remove, Suspension } from "./Actions";
 import { Answers } from "./Answers";
 
 const COLUMNS: TableColumn<Program>[] = [
@@ -96,6 +96,7 @@ function Watched({ program }: { program: Program }) {
           {program.start === null ? "all answers" : `answers after ${time(program.start)}`}
           {program.since !== 0 && ` on facts since ${time(program.since)}`}
         </span>
+        <ChangePriority program={program} />
         <Link className="button" href={`/why/${program.name}`}>
           <Hourglass /> Why not yet?
         </Link>

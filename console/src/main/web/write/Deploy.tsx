@@ -3,8 +3,9 @@ import { useState } from "react";
 import { useLocation } from "wouter";
 import { programPath, text } from "../api/http";
 import { cache } from "../api/queries";
-import type { Accepted, Schema } from "../api/types";
+import type { Accepted, Priority, Schema } from "../api/types";
 import { Dialog } from "../ui/Bits";
+import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 import { COORDINATION } from "./verdicts";
 
@@ -21,10 +22,14 @@ export function Deploy({
 }) {
   const [name, setName] = useState(Object.keys(analysis.outputs)[0] ?? "");
   const [start, setStart] = useState("");
+  const [priority, setPriority] = useState<Priority>("normal");
+  const query = new URLSearchParams();
+  if (start.trim()) query.set("start", start.trim());
+  if (priority !== "normal") query.set("priority", priority);
   const [, go] = useLocation();
   const deploy = useMutation({
     mutationFn: () =>
-      text(programPath(name) + (start.trim() && `?start=${encodeURIComponent(start.trim())}`), {
+      text(programPath(name) + (query.size > 0 ? `?${query}` : ""), {
         method: "PUT",
         body: source,
       }),
@@ -57,6 +62,10 @@ export function Deploy({
         <small>
           A time such as 2026-03-02T08:00:00Z. The depots read as far back as those answers need.
         </small>
+      </label>
+      <label>
+        Priority
+        <PrioritySelect value={priority} onChange={setPriority} />
       </label>
       <ul>
         {Object.entries(analysis.outputs).map(([output, { coordination }]) => (
