@@ -81,6 +81,7 @@ const programs = many(3000, (i): Program => ({
       : `${["missing_on_route", "no_deliveries", "not_received", "page_once"][Math.floor(i / 750)]}_${i}`,
   id: i,
   author: ["ann", "bob", "chidi", "dana"][i % 4]!,
+  priority: i === 0 ? "critical" : "normal",
   start: NOW - 30 * 24 * HOUR - 20 * 60_000,
   since: 0,
   through: NOW - lagOf(417),

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,7 +137,11 @@ final class Copy {
    */
   private boolean givesAnOldIdANewMeaning(Fleet next) {
     for (Deployment program : next.programsNotIn(fleet)) {
-      if (program.id() <= version()) {
+      List<Deployment> known =
+          Stream.ofNullable(fleet.programs().get(program.name()))
+              .flatMap(Deployment::runs)
+              .toList();
+      if (program.runs().anyMatch(run -> run.id() <= version() && !known.contains(run))) {
         if (refused != next.version()) {
           refused = next.version();
           LOG.error(

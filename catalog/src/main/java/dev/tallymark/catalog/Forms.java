@@ -81,6 +81,7 @@ final class Forms {
       case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
       case Change.SetPriority c -> c.priority().write(out.octet(50).natural(c.id()));
       case Change.ReplanProgram c -> c.compiled().write(out.octet(60).natural(c.id()));
+      case Change.EndPreviousRun c -> out.octet(51).natural(c.id());
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -156,6 +157,7 @@ final class Forms {
               Survival.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
+      case 51 -> new Change.EndPreviousRun(in.natural());
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

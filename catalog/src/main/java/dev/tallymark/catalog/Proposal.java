@@ -28,6 +28,7 @@ record Proposal(long id, long basis, Change change) {
           Change.ResumeProgram _,
           Change.ReplanProgram _,
           Change.SetPriority _,
+          Change.EndPreviousRun _,
           Change.CreateLog _,
           Change.ChangePair _,
           Change.AddSite _,

@@ -68,7 +68,7 @@ final class Expiries {
           fact);
     }
     long newest = gone.stream().mapToLong(Fact::clock).max().orElse(Time.NEVER);
-    for (Deployment program : fleet.programs().values()) {
+    for (Deployment program : fleet.runs().toList()) {
       if (!gone.isEmpty() && program.since() <= newest && program.quotas() > 0) {
         IntStream.range(0, fleet.shards().size())
             .forEach(shard -> checkSaved(depot.name(), expiry.start(), program, shard));

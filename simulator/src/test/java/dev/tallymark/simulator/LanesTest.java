@@ -64,6 +64,24 @@ class LanesTest {
   }
 
   @Test
+  void theOldLaneAnswersUntilTheNewOneHasCaughtUp() {
+    Deployment program = deploy("missing", Lane.NORMAL);
+    Runnable mend = loseFlowsOf(Lane.CRITICAL);
+    fleet.catalog.apply(new Change.SetPriority(program.id(), Lane.CRITICAL));
+    loseAParcel(EARLY);
+    assertThat(fleet.answers("t2", program)).containsExactly(EARLY);
+    assertThat(fleet.catalog.fleet().runs()).hasSize(2);
+
+    mend.run();
+    fleet.world.run(10_000);
+    assertThat(fleet.catalog.fleet().runs())
+        .extracting(Deployment::priority)
+        .containsExactly(Lane.CRITICAL);
+    loseAParcel(LATE);
+    assertThat(fleet.answers("t2", program)).containsExactly(EARLY, LATE);
+  }
+
+  @Test
   void aProgramWhoseFactsHaveExpiredKeepsItsPriority() {
     keepFactsForTwoHours();
     Deployment program = deploy("missing", Lane.NORMAL);

@@ -44,6 +44,8 @@ import java.util.function.Function;
  * answers.
  */
 public final class TallyNode implements Tally {
+  private static final long LANE_CHANGE_MILLIS = 1_000;
+
   private final Host host;
 
   private final Catalog catalog;
@@ -87,6 +89,7 @@ public final class TallyNode implements Tally {
     sites = new SiteReports(host, catalog);
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
+    endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     plans.replanWhereNeeded(catalog.current());
@@ -184,6 +187,14 @@ public final class TallyNode implements Tally {
 
     answers.follow(fleet);
     plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
+  }
+
+  /** Any node may say that a new lane has caught up. If it is wrong, answers only come later. */
+  private void endPreviousRuns() {
+    answers
+        .caughtUpInNewLanes()
+        .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));
+    host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
   }
 
   private void suspendHere(Suspended one) {

@@ -75,7 +75,7 @@ public final class LaneFeeds {
       version = fleet.version();
       active.clear();
       Lane.BY_PRIORITY.stream().filter(Lane::isAlwaysConnected).forEach(active::add);
-      fleet.programs().values().forEach(program -> active.add(program.priority()));
+      fleet.runs().forEach(program -> active.add(program.priority()));
     }
     Optional<LogFollower.Head> head = leads ? Optional.of(log.head()) : Optional.empty();
     for (Lane lane : Lane.BY_PRIORITY) {

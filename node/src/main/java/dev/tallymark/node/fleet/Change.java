@@ -57,10 +57,14 @@ public sealed interface Change {
   record ReplanProgram(long id, CompiledProgram compiled) implements Change {}
 
   /**
-   * Evaluates it afresh under a new id, in another lane. Nothing happens if it no longer has this
-   * id. Refused if its facts may have expired.
+   * Evaluates it afresh under a new id, in another lane. The old lane goes on until {@link
+   * EndPreviousRun}. Nothing happens if it no longer has this id. Refused if its facts may have
+   * expired.
    */
   record SetPriority(long id, Lane priority) implements Change {}
+
+  /** The program with this id has caught up in its new lane, so its old lane may stop it. */
+  record EndPreviousRun(long id) implements Change {}
 
   /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
   record IssueToken(String hash, Bearer bearer, long now) implements Change {}

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A running program.
@@ -57,6 +58,47 @@ public record Deployment(
   /** How much of its plan this copy holds. */
   public int planBytes() {
     return options.plan().map(StoredPlan::bytes).orElse(0);
+  }
+
+  /** The program as its old lane still runs it, while a change of priority is under way. */
+  public Optional<Deployment> previousRun() {
+    return options
+        .previous()
+        .map(
+            run ->
+                new Deployment(
+                    run.id(),
+                    name,
+                    source,
+                    since,
+                    origin,
+                    run.quotas(),
+                    author,
+                    run.reign(),
+                    options.withPrevious(Optional.empty()).withPriority(run.lane())));
+  }
+
+  /**
+   * The program as its own lane runs it, which is the same during a change of priority and after.
+   */
+  public Deployment currentRun() {
+    return options.previous().isEmpty()
+        ? this
+        : new Deployment(
+            id,
+            name,
+            source,
+            since,
+            origin,
+            quotas,
+            author,
+            reign,
+            options.withPrevious(Optional.empty()));
+  }
+
+  /** Its current run, and any previous one. They are in different lanes. */
+  public Stream<Deployment> runs() {
+    return Stream.concat(Stream.of(currentRun()), previousRun().stream());
   }
 
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */

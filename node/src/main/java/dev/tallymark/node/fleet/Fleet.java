@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One version of the catalog: what a prefix of its changes makes of the {@link Genesis}.
@@ -44,6 +45,12 @@ public record Fleet(
   /** The fleet as one lane sees it. The programs of the other lanes count as removed. */
   public Fleet inLane(Lane lane) {
     var own = new TreeMap<>(programs);
+    own.replaceAll(
+        (_, program) ->
+            program
+                .previousRun()
+                .filter(run -> run.priority() == lane)
+                .orElseGet(program::currentRun));
     own.values().removeIf(program -> program.priority() != lane);
     return new Fleet(version, sites, tallies, shards, own, tokens, retention);
   }
@@ -51,6 +58,11 @@ public record Fleet(
   /** Whether the depots can send everything again, so that a lost state costs only time. */
   public boolean isReplayable() {
     return retention.isReplayable() && sites.values().stream().noneMatch(Site::isWrittenOff);
+  }
+
+  /** All that runs. A program whose priority is being changed runs twice, under two ids. */
+  public Stream<Deployment> runs() {
+    return programs.values().stream().flatMap(Deployment::runs);
   }
 
   /** Its programs that the other lacks. One quick pass, since versions share most of them. */
@@ -88,7 +100,7 @@ public record Fleet(
   }
 
   private LongPredicate gone(Function<Deployment, Long> name) {
-    Set<Long> held = programs.values().stream().map(name).collect(Collectors.toSet());
+    Set<Long> held = runs().map(name).collect(Collectors.toSet());
     return program -> program <= version && !held.contains(program);
   }
 }

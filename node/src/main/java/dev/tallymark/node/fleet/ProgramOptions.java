@@ -16,14 +16,17 @@ import java.util.Optional;
  * @param lookBack its start point and what that makes it read. A program without one was deployed
  *     with a {@code since} alone.
  * @param plan what every tally node runs
+ * @param previous set by the catalog while a change of priority is under way
  */
 public record ProgramOptions(
     Optional<Outline> outline,
     Optional<LookBack> lookBack,
     Optional<StoredPlan> plan,
-    Lane priority) {
+    Lane priority,
+    Optional<PreviousRun> previous) {
   public static final ProgramOptions DEFAULT =
-      new ProgramOptions(Optional.empty(), Optional.empty(), Optional.empty(), Lane.NORMAL);
+      new ProgramOptions(
+          Optional.empty(), Optional.empty(), Optional.empty(), Lane.NORMAL, Optional.empty());
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -34,27 +37,35 @@ public record ProgramOptions(
   private static final int PRIORITY_TAG = 2;
   private static final int LOOK_BACK_TAG = 3;
   private static final int PLAN_TAG = 4;
+  private static final int PREVIOUS_TAG = 20;
 
+  /** It ends any previous run, which had another plan. */
   public ProgramOptions withCompiled(CompiledProgram compiled) {
     return new ProgramOptions(
         Optional.of(compiled.outline()),
         Optional.of(compiled.lookBack()),
         Optional.of(compiled.plan()),
-        priority);
+        priority,
+        Optional.empty());
   }
 
   /** As version 1 of the store had it: with an outline, but no plan. */
   public ProgramOptions withOutline(Outline made) {
-    return new ProgramOptions(Optional.of(made), lookBack, plan, priority);
+    return new ProgramOptions(Optional.of(made), lookBack, plan, priority, previous);
   }
 
   /** As depots have it. */
   ProgramOptions withPlanDigestOnly() {
-    return new ProgramOptions(outline, lookBack, plan.map(StoredPlan::digestOnly), priority);
+    return new ProgramOptions(
+        outline, lookBack, plan.map(StoredPlan::digestOnly), priority, previous);
   }
 
   public ProgramOptions withPriority(Lane lane) {
-    return new ProgramOptions(outline, lookBack, plan, lane);
+    return new ProgramOptions(outline, lookBack, plan, lane, previous);
+  }
+
+  ProgramOptions withPrevious(Optional<PreviousRun> run) {
+    return new ProgramOptions(outline, lookBack, plan, priority, run);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -68,6 +79,7 @@ public record ProgramOptions(
         .put(PRIORITY_TAG, priority, Lane::write)
         .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
         .putIfPresent(PLAN_TAG, plan, StoredPlan::write)
+        .putIfPresent(PREVIOUS_TAG, previous, PreviousRun::write)
         .write(out.octet(TAGGED));
   }
 
@@ -85,6 +97,7 @@ public record ProgramOptions(
         fields.get(OUTLINE_TAG, Outline::read),
         fields.get(LOOK_BACK_TAG, LookBack::read),
         fields.get(PLAN_TAG, StoredPlan::read),
-        fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL));
+        fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL),
+        fields.get(PREVIOUS_TAG, PreviousRun::read));
   }
 }

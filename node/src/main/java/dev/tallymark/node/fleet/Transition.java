@@ -41,6 +41,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ResumeProgram resume -> resumeProgram(fleet, resume, reign);
       case Change.ReplanProgram replan -> replanProgram(fleet, replan, reign);
       case Change.SetPriority set -> setPriority(fleet, set, reign);
+      case Change.EndPreviousRun(long id) -> endPreviousRun(fleet, id);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -130,8 +131,21 @@ public record Transition(Fleet fleet, Outcome outcome) {
         .filter(held -> held.priority() != set.priority())
         .map(
             held ->
-                evaluateAfresh(
-                    fleet, held, held.quotas(), held.options().withPriority(set.priority()), reign))
+                evaluateAfresh(fleet, held, held.quotas(), movedTo(set.priority(), held), reign))
+        .orElse(unchanged(fleet, true));
+  }
+
+  /** If it is moved again before it has caught up, the run that is answering stays, if it can. */
+  private static ProgramOptions movedTo(Lane lane, Deployment held) {
+    PreviousRun previous =
+        held.options().previous().filter(run -> run.lane() != lane).orElse(PreviousRun.of(held));
+    return held.options().withPriority(lane).withPrevious(Optional.of(previous));
+  }
+
+  private static Transition endPreviousRun(Fleet fleet, long id) {
+    return withId(fleet, id)
+        .filter(held -> held.previousRun().isPresent())
+        .map(held -> withPrograms(fleet, with(fleet.programs(), held.name(), held.currentRun())))
         .orElse(unchanged(fleet, true));
   }
 

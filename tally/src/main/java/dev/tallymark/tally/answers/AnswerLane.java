@@ -1,5 +1,7 @@
 package dev.tallymark.tally.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
@@ -12,6 +14,7 @@ import dev.tallymark.node.link.Suspended;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Inbox;
@@ -30,6 +33,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +62,8 @@ public final class AnswerLane {
   private final AnswerLoan loan;
   private final Consumer<Suspended> whenSuspended;
 
-  /** The lane's programs, by the id that each has now. */
-  private final TreeMap<Long, AnswerLog> logs = new TreeMap<>();
+  /** What the lane runs, by id. */
+  private final TreeMap<Long, ProgramRun> runs = new TreeMap<>();
 
   /** What each twin said last. It is forgotten when there is a new log, which has heard nothing. */
   private final Map<TwinName, Report> reports = new HashMap<>();
@@ -139,18 +143,32 @@ public final class AnswerLane {
   }
 
   public Collection<Long> lost() {
-    return logs.headMap(lostThrough, true).keySet();
+    return runs.headMap(lostThrough, true).keySet();
   }
 
-  /** The answers that the lane's twins send under this id go to this log. */
-  void attach(long id, AnswerLog log) {
-    logs.put(id, log);
-    log.setLane(lane);
+  /** The answers that the lane's twins send under this id go to this log. Says if that is new. */
+  boolean attach(long id, AnswerLog log) {
+    if (runs.containsKey(id)) {
+      return false;
+    }
+    runs.put(id, new ProgramRun(log, currentAt.length));
     reports.clear();
+    return true;
+  }
+
+  void attachPrevious(long id, AnswerLog log) {
+    var _ = attach(id, log);
+    requireNonNull(runs.get(id)).makePrevious();
+  }
+
+  /** A program that has made no progress yet has caught up when its lane has. */
+  boolean hasCaughtUp(long id) {
+    ProgramRun run = requireNonNull(runs.get(id));
+    return run.hasCaughtUp() || (run.log().progress() == Time.NEVER && shardBehind(id).isEmpty());
   }
 
   void detach(long id) {
-    logs.remove(id);
+    runs.remove(id);
   }
 
   /** To be called once the logs of this version have been attached. */
@@ -158,7 +176,9 @@ public final class AnswerLane {
     fleet = newer;
     lostSites = WrittenOffSites.of(fleet);
     if (!lostSites.sites().isEmpty()) {
-      logs.forEach((id, log) -> log.follow(lostSites, lane, id));
+      runs.entrySet().stream()
+          .filter(run -> !run.getValue().isPrevious())
+          .forEach(run -> run.getValue().log().follow(lostSites, lane, run.getKey()));
     }
     noteSuspensions();
     noteLosses();
@@ -180,13 +200,13 @@ public final class AnswerLane {
 
   NavigableMap<Long, AnswerLog> byOrigin() {
     var byOrigin = new TreeMap<Long, AnswerLog>();
-    logs.values().forEach(log -> byOrigin.put(log.program(), log));
+    runs.values().forEach(run -> byOrigin.put(run.log().program(), run.log()));
     return byOrigin;
   }
 
   /** Tells the twins which places are durable here, so that they can trim their outboxes. */
   void confirm() {
-    if (!logs.isEmpty()
+    if (!runs.isEmpty()
         || lane.isAlwaysConnected()
         || confirmations++ % DORMANT_CONFIRMATIONS == 0) {
       inbox.confirm(saved);
@@ -219,17 +239,25 @@ public final class AnswerLane {
             });
   }
 
+  /**
+   * Once a site is written off, two runs may have different facts, and the labels go by the newer.
+   */
+  private @Nullable ProgramRun counted(long id) {
+    ProgramRun run = runs.get(id);
+    return run != null && run.isPrevious() && !lostSites.sites().isEmpty() ? null : run;
+  }
+
   private void noteLosses() {
-    logs.headMap(lostThrough, true).values().stream()
-        .filter(log -> log.suspended().isEmpty())
-        .forEach(log -> log.setSuspended(Optional.of(LOST)));
+    runs.headMap(lostThrough, true).values().stream()
+        .filter(ProgramRun::speaksForProgram)
+        .forEach(run -> run.log().setSuspended(Optional.of(LOST)));
   }
 
   /** A program stays suspended, with its first reason, until it is resumed under another id. */
   private void noteSuspensions() {
     for (Suspended one : suspensions.complete(fleet.shards())) {
-      if (logs.get(one.program()) instanceof AnswerLog log && log.suspended().isEmpty()) {
-        log.setSuspended(Optional.of(one.reason() + resumable(one.program())));
+      if (runs.get(one.program()) instanceof ProgramRun run && run.speaksForProgram()) {
+        run.log().setSuspended(Optional.of(one.reason() + resumable(one.program())));
         whenSuspended.accept(one);
       }
     }
@@ -258,7 +286,7 @@ public final class AnswerLane {
     public int answers() {
       return switch (message) {
         case Forward.Data data -> data.body().length / BYTES_AN_ANSWER;
-        case Forward.Seal _ -> logs.size() / PROGRAMS_AN_ANSWER;
+        case Forward.Seal _ -> runs.size() / PROGRAMS_AN_ANSWER;
         default -> 0;
       };
     }
@@ -296,7 +324,7 @@ public final class AnswerLane {
       }
       // They wait until the program has a plan that this node can run too, and is evaluated afresh.
       if (answers.keySet().stream()
-          .anyMatch(id -> logs.get(id) instanceof AnswerLog log && !log.canAdd())) {
+          .anyMatch(id -> counted(id) instanceof ProgramRun run && !run.log().canAdd())) {
         return false;
       }
       if (!closes.edits().isEmpty()) {
@@ -304,7 +332,7 @@ public final class AnswerLane {
       }
       answers.forEach(
           (program, ofProgram) ->
-              Optional.ofNullable(logs.get(program)).ifPresent(log -> log.add(ofProgram)));
+              Optional.ofNullable(counted(program)).ifPresent(run -> run.log().add(ofProgram)));
       clerk.keepUp();
       return true;
     }
@@ -322,8 +350,8 @@ public final class AnswerLane {
         report.since(
             before,
             (program, through) -> {
-              if (program > lostThrough && logs.get(program) instanceof AnswerLog log) {
-                log.progressed(shard, through);
+              if (program > lostThrough && counted(program) instanceof ProgramRun run) {
+                run.progressed(shard, through);
               }
             });
       }

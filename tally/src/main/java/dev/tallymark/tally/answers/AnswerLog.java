@@ -56,7 +56,7 @@ final class AnswerLog {
   private final long origin;
   private Supplier<Planned> plan;
   private final long name;
-  private final long[] progressByShard;
+
   private final Tail tail;
 
   private final Clerk clerk;
@@ -79,7 +79,7 @@ final class AnswerLog {
   private Optional<String> suspended = Optional.empty();
 
   /** A power cut may have shortened the log, so each start of the node gives it a new name. */
-  AnswerLog(Clerk clerk, long origin, Supplier<Planned> plan, int shards, long name) {
+  AnswerLog(Clerk clerk, long origin, Supplier<Planned> plan, long name) {
     this.clerk = clerk;
     disk = clerk.disk;
     this.origin = origin;
@@ -91,8 +91,6 @@ final class AnswerLog {
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
             ? new In(time).signed()
             : Time.NEVER;
-    progressByShard = new long[shards];
-    Arrays.fill(progressByShard, Time.NEVER);
   }
 
   /** Starts the keys of all programs; a program's id comes next. */
@@ -151,8 +149,6 @@ final class AnswerLog {
     if (!program.options().plan().equals(storedPlan)) {
       storedPlan = program.options().plan();
       progressOfOtherPlans = progress;
-      // Another plan may give a shard other answers, so only what all shards had done still holds.
-      Arrays.fill(progressByShard, progress);
     }
     plan = itsPlan;
     planned = null;
@@ -297,12 +293,10 @@ final class AnswerLog {
     return progress != Time.NEVER && stamp <= progress && ofThisPlan;
   }
 
-  /** One twin speaks for its whole shard. */
-  void progressed(int shard, long through) {
-    long before = progress();
-    progressByShard[shard] = Math.max(progressByShard[shard], through);
-    progress = Arrays.stream(progressByShard).min().orElseThrow();
-    if (progress() > before) {
+  /** Some run has sent every answer with a derivation stamped up to this time. */
+  void progressed(long through) {
+    if (through > progress) {
+      progress = through;
 
       tail.progressed(progress);
       wake();

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Every answer of every shard, with its evidence. Each tally node keeps them all, taking each from
@@ -47,6 +48,9 @@ public final class Answers {
 
   /** The origins of logs that a subscriber asked for before this node followed their version. */
   private final Set<Long> early = new TreeSet<>();
+
+  /** By origin, the programs whose priority is being changed. */
+  private final Map<Long, Deployment> moving = new TreeMap<>();
 
   private Fleet fleet;
 
@@ -76,17 +80,26 @@ public final class Answers {
     List<Deployment> added = newer.programsNotIn(fleet);
     fleet = newer;
     var ended = new TreeSet<>(early);
-    for (Deployment program : gone) {
-      in(program.priority()).detach(program.id());
-      ended.add(program.origin());
-    }
-    for (Deployment program : added) {
-      attach(program);
-      ended.remove(program.origin());
-    }
+    gone.forEach(program -> ended.add(program.origin()));
+    gone.forEach(program -> moving.remove(program.origin()));
+    added.forEach(program -> ended.remove(program.origin()));
+    List<Deployment> before = gone.stream().flatMap(Deployment::runs).toList();
+    Set<Deployment> after = added.stream().flatMap(Deployment::runs).collect(Collectors.toSet());
+    before.stream()
+        .filter(run -> !after.contains(run))
+        .forEach(run -> in(run.priority()).detach(run.id()));
+    added.forEach(this::attach);
     early.removeIf(origin -> origin <= fleet.version());
     ended.headSet(fleet.version(), true).forEach(this::erase);
     lanes.values().forEach(lane -> lane.follow(fleet));
+  }
+
+  /** The ids of the programs that no longer need their previous runs. To be asked now and then. */
+  public List<Long> caughtUpInNewLanes() {
+    return moving.values().stream()
+        .filter(program -> in(program.priority()).hasCaughtUp(program.id()))
+        .map(Deployment::id)
+        .toList();
   }
 
   public AnswerLane in(Lane lane) {
@@ -148,9 +161,15 @@ public final class Answers {
 
   private void attach(Deployment program) {
     AnswerLog log = byOrigin.computeIfAbsent(program.origin(), _ -> open(program));
-    log.runsAs(program, () -> plans.apply(program));
-    log.setSuspended(Optional.empty());
-    in(program.priority()).attach(program.id(), log);
+    if (in(program.priority()).attach(program.id(), log)) {
+      log.runsAs(program, () -> plans.apply(program));
+      log.setSuspended(Optional.empty());
+      log.setLane(program.priority());
+    }
+    program.previousRun().ifPresent(run -> in(run.priority()).attachPrevious(run.id(), log));
+    if (program.previousRun().isPresent()) {
+      moving.put(program.origin(), program);
+    }
   }
 
   private void erase(long origin) {
@@ -196,10 +215,6 @@ public final class Answers {
 
   private AnswerLog open(Deployment program) {
     return new AnswerLog(
-        clerk,
-        program.origin(),
-        () -> plans.apply(program),
-        fleet.shards().size(),
-        host.random().nextLong());
+        clerk, program.origin(), () -> plans.apply(program), host.random().nextLong());
   }
 }
