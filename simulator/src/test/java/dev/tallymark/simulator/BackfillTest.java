@@ -97,6 +97,19 @@ class BackfillTest {
   }
 
   @Test
+  void aProgramThatIsLessFarBehindDoesNotWaitForALongPass() {
+    fleet.catalog.apply(new Change.AddProgram("recent", SEEN, 40 * HOUR, true));
+    add("everything", SEEN);
+    fleet.settle();
+    assertThat(
+            sent.stream()
+                .filter(one -> one.to().equals("t0") && isBackfill(one))
+                .map(one -> Route.read(new In(one.body())).cohort())
+                .distinct())
+        .hasSize(2);
+  }
+
+  @Test
   void whatADepotDerivesItselfIsBackfilledToo() {
     Deployment quiet = add("quiet", ScriptedFleet.QUIET);
     assertThat(fleet.answers("t0", quiet)).hasSize(HOURS - 1);

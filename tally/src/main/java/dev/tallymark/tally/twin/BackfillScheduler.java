@@ -9,7 +9,6 @@ import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,16 +23,29 @@ import java.util.TreeSet;
  * share the next pass. No cohort can keep another from starting for ever.
  */
 final class BackfillScheduler {
-  /** Programs share a pass only with others of their kind. */
-  enum Kind {
-    /** It is behind by little, as after a restart of a depot, and must not wait for a long pass. */
-    SHORT,
-    LONG,
-    /** It could not keep up with the cohort that it was in. */
-    HEAVY
+  /**
+   * Programs share a pass only with others of their kind. All members end together, so none should
+   * be much further behind than the rest.
+   *
+   * @param scale 0 for programs that are less than an hour behind, and one more for each doubling
+   */
+  record Kind(int scale) {
+    /** Programs that could not keep up with the cohorts that they were in. */
+    static final Kind HEAVY = new Kind(-1);
+
+    static final Kind WHOLE_LOG = new Kind(Long.SIZE);
+
+    static Kind behindBy(long millis) {
+      return new Kind(Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, millis) / HOUR_MILLIS));
+    }
+
+    /** Whether its pass is long enough to be worth waiting for company. */
+    boolean isLong() {
+      return scale > 0;
+    }
   }
 
-  private static final long SHORT_LAG_MILLIS = 3_600_000;
+  private static final long HOUR_MILLIS = 3_600_000;
 
   /** Programs that are deployed one after another start together, if the gaps are this short. */
   private static final long GATHER_MILLIS = 300;
@@ -53,7 +65,7 @@ final class BackfillScheduler {
   private final BackfillCohort.Context context;
   private final Alarm look;
   private final Alarm turn;
-  private final Map<Kind, Gathering> gatherings = new EnumMap<>(Kind.class);
+  private final Map<Kind, Gathering> gatherings = new LinkedHashMap<>();
   private final Set<Long> waiting = new HashSet<>();
   private final Deque<BackfillCohort> cohorts = new ArrayDeque<>();
   private final Map<Long, BackfillCohort> byProgram = new HashMap<>();
@@ -128,7 +140,7 @@ final class BackfillScheduler {
         .entrySet()
         .removeIf(one -> one.getValue().hasEnded() || !one.getValue().has(one.getKey()));
     reporting.removeIf(this::assign);
-    for (Kind kind : Kind.values()) {
+    for (Kind kind : List.copyOf(gatherings.keySet())) {
       if (gatherings.get(kind) instanceof Gathering gathering && isDue(kind, gathering)) {
         start(kind, requireNonNull(gatherings.remove(kind)).programs);
       }
@@ -151,7 +163,7 @@ final class BackfillScheduler {
       } else {
         all = false;
         if (!waiting.contains(program) && !context.budgets().isHeld(program)) {
-          gather(program, isNear(depot, program) ? Kind.SHORT : Kind.LONG);
+          gather(program, kindOf(depot, program));
         }
       }
     }
@@ -159,10 +171,12 @@ final class BackfillScheduler {
     return all;
   }
 
-  private boolean isNear(String depot, long program) {
+  private Kind kindOf(String depot, long program) {
     Coverage coverage = context.frontier().coverage(depot);
     long horizon = coverage.of(program).horizon();
-    return horizon != Time.NEVER && coverage.usual().horizon() - horizon < SHORT_LAG_MILLIS;
+    return horizon == Time.NEVER
+        ? Kind.WHOLE_LOG
+        : Kind.behindBy(coverage.usual().horizon() - horizon);
   }
 
   private void gather(long program, Kind kind) {
@@ -174,10 +188,10 @@ final class BackfillScheduler {
   }
 
   private boolean isDue(Kind kind, Gathering gathering) {
-    long running = cohorts.stream().filter(cohort -> cohort.kind() == kind).count();
+    long running = cohorts.stream().filter(cohort -> cohort.kind().equals(kind)).count();
     long waited = now() - gathering.firstAt;
     boolean gathered =
-        kind != Kind.LONG || now() - gathering.lastAt >= GATHER_MILLIS || waited >= WAIT_MILLIS;
+        !kind.isLong() || now() - gathering.lastAt >= GATHER_MILLIS || waited >= WAIT_MILLIS;
     return gathered && waited >= running * running * WAIT_MILLIS;
   }
 

@@ -80,12 +80,16 @@ final class Frontier {
   /** How soon the depots that wait with an arrangement hear that they may go on. */
   private static final long ROW_PACE_MILLIS = 10;
 
+  /** A cut visits every depot, and a backfill brings a seal with nearly every message. */
+  private static final long HISTORY_CUT_MILLIS = 40;
+
   private final Host host;
   private final LaneShard place;
   private final int streams;
   private final Receiver receiver;
   private final RowIntake rows;
   private final Alarm rowPacing;
+  private final Alarm historyMoved;
   private final TreeMap<String, Source> sources = new TreeMap<>();
   private final Map<String, Source> byNode = new HashMap<>();
 
@@ -121,6 +125,7 @@ final class Frontier {
     this.host = host;
     this.place = place;
     this.receiver = receiver;
+    historyMoved = new Alarm(host.clock(), receiver::moved);
     furthest = new FurthestPoints(host);
     streams = genesis.schema().streams().size();
     fleet = genesis.fleet();
@@ -263,7 +268,7 @@ final class Frontier {
     some.stream()
         .filter(programs::has)
         .forEach(program -> source.lag.backfilled(program, claimed.of(program), source.coverage));
-    source.covered(claimed);
+    source.covered(claimed, false);
   }
 
   /** Tells the depot that it has credit again. */
@@ -437,6 +442,7 @@ final class Frontier {
 
   void stop() {
     rowPacing.stop();
+    historyMoved.stop();
     sources.values().forEach(Source::disconnect);
   }
 
@@ -612,6 +618,10 @@ final class Frontier {
       DepotClaim claim = decode(bytes);
       Coverage claimed = lag.claimed(claim, host.clock().steadyMillis());
       Invariant.check(claimed.follows(coverage, programs.size()), "a depot's seals never go back");
+      boolean onlyHistory =
+          claim.late()
+              || (!claim.rows().backfilling().isEmpty()
+                  && claimed.usual().marks().equals(coverage.usual().marks()));
       coverage = claimed;
       heard = true;
       furthest.heard(depot, coverage.usual().point());
@@ -628,11 +638,13 @@ final class Frontier {
       if (!lag.stranded().isEmpty()) {
         receiver.stranded(depot);
       }
-      covered(coverage);
+      covered(coverage, onlyHistory);
     }
 
-    /** A seal of the live flow or of a backfill has taken effect. */
-    void covered(Coverage coverage) {
+    /**
+     * A seal has taken effect. {@code onlyHistory} if it is one of many that no live answer awaits.
+     */
+    void covered(Coverage coverage, boolean onlyHistory) {
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
       int known = sources.size();
       coverage.usual().joined().forEach(Frontier.this::enrol);
@@ -641,7 +653,11 @@ final class Frontier {
         follow(fleet, programs, reigns);
       }
       cutsAreOld = true;
-      receiver.moved();
+      if (onlyHistory) {
+        historyMoved.within(HISTORY_CUT_MILLIS);
+      } else {
+        receiver.moved();
+      }
     }
 
     @Override
