@@ -34,7 +34,7 @@ class BackfillTest {
       example("missing").replace("status: s},", "status: s, signer: n}, n != \"nobody\",");
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
-  private final Deployment live = fleet.deploy("live", example("missing"));
+  private final Deployment live = fleet.deploy("live", MISSING_BY_EXTRACT);
   private final List<Envelope> sent = new ArrayList<>();
 
   BackfillTest() {
