@@ -17,6 +17,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A recursion sends its inputs once](a-recursion-sends-its-inputs-once.md): what recursion really sent, once it was counted.
 - [Aggregates are folded as their rows come](aggregates-are-folded-as-rows-come.md): running totals, and exact partial minima, maxima, means and panes.
 - [A later row supersedes an earlier one](a-later-row-supersedes-an-earlier-one.md): what a `.state` keeps, and who remembers answers.
+- [Roundabout negations become plain ones](roundabout-negations-become-plain-ones.md): a count of zero, a negated union and a negated join get the plan of `missing`.
 - [Only the scans of containers are gathered](only-containers-scans-are-gathered.md): a semi-join against a chain of joins, and which shard gathers.
 
 ## The engine

@@ -18,12 +18,14 @@ import dev.tallymark.analyzer.rewrite.DropUnused;
 import dev.tallymark.analyzer.rewrite.LatestBefore;
 import dev.tallymark.analyzer.rewrite.LinearizeClosures;
 import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.NegateZeroCounts;
 import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
 import dev.tallymark.analyzer.rewrite.SplitMeans;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.analyzer.rewrite.StreamThresholds;
+import dev.tallymark.analyzer.rewrite.UnfoldNegations;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Program;
@@ -47,7 +49,7 @@ public final class Planner {
             .map(UnifyEqualVariables::apply)
             .toList();
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
-    Draft plain = SplitMeans.apply(aligned, names);
+    Draft plain = SplitMeans.apply(NegateZeroCounts.apply(aligned), names);
     // One process has no depots to work for it, but it refuses what a fleet would refuse.
     return Result.of(PartialAggregates.apply(plain, analysis, names), files(program, layout))
         .then(draft -> Privacy.enforce(draft, analysis.needs(), names))
@@ -60,7 +62,8 @@ public final class Planner {
 
   private static Plan plan(Draft draft, Analysis analysis, Layout layout, Namespace names) {
     Program program = analysis.program();
-    Draft monotone = StreamThresholds.apply(draft, analysis, names);
+    Draft unfolded = UnfoldNegations.apply(draft, analysis.needs(), names);
+    Draft monotone = StreamThresholds.apply(unfolded, analysis, names);
     Draft linear = LinearizeClosures.apply(monotone, names);
     Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);
     Draft searched =

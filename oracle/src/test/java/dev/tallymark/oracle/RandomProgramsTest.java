@@ -7,7 +7,9 @@ import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Random programs, facts and interleavings, held to every promise that {@link Judge} knows. */
@@ -39,6 +41,21 @@ class RandomProgramsTest {
   @Test
   void onAFleetOfOneToThreeShards() {
     Campaign.run(600, RandomCases::of, seed -> new Layout.Fleet(1 + Math.floorMod(seed, 3)));
+  }
+
+  @Test
+  void whereANegationIsWrittenIndirectly() {
+    Campaign.run(
+        500,
+        seed -> {
+          String program = IndirectNegations.of(new SplittableRandom(seed));
+          return switch (Math.floorMod(seed, 9)) {
+            case 0 -> RandomCases.lengthyAround(program, seed);
+            case 1, 2 -> RandomCases.extremeAround(program, seed);
+            default -> RandomCases.around(program, seed);
+          };
+        },
+        seed -> seed % 4 == 0 ? new Layout.OneProcess() : new Layout.Fleet(Math.floorMod(seed, 4)));
   }
 
   @Test

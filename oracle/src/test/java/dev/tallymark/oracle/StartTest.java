@@ -12,6 +12,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Answer.Row;
+import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.WindowedPrograms;
 import dev.tallymark.seal.Cut;
@@ -58,6 +59,15 @@ class StartTest {
     // A look-back that always took everything would pass the rest.
     assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 5);
     assertThat(rewritten.get()).as("with a guard or a filter").isGreaterThan(cases / 10);
+  }
+
+  @Test
+  void programsThatNegateIndirectly() {
+    int cases =
+        run(
+            300,
+            seed -> RandomCases.around(IndirectNegations.of(new SplittableRandom(seed)), seed));
+    assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 5);
   }
 
   private int run(int usually, LongFunction<Case> cases) {

@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.Variants;
 import java.util.ArrayList;
@@ -69,6 +70,13 @@ class ArrangementsTest {
   void statesThatAreCompactedBesideArrangements() {
     List<SharedTwinTrial.Use> uses = trials(60, random -> written(Variants.COMPACTED, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 3);
+  }
+
+  @Test
+  void negationsThatThePlannerUnfolds() {
+    List<SharedTwinTrial.Use> uses =
+        trials(80, random -> List.of(IndirectNegations.of(random), IndirectNegations.of(random)));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
   }
 
   @Test
