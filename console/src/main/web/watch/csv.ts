@@ -2,9 +2,16 @@ import type { Answer, Relation, Value } from "../api/types";
 
 /** RFC 4180, with times in ISO 8601 and each answer's seal in the last column. */
 export function csv(relation: Relation, answers: readonly Answer[]): string {
-  const head = [...relation.columns.map(({ name }) => name), "seal"];
+  // An answer that may be untrue must not lose its label on the way to a spreadsheet.
+  const labeled = answers.some(({ seal }) => seal.written_off);
+  const head = [
+    ...relation.columns.map(({ name }) => name),
+    ...(labeled ? ["written_off"] : []),
+    "seal",
+  ];
   const lines = answers.map(({ row, seal }) => [
     ...relation.columns.map(({ name, type }) => field(row[name] ?? "", type)),
+    ...(labeled ? [seal.written_off?.join(" ") ?? ""] : []),
     seal.id ?? "",
   ]);
   return [head, ...lines].map((line) => line.join(",") + "\r\n").join("");

@@ -3,10 +3,10 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
-import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Cut;
@@ -107,8 +107,11 @@ final class Previewer {
           arranged.close();
         }
       }
-    } catch (IOException | Runaway e) {
-      LOG.warn("a preview of {} failed: {}", planned.program().name(), e.toString());
+    } catch (Disk.Failure failure) {
+      throw failure;
+    } catch (IOException | RuntimeException e) {
+      // Only the copy has failed, and an analyst's question must not end the node.
+      LOG.warn("a preview of {} failed: {}", planned.program().name(), e);
     }
     return new Preview(closes, sent.tuples, complete);
   }
