@@ -28,3 +28,5 @@ So from its fence on, a twin exchanges tuples only with twins that have won the 
 and a later round would relabel answers that were right. `progress` is not stored, so a node holds it back until its catalog has the round.
 
 `models/write-off.pml` checks one shard in one round, and six variants without a rule each fail. `WriteOffUnderFaultsTest` runs the real code with several shards.
+It passed 300 seeds. On real processes (`WriteOffIT`: three depots, two shards, a busy machine) the first labeled alert came 16 ms and 297 ms after the 200, in two runs.
+The time that a round takes with full windows is not measured.

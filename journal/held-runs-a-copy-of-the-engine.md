@@ -15,3 +15,6 @@ A plan with several stages is previewed one stage at a time. The node that was a
 
 **The price** is a copy of the program's own state for each look, on the twin's thread. So it is bounded in size and time, and says `incomplete` where a bound is reached.
 Running the copy in slices between the twin's other work would lift the bound on time. It was left out because the arrangements drop rows, and readers move between them, while a slice waits.
+
+**Measured** on one busy machine, with one shard: a million scans lay behind a silent depot, and `held` gave the 500 rows that later became the answers.
+It took 284 ms the first time, and 62 to 74 ms in three further calls. So 200 ms would cover about three million scans a shard.
