@@ -24,6 +24,9 @@ final class RowLog {
     }
   }
 
+  /** Every deleted range slows later reads a little, so there is only one for this many pieces. */
+  static final int PIECES_PER_RANGE = 64;
+
   private static final Extent NO_ROWS = new Extent(Time.NEVER, 0);
 
   private final Disk disk;
@@ -63,11 +66,23 @@ final class RowLog {
     checkpoint.natural(firstNeeded).natural(end());
   }
 
-  /** The checkpoint has been written, so no restart can need the pieces before its first. */
+  /**
+   * The checkpoint has been written, so no restart can need the pieces before its first.
+   *
+   * <p>A scan reads every piece that was deleted singly, until the store has compacted it away, but
+   * leaps over a deleted range. So each whole group of pieces is deleted as a range, even if some
+   * of them have gone already.
+   */
   void trim() {
     var batch = new Batch();
+    long rangeEnd = firstNeeded - firstNeeded % PIECES_PER_RANGE;
+    if (rangeEnd > first) {
+      batch.deleteRange(keyOf(first - first % PIECES_PER_RANGE), keyOf(rangeEnd));
+    }
     for (; first < firstNeeded; first++) {
-      batch.delete(keyOf(first));
+      if (first >= rangeEnd) {
+        batch.delete(keyOf(first));
+      }
       extents.remove();
     }
     if (!batch.edits().isEmpty()) {
