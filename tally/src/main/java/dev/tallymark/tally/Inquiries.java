@@ -172,7 +172,7 @@ final class Inquiries {
   private static Optional<byte[]> answer(Twin twin, Kind kind, long program, In details) {
     return switch (kind) {
       case PREVIEW -> twin.preview(program, Preview.Question.read(details)).map(Preview::encode);
-      case WAITING -> twin.readings().waiting(program).map(Inquiries::encode);
+      case WAITING -> twin.waiting(program).map(Inquiries::encode);
       case METERS -> twin.readings().meters(program).map(Meters::encode);
       case CLOSES -> {
         twin.showCloses();

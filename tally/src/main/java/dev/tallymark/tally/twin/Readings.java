@@ -27,7 +27,7 @@ public final class Readings {
   /**
    * Who holds the program's candidates back, here or at the depots. Empty if it is unknown here.
    */
-  public Optional<List<Tally.Waiting>> waiting(long program) {
+  Optional<List<Tally.Waiting>> waiting(long program) {
     if (program > evaluations.version()) {
       return Optional.empty();
     }

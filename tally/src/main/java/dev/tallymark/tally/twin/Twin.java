@@ -22,6 +22,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.copy.FencedState;
@@ -83,6 +84,7 @@ public final class Twin {
   private final Lacks lacks;
   private final WriteOffFence fence;
   private final Previewer previewer;
+  private final WaitingReplies waitingReplies;
   private final Alarm turn;
   private final Alarm heartbeat;
   private final ProgramBudgets budgets;
@@ -157,6 +159,7 @@ public final class Twin {
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
     previewer = new Previewer(host.clock(), frontier, evaluations);
+    waitingReplies = new WaitingReplies(host.clock(), program -> readings().waiting(program));
     checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
@@ -234,6 +237,11 @@ public final class Twin {
   /** Empty if it cannot say just now. */
   public Optional<Preview> preview(long program, Preview.Question question) {
     return checkpoints.isSaving(program) ? Optional.empty() : previewer.preview(program, question);
+  }
+
+  /** Who holds the program back. Empty if it cannot say just now. */
+  public Optional<List<Tally.Waiting>> waiting(long program) {
+    return waitingReplies.of(program);
   }
 
   public Readings readings() {
