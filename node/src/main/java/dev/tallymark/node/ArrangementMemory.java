@@ -1,17 +1,19 @@
 package dev.tallymark.node;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the arrangements of one lane's twins may use: the node's budget, less what the
- * higher lanes use. Beyond it their oldest rows move to the disk's scratch pages. For any thread.
+ * higher lanes use, and less if programs keep much state of their own. Beyond it their oldest rows move to the disk's scratch pages. For any thread.
  */
 public final class ArrangementMemory {
   private static final int CROWDED_PERCENT = 80;
 
   private final long budgetBytes;
   private final long limitBytes;
+  private final LongSupplier displacedBytes;
   private final Scratch scratch;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -19,23 +21,27 @@ public final class ArrangementMemory {
 
   /** What the disk cannot take may exceed the budget, up to the limit. */
   public ArrangementMemory(long budgetBytes, long limitBytes, Scratch scratch) {
-    this(budgetBytes, limitBytes, scratch, null);
+    this(budgetBytes, limitBytes, () -> 0, scratch, null);
   }
 
-  ArrangementMemory forLowerLane() {
-    return new ArrangementMemory(budgetBytes, limitBytes, scratch, this);
-  }
-
-  private ArrangementMemory(
-      long budgetBytes, long limitBytes, Scratch scratch, @Nullable ArrangementMemory higher) {
+  /**
+   * @param displacedBytes how much of the budget and of the limit is in other use just now
+   */
+  ArrangementMemory(
+      long budgetBytes,
+      long limitBytes,
+      LongSupplier displacedBytes,
+      Scratch scratch,
+      @Nullable ArrangementMemory higher) {
     this.limitBytes = limitBytes;
+    this.displacedBytes = displacedBytes;
     this.higher = higher;
     this.budgetBytes = budgetBytes;
     this.scratch = scratch;
   }
 
   public long limitBytes() {
-    return limitBytes;
+    return limitBytes - displacedBytes.getAsLong();
   }
 
   public Scratch scratch() {
@@ -48,7 +54,7 @@ public final class ArrangementMemory {
   }
 
   public boolean mustSpill() {
-    return usedWithHigher() > budgetBytes;
+    return usedWithHigher() + displacedBytes.getAsLong() > budgetBytes;
   }
 
   /** Whether the heap is nearly used up, and the disk cannot take much more than it has. */
@@ -60,10 +66,10 @@ public final class ArrangementMemory {
   }
 
   public boolean isExhausted() {
-    return usedWithHigher() > limitBytes;
+    return usedWithHigher() > limitBytes();
   }
 
-  private long usedWithHigher() {
+  long usedWithHigher() {
     return usedBytes.get() + (higher == null ? 0 : higher.usedWithHigher());
   }
 }

@@ -49,6 +49,14 @@ public final class Kennel {
   /** With what cannot spill. Beyond it the program with the longest window is stopped. */
   private static final int MAX_ARRANGEMENT_PERCENT = 58;
 
+  /**
+   * Of the heap, for programs and arrangements together. The rest is for queues, requests and the
+   * collector. An operator who raises the programs' quota raises this too.
+   */
+  private static final int JOINT_PERCENT = 72;
+
+  private static final int JOINT_PERCENT_OVER_QUOTA = 10;
+
   private final Quotas quotas;
   private final Watchdog watchdog;
   private final long maxQueued;
@@ -57,10 +65,11 @@ public final class Kennel {
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
   private final Map<Leash, Long> swellings = new LinkedHashMap<>();
   private final Lodging lodging;
-  private ArrangementMemory arrangementMemory;
+  private final long jointBytes;
+  private final ArrangementMemory arrangementMemory;
   private volatile long bytes;
   private long onDisk;
-  private @Nullable Kennel higher;
+  private final @Nullable Kennel higher;
   private @Nullable Kennel lower;
 
   /** The pools of a node's lanes, which have one quota of heap between them. */
@@ -69,11 +78,9 @@ public final class Kennel {
     var pools = new EnumMap<Lane, Kennel>(Lane.class);
     Kennel previous = null;
     for (Lane lane : Lane.BY_PRIORITY) {
-      var pool = new Kennel(quotas, heapBytes, scratch, watchdog);
-      pool.higher = previous;
+      var pool = new Kennel(quotas, heapBytes, scratch, watchdog, previous);
       if (previous != null) {
         previous.lower = pool;
-        pool.arrangementMemory = previous.arrangementMemory.forLowerLane();
       }
       pools.put(lane, pool);
       previous = pool;
@@ -94,15 +101,27 @@ public final class Kennel {
   }
 
   public Kennel(Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog) {
+    this(quotas, heapBytes, scratch, watchdog, null);
+  }
+
+  private Kennel(
+      Quotas quotas, long heapBytes, Scratch scratch, Watchdog watchdog, @Nullable Kennel higher) {
+    this.higher = higher;
     this.watchdog = watchdog;
     this.quotas = quotas;
     maxBytes = heapBytes / 100 * quotas.heapPercent();
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
+    jointBytes =
+        heapBytes / 100 * Math.max(JOINT_PERCENT, quotas.heapPercent() + JOINT_PERCENT_OVER_QUOTA);
+    long arrangementLimit = heapBytes / 100 * MAX_ARRANGEMENT_PERCENT;
+    long leftForPrograms = jointBytes - arrangementLimit;
     arrangementMemory =
         new ArrangementMemory(
             heapBytes / 100 * ARRANGEMENT_PERCENT,
-            heapBytes / 100 * MAX_ARRANGEMENT_PERCENT,
-            scratch);
+            arrangementLimit,
+            () -> Math.max(0, bytesWithHigher() - leftForPrograms),
+            scratch,
+            higher == null ? null : higher.arrangementMemory);
     lodging = new Lodging(scratch, maxBytes / 100 * SPILL_PERCENT, quotas.diskBytes());
   }
 
@@ -128,11 +147,22 @@ public final class Kennel {
   }
 
   Lodging.Room room(BooleanSupplier maySpill) {
-    return lodging.room(this::bytesWithHigher, maySpill);
+    return lodging.room(this::bytesAgainstQuota, maySpill);
+  }
+
+  /** State starts to spill earlier by as much as the higher lanes' arrangements have taken. */
+  private long bytesAgainstQuota() {
+    return bytesWithHigher() + (maxBytes - allowedBytes()) / 100 * SPILL_PERCENT;
   }
 
   private long bytesWithHigher() {
     return bytes + (higher == null ? 0 : higher.bytesWithHigher());
+  }
+
+  /** For the programs of this lane and the higher ones. Its own arrangements give way to them. */
+  private long allowedBytes() {
+    long arranged = higher == null ? 0 : higher.arrangementMemory.usedWithHigher();
+    return Math.min(maxBytes, jointBytes - arranged);
   }
 
   /** Whether it is time to slow the programs down, so that none need be stopped. */
@@ -154,7 +184,7 @@ public final class Kennel {
    * displaces only a program that is much larger.
    */
   synchronized boolean admits(long engineBytes) {
-    return bytesWithHigher() + engineBytes <= maxBytes
+    return bytesWithHigher() + engineBytes <= allowedBytes()
         || weights.values().stream()
             .anyMatch(weight -> weight.bytes > DISPLACED_RATIO * engineBytes);
   }
@@ -169,15 +199,15 @@ public final class Kennel {
     bytes = bytes + held - (before == null ? 0 : before.bytes);
     // The lock of a lower lane is taken only when that lane has to give way.
     for (Kennel pool = this; pool != null; pool = pool.lower) {
-      if (pool.bytes > 0 && pool.bytesWithHigher() > maxBytes) {
+      if (pool.bytes > 0 && pool.bytesWithHigher() > pool.allowedBytes()) {
         pool.makeRoom();
       }
     }
   }
 
   private synchronized void makeRoom() {
-    while (bytes > 0 && bytesWithHigher() > maxBytes) {
-      long allowed = maxBytes + onDisk;
+    while (bytes > 0 && bytesWithHigher() > allowedBytes()) {
+      long allowed = allowedBytes() + onDisk;
       Leash largest = largest();
       long freed = release(largest);
       largest.stop(

@@ -39,6 +39,33 @@ class KennelTest {
   }
 
   @Test
+  void programsAndArrangementsDoNotEachGetTheirWholeShareOfOneHeap() {
+    var pool = new Kennel(new Quotas(1, 1, 40), 100 * MIB);
+    pool.arrangementMemory().add(45 * MIB);
+    assertThat(pool.arrangementMemory().mustSpill()).isFalse();
+
+    honest(pool, 20);
+    assertThat(pool.arrangementMemory().mustSpill()).isTrue();
+    assertThat(pool.arrangementMemory().isExhausted()).isFalse();
+
+    honest(pool, 15);
+    assertThat(pool.arrangementMemory().isExhausted()).isTrue();
+  }
+
+  @Test
+  void theProgramsOfALowerLaneGiveWayToTheArrangementsOfAHigherOne() {
+    Map<Lane, Kennel> pools =
+        Kennel.forLanes(new Quotas(1, 1, 40), 100 * MIB, Scratch.NONE, Watchdog.NONE);
+    ArrangementMemory critical = requireNonNull(pools.get(Lane.CRITICAL)).arrangementMemory();
+    Leash analysts = honest(requireNonNull(pools.get(Lane.NORMAL)), 35);
+    critical.add(49 * MIB);
+    analysts.weigh(35 * MIB);
+
+    assertThat(analysts.stopped()).isPresent();
+    assertThat(critical.mustSpill()).isFalse();
+  }
+
+  @Test
   void aLowerLaneGivesWayToAHigherOneAndNeverCrowdsIt() {
     Map<Lane, Kennel> pools =
         Kennel.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
