@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the arrangements of one lane's twins may use: the node's budget, less what the
- * higher lanes use, and less if programs keep much state of their own. Beyond it their oldest rows move to the disk's scratch pages. For any thread.
+ * higher lanes use, and less if programs keep much state of their own. Beyond it their oldest rows
+ * move to the disk's scratch pages. For any thread.
  */
 public final class ArrangementMemory {
   private static final int CROWDED_PERCENT = 80;

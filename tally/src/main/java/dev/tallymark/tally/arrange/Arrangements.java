@@ -122,7 +122,12 @@ public final class Arrangements {
                     .computeIfAbsent(planned.id(), _ -> new ArrayList<>())
                     .add(
                         new Binding(
-                            name, engine, input, owner, requireNonNull(chosen.get(relation))));
+                            name,
+                            planned.program().author(),
+                            engine,
+                            input,
+                            owner,
+                            requireNonNull(chosen.get(relation))));
               }
               return engine;
             });
@@ -310,17 +315,12 @@ public final class Arrangements {
     }
   }
 
-  /** The reader that holds the largest arrangement furthest back has to go. */
   private void suspendLongestWindow() {
     boolean mayShrink = store.all().stream().anyMatch(one -> one.readers.isEmpty());
     if (mayShrink || store.dropSome()) {
       return;
     }
-    store.all().stream()
-        .max(Comparator.comparingLong(one -> one.rows.heapBytes()))
-        .flatMap(
-            largest ->
-                largest.readers.stream().min(Comparator.comparingLong(one -> one.input.floor())))
+    ArrangementChoice.readerToSuspend(store.all())
         .ifPresent(
             reader ->
                 reader.owner.stop(

@@ -21,6 +21,7 @@ final class Binding {
   }
 
   final Name name;
+  final String author;
   final ArrangedEngine engine;
   final ArrangedInput input;
   final InputOwner owner;
@@ -34,11 +35,13 @@ final class Binding {
 
   Binding(
       Name name,
+      String author,
       ArrangedEngine engine,
       ArrangedInput input,
       InputOwner owner,
       SharedArrangement current) {
     this.name = name;
+    this.author = author;
     this.engine = engine;
     this.input = input;
     this.owner = owner;
