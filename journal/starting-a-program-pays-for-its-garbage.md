@@ -20,6 +20,9 @@ stream of some hundred bytes, and was charged one step of the admission budget. 
 We chose the third. Over 402 hostile programs, the most that all the stages of one program allocate is now 86 MiB, with escape analysis off as on a
 depot. The price is that a rule that joins about 40 windows is now refused. The largest example takes 27,000 of the 16 million steps.
 
+**Relatives.** The fuzzer now fails on a start that allocates 128 MiB. In 900 fresh programs it found seven more, of up to 231 MiB. `Shape` and
+`ArrangedReads` walked all the steps of a stage to find the readers of each relation, and now keep an index.
+
 **Arrangements.** Admission now builds each stage as a twin does, with its batch operators (`StandaloneStage`). One batch of 256 rows cannot be
 interrupted, and a program of 16 rules with 60 conditions each made a batch cost 7.3 million steps of the engine, where a slice has 8,000.
 We could have refused such programs. But arranging and sifting only save work, and the engine behind them can pause and is charged. So beyond

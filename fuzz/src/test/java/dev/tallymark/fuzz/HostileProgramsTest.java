@@ -80,10 +80,10 @@ class HostileProgramsTest {
     }
   }
 
-  /** Ordering the long bodies of these once made so much garbage that the watchdog blamed them. */
+  /** Starting each of these once made more garbage than the watchdog allows a step. */
   @ParameterizedTest
-  @ValueSource(longs = {5034, 5181})
-  void aLongBodyIsStartedWithinTheWatchdogsAllowance(long seed) {
+  @ValueSource(longs = {5034, 5181, 470_809_454, 470_809_600, 470_809_816})
+  void aLargeProgramIsStartedWithinTheWatchdogsAllowance(long seed) {
     var costs = new ProgramCosts(HostilePrograms.draw(seed).source());
 
     assertThat(costs.outcome).isNotEqualTo("too-large");

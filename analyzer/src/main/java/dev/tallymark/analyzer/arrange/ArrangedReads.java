@@ -26,7 +26,9 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Depots;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,12 +54,19 @@ public final class ArrangedReads {
   private final List<Step> steps;
   private final Map<String, ArrangementSpec> specs = new LinkedHashMap<>();
 
+  /** For each relation, a step for each time that it is read. */
+  private final Map<String, List<Step>> readersOf = new HashMap<>();
+
   private ArrangedReads(Schema schema, Stage stage) {
     this.schema = schema;
     this.stage = stage;
     steps = stage.strata().stream().flatMap(List::stream).toList();
     for (Table table : stage.tables()) {
       table.arranged().ifPresent(spec -> specs.put(table.relation().name(), spec));
+    }
+    for (Step step : specs.isEmpty() ? List.<Step>of() : steps) {
+      Steps.inputs(step)
+          .forEach(input -> readersOf.computeIfAbsent(input, _ -> new ArrayList<>()).add(step));
     }
   }
 
@@ -78,7 +87,7 @@ public final class ArrangedReads {
   private ArrangedRead read(Table table) {
     String name = table.relation().name();
     var uses = new ArrayList<Use>();
-    for (Step step : steps) {
+    for (Step step : new LinkedHashSet<>(readersOf.getOrDefault(name, List.of()))) {
       if (step instanceof Step.Join join) {
         for (Atom atom : atomsOf(join.body())) {
           if (atom.relation().equals(name)) {
@@ -103,7 +112,7 @@ public final class ArrangedReads {
   private boolean givesOnlyAnswers(Step.Join join) {
     String head = join.head().relation();
     return atomsOf(join.body()).stream().allMatch(atom -> isArranged(atom) || isFixed(atom))
-        && steps.stream().noneMatch(step -> Steps.inputs(step).contains(head))
+        && !readersOf.containsKey(head)
         && stage.sends().stream()
             .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(head));
   }
@@ -197,10 +206,7 @@ public final class ArrangedReads {
   /** The one step that reads the atom's table, if it is a decision on those candidates. */
   private Optional<Step> soleReader(Atom derived) {
     String name = derived.relation();
-    List<Step> readers =
-        steps.stream()
-            .flatMap(step -> Steps.inputs(step).stream().filter(name::equals).map(_ -> step))
-            .toList();
+    List<Step> readers = readersOf.getOrDefault(name, List.of());
     return readers.size() == 1
             && readers.getFirst() instanceof Step.Decide decide
             && decide.candidate().relation().equals(name)

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /** The names of the variables in terms and literals. */
 public final class Variables {
-  /** A stream takes as much memory as so many steps may. */
-  private static final int STEPS_PER_STREAM = 24;
+  /** What making a stream is charged to a {@link CompileBudget}, for the memory that it takes. */
+  public static final int STEPS_PER_STREAM = 24;
 
   private Variables() {}
 

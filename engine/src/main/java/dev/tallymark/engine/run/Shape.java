@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.query.Variables;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -18,7 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What can be told about a stage's relations from its steps. */
 final class Shape {
@@ -26,6 +29,7 @@ final class Shape {
   private final List<Step> steps;
   private final Map<String, Integer> strata = new HashMap<>();
   private final Set<String> changing = new HashSet<>();
+  private @Nullable Map<String, List<Atom>> atomsByRelation;
 
   Shape(Stage stage) {
     this.stage = stage;
@@ -120,9 +124,13 @@ final class Shape {
   }
 
   private Stream<Atom> reads(String relation) {
-    return steps.stream()
-        .flatMap(step -> atoms(body(step)))
-        .filter(atom -> atom.relation().equals(relation));
+    if (atomsByRelation == null) {
+      atomsByRelation =
+          steps.stream()
+              .flatMap(step -> atoms(body(step)))
+              .collect(Collectors.groupingBy(Atom::relation));
+    }
+    return atomsByRelation.getOrDefault(relation, List.of()).stream();
   }
 
   boolean isSent(String relation) {
@@ -171,6 +179,7 @@ final class Shape {
   }
 
   private static Stream<Atom> atoms(List<Literal> body) {
+    CompileBudget.spend(Variables.STEPS_PER_STREAM * (2L + body.size()));
     return body.stream()
         .flatMap(
             literal ->
