@@ -183,6 +183,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
+        - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
         required: true
@@ -313,6 +314,25 @@ paths:
         '404': {$ref: '#/components/responses/Problem', description: 'No node made this id.'}
         '410': {$ref: '#/components/responses/Problem', description: 'Its program or answer is gone.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/drafts/estimate:
+    post:
+      operationId: estimateDraft
+      tags: [programs]
+      summary: 'Estimate what a program would cost on this fleet'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: start, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
+      responses:
+        '200':
+          description: 'The estimate.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Estimate'}}}
+        '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/drafts/analysis:
     post:
       operationId: analyseDraft
@@ -581,6 +601,20 @@ components:
   schemas:
     Time: {type: integer, format: int64, description: Milliseconds since 1970. 9223372036854775807 is for ever.}
     TimeOrNull: {type: [integer, 'null'], format: int64}
+    Estimate:
+      type: object
+      required: [fits, memory_bytes, shared_bytes, depot_bytes, growth_bytes_per_day, backfill_facts, backfill_ms, depots_reporting, reads_from]
+      properties:
+        fits: {type: boolean}
+        advice: {type: string, description: 'Only if it does not fit.'}
+        memory_bytes: {type: integer, format: int64}
+        shared_bytes: {type: integer, format: int64}
+        depot_bytes: {type: integer, format: int64}
+        growth_bytes_per_day: {type: integer, format: int64}
+        backfill_facts: {type: integer, format: int64}
+        backfill_ms: {type: integer, format: int64}
+        depots_reporting: {type: integer, format: int64}
+        reads_from: {$ref: '#/components/schemas/ReadsFrom'}
     ReadsFrom: {type: object, description: 'For each stream, the earliest clock that the program reads, or null for everything.', additionalProperties: {$ref: '#/components/schemas/TimeOrNull'}}
     TimeIn: {type: [integer, string], description: 'Milliseconds, or ISO 8601 with an offset.'}
     Row: {type: object, description: Values by column name., additionalProperties: {type: [string, number]}}

@@ -129,6 +129,15 @@ export type Program = {
   suspended?: string;
   cost?: Cost;
 };
+export type Estimate = {
+  memory_bytes: number;
+  shared_bytes: number;
+  depot_bytes: number;
+  growth_bytes_per_day: number;
+  backfill_facts: number;
+  backfill_ms: number;
+  advice?: string;
+};
 export type ProgramDetail = {
   source: string;
   stopped_twins: { shard: number; node: string; reason: string }[];

@@ -7,6 +7,7 @@ import type { Accepted, Priority, Schema } from "../api/types";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
+import { CostEstimate } from "./CostEstimate";
 import { COORDINATION } from "./verdicts";
 
 export function Deploy({
@@ -92,6 +93,7 @@ export function Deploy({
           <li className="late">Some of its state is kept for ever.</li>
         )}
       </ul>
+      <CostEstimate source={source} query={`?${query}`} />
       {deploy.error && <Notice tone="bad">{deploy.error.message}</Notice>}
       <footer>
         <button type="button" onClick={onClose}>

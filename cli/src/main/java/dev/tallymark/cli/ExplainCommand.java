@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.explain.ExplanationText;
+import dev.tallymark.cli.remote.FleetEstimate;
 import dev.tallymark.cli.source.Sources;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
@@ -18,14 +19,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tallymark explain}: the analysis of one program. */
 @Command(
@@ -42,6 +47,8 @@ final class ExplainCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "PROGRAM", description = "The rules, as a .dl file.")
   private Path program;
+
+  @Mixin private FleetEstimate estimate;
 
   @Spec private CommandSpec spec;
 
@@ -72,7 +79,7 @@ final class ExplainCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     Result<Schema> fleet =
         schema == null ? Result.of(Schema.EMPTY, List.of()) : read(schema).then(Language::schema);
     Result<Explanation> result =
@@ -80,19 +87,36 @@ final class ExplainCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter err = spec.commandLine().getErr();
     err.print(Diagnostics.render(result.diagnostics()));
+    Optional<JsonNode> cost = Optional.empty();
+    if (estimate.isWanted() && result.value().isPresent()) {
+      try {
+        cost = Optional.of(estimate.fetch(read(program).orElseThrow().text()));
+      } catch (IOException e) {
+        err.println("error: there is no estimate: " + e.getMessage());
+      }
+    }
     if (json) {
       Object document =
           result.value().isPresent()
-              ? result.value().get()
+              ? withEstimate(result.value().get(), cost)
               : new Refusal(result.diagnostics().stream().map(Finding::of).toList());
       out.println(
           JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(document));
     } else {
       result.value().map(ExplanationText::render).ifPresent(out::print);
+      cost.ifPresent(found -> out.println("\n" + String.join("\n", FleetEstimate.describe(found))));
     }
     err.flush();
     out.flush();
-    return result.value().isPresent() ? 0 : 1;
+    boolean fits =
+        !estimate.isWanted() || cost.filter(it -> it.path("fits").asBoolean()).isPresent();
+    return result.value().isPresent() && fits ? 0 : 1;
+  }
+
+  private static JsonNode withEstimate(Explanation explanation, Optional<JsonNode> cost) {
+    ObjectNode document = JsonMapper.shared().valueToTree(explanation);
+    cost.ifPresent(found -> document.set("estimate", found));
+    return document;
   }
 
   private static Result<Source> read(Path file) {

@@ -63,7 +63,8 @@ final class Owner {
             site.depot(),
             lead,
             () -> clockSetting(log, genesis).allowanceMillis(),
-            lateness);
+            lateness,
+            new TrafficSampler(genesis, log, streams));
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     reaper = new Reaper(host, catalog, log, streams, lead, readers, () -> closer != null);

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class SiteReporter {
   private static final Logger LOG = LoggerFactory.getLogger(SiteReporter.class);
   private static final long REPORT_MILLIS = 5_000;
+  private static final long SAMPLE_MILLIS = 20;
   private static final long DISPUTED_REPORT_MILLIS = 1_000;
 
   private final Host host;
@@ -26,6 +27,7 @@ final class SiteReporter {
   private final Lead lead;
   private final Supplier<OptionalLong> allowance;
   private final LatenessMeter lateness;
+  private final TrafficSampler traffic;
   private boolean warned;
 
   SiteReporter(
@@ -34,7 +36,9 @@ final class SiteReporter {
       String depot,
       Lead lead,
       Supplier<OptionalLong> allowance,
-      LatenessMeter lateness) {
+      LatenessMeter lateness,
+      TrafficSampler traffic) {
+    this.traffic = traffic;
     this.host = host;
     this.catalog = catalog;
     this.depot = depot;
@@ -45,6 +49,8 @@ final class SiteReporter {
 
   /** Reports now, and again for as long as the session leads. */
   void report() {
+    traffic.beginRound();
+    sample();
     SiteClock time = lead.time();
 
     byte[] report =
@@ -54,7 +60,8 @@ final class SiteReporter {
                 allowance.get(),
                 time.gapMillis(),
                 time.isDisputed(),
-                lateness.recent())
+                lateness.recent(),
+                traffic.profile())
             .encode();
     catalog.current().tallies().forEach(node -> host.network().send(node, Topic.SITE, report));
 
@@ -66,5 +73,12 @@ final class SiteReporter {
     // Half-way between two closes, which come on the second.
     long period = time.isDisputed() ? DISPUTED_REPORT_MILLIS : REPORT_MILLIS;
     lead.later(period + 500 - Math.floorMod(lead.now(), 1000), this::report);
+  }
+
+  /** Large entries are read a few at a time, so that no acknowledgement waits for them. */
+  private void sample() {
+    if (traffic.step()) {
+      lead.later(SAMPLE_MILLIS, this::sample);
+    }
   }
 }

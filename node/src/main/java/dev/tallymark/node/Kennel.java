@@ -130,6 +130,11 @@ public final class Kennel {
     return new Leash(this, quotas, watchdog, program, clock, wake);
   }
 
+  /** How much more this lane's programs could keep on the heap, once lower lanes had given way. */
+  public long freeBytes() {
+    return Math.max(0, maxBytes - bytesWithHigher());
+  }
+
   /** How much waiting input there is room for, beside the quota. */
   public long maxQueuedBytes() {
     return maxQueued;

@@ -3,6 +3,7 @@ package dev.tallymark.server;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.CompileBudget;
@@ -12,6 +13,10 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
+import dev.tallymark.node.estimate.CostConstants;
+import dev.tallymark.node.estimate.Estimate;
+import dev.tallymark.node.estimate.Estimator;
+import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.seal.Invariant;
@@ -22,6 +27,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -54,22 +60,52 @@ public final class CompilingExaminer implements Examiner {
       String caller,
       Source source,
       StartPoint startPoint,
+      FleetProfile fleet,
       BooleanSupplier abandoned,
       Consumer<Verdict> done) {
     try {
-      threads.execute(caller, () -> done.accept(verdict(source, startPoint, abandoned)));
+      threads.execute(caller, () -> done.accept(verdict(source, startPoint, fleet, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }
   }
 
-  private Verdict verdict(Source source, StartPoint startPoint, BooleanSupplier abandoned) {
+  private Verdict verdict(
+      Source source, StartPoint startPoint, FleetProfile fleet, BooleanSupplier abandoned) {
     try {
-      return abandoned.getAsBoolean()
-          ? new Busy()
-          : verdict(compile(genesis, source, startPoint, new CompileGuard(abandoned)));
+      var guard = new CompileGuard(abandoned);
+      Verdict verdict =
+          abandoned.getAsBoolean()
+              ? new Busy()
+              : verdict(compile(genesis, source, startPoint, guard));
+      return verdict instanceof Accepted(var analysis, var compiled, _) && !fleet.depots().isEmpty()
+          ? new Accepted(analysis, compiled, estimate(source, compiled, fleet, guard))
+          : verdict;
     } catch (CancellationException _) {
       return new Busy();
+    }
+  }
+
+  /** An estimate that fails, or takes too long, must not keep a program from running. */
+  private Estimate estimate(
+      Source source, CompiledProgram compiled, FleetProfile fleet, Runnable poll) {
+    Plan plan = compiled.plan().decode(genesis.schema()).orElseThrow();
+    Supplier<Result<Estimate>> work =
+        () ->
+            Result.of(
+                Estimator.estimate(
+                    genesis, fleet, CostConstants.DEFAULT, plan, compiled.lookBack()),
+                List.of());
+    try {
+      return new CompileBudget(CompileBudget.STEPS / 100 * SMALL_PERCENT, poll)
+          .limit(source, work)
+          .value()
+          .orElse(Estimate.NOTHING);
+    } catch (CancellationException cancelled) {
+      throw cancelled;
+    } catch (RuntimeException | StackOverflowError bug) {
+      LOG.error("the estimate failed for {}", source.name(), bug);
+      return Estimate.NOTHING;
     }
   }
 

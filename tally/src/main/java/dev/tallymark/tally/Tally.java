@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
@@ -114,6 +115,11 @@ public interface Tally {
 
   /** Calls back once, with what could be learned in a second or two. */
   void look(Consumer<View> done);
+
+  /** The fleet's traffic and room, for a new program in this lane. */
+  default FleetProfile profile(Lane lane) {
+    return FleetProfile.UNKNOWN;
+  }
 
   /** The sites that need an operator, as far as this node knows without asking. */
   default List<SiteTrouble> troubles() {

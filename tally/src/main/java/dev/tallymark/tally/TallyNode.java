@@ -6,6 +6,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -50,6 +51,9 @@ public final class TallyNode implements Tally {
 
   private final Catalog catalog;
   private final Plans plans;
+  private final Map<Lane, Kennel> pools;
+  private final long heapBytes;
+  private final long diskQuotaBytes;
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
@@ -70,8 +74,9 @@ public final class TallyNode implements Tally {
 
     plans = new Plans(host, genesis, catalog);
     plans.hasten(catalog.current());
-    Map<Lane, Kennel> pools =
-        Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
+    this.heapBytes = heapBytes;
+    diskQuotaBytes = genesis.quotas().diskBytes();
+    pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
@@ -144,6 +149,23 @@ public final class TallyNode implements Tally {
   @Override
   public void look(Consumer<View> done) {
     lookout.look(done);
+  }
+
+  @Override
+  public FleetProfile profile(Lane lane) {
+    Fleet fleet = catalog.current();
+    long mostShards =
+        fleet.tallies().stream()
+            .mapToLong(
+                node -> fleet.shards().stream().filter(twins -> twins.contains(node)).count())
+            .max()
+            .orElseThrow();
+    long disk = Math.min(diskQuotaBytes, host.disk().scratch().roomBytes());
+    return new FleetProfile(
+        sites.profiles(),
+        (double) mostShards / fleet.shards().size(),
+        heapBytes + disk,
+        requireNonNull(pools.get(lane)).freeBytes() + disk);
   }
 
   @Override

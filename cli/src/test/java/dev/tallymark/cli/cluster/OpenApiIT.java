@@ -110,6 +110,7 @@ class OpenApiIT {
     api.call(tally, "DELETE", "/v1/programs/other", "", 204);
     api.call(tally, "GET", "/v1/programs/other", "", 404);
     api.call(tally, "POST", "/v1/drafts/analysis", program("missing"), 200);
+    api.call(tally, "POST", "/v1/drafts/estimate?start=5", program("missing"), 200);
     api.call(tally, "POST", "/v1/drafts/analysis", "p(x) :- q(x).", 200);
     var trial = Json.object().put("source", program("missing"));
     trial.putObject("facts").putArray("scan").add(Json.MAPPER.readTree(scan("P1", "d000", 1)));

@@ -4,6 +4,7 @@ import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -97,6 +98,34 @@ class StartIT {
       assertThat(cut.through(END).column("parcel")).containsExactly("regular");
       assertThat(cut.answers().getFirst().at("/seal/since").longValue()).isEqualTo(EVENING);
     }
+  }
+
+  @Test
+  void explainEstimatesTheBackfillFromWhatTheDepotReports(@TempDir Path temp) throws Exception {
+    Shell.eventually(
+        "the depot's report",
+        () ->
+            tally
+                    .call("POST", "/v1/drafts/estimate", RETURNING)
+                    .is(200)
+                    .json()
+                    .get("backfill_facts")
+                    .asLong()
+                == 5);
+    Path file = Files.writeString(temp.resolve("again.dl"), RETURNING);
+    Shell.Outcome explained =
+        Shell.tallymark(
+            "explain",
+            "--estimate",
+            "--schema",
+            Cluster.SCHEMA,
+            "--url",
+            tally.url(),
+            "--token",
+            cluster.analystToken(),
+            file);
+    Shell.succeed(explained);
+    assertThat(explained.output()).contains("all of scan", "backfill  5 facts");
   }
 
   private Reply put(String nameAndQuery, String source) throws Exception {

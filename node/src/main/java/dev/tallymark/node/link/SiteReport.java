@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.OptionalLong;
@@ -13,6 +14,7 @@ import java.util.OptionalLong;
  * @param clockGapMillis how far the owner's clock is ahead of the replica's
  * @param wantsTime whether the tally node is to reply with its own time of day
  * @param lateness of the facts of the last hour or two
+ * @param profile its traffic, for estimates of what a program would cost
  */
 public record SiteReport(
     String depot,
@@ -20,11 +22,13 @@ public record SiteReport(
     OptionalLong allowanceMillis,
     long clockGapMillis,
     boolean wantsTime,
-    Lateness lateness) {
+    Lateness lateness,
+    DepotProfile profile) {
   public byte[] encode() {
     Out out = new Out().text(depot).signed(wallMillis).flag(allowanceMillis.isPresent());
     allowanceMillis.ifPresent(out::natural);
     lateness.write(out.signed(clockGapMillis).flag(wantsTime));
+    profile.write(out);
     return out.toBytes();
   }
 
@@ -36,7 +40,8 @@ public record SiteReport(
         in.flag() ? OptionalLong.of(in.natural()) : OptionalLong.empty(),
         in.signed(),
         in.flag(),
-        Lateness.read(in));
+        Lateness.read(in),
+        DepotProfile.read(in));
   }
 
   public static byte[] encodeTime(long wallMillis) {

@@ -138,6 +138,7 @@ public final class Api {
     routes.add("GET", "/v1/fleet/lateness", gate.forAnalysts(fleet::lateness));
     var drafts = new DraftCalls(genesis, bodies);
     routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
+    routes.add("POST", "/v1/drafts/estimate", gate.forAnalysts(programs::estimate));
     routes.add("POST", "/v1/drafts/trial", gate.forAnalysts(drafts::trial));
     var console = new ConsolePages();
     routes.add("GET", "/", console::page);

@@ -2,6 +2,8 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.Estimate;
+import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,7 +16,12 @@ public interface Examiner {
   sealed interface Verdict {}
 
   /** {@code compiled} goes into the catalog. */
-  record Accepted(ObjectNode analysis, CompiledProgram compiled) implements Verdict {}
+  record Accepted(ObjectNode analysis, CompiledProgram compiled, Estimate estimate)
+      implements Verdict {
+    public Accepted(ObjectNode analysis, CompiledProgram compiled) {
+      this(analysis, compiled, Estimate.NOTHING);
+    }
+  }
 
   /** {@code text} is for people, and {@code diagnostics} the same for programs. */
   record Refused(String text, JsonNode diagnostics) implements Verdict {}
@@ -26,6 +33,7 @@ public interface Examiner {
       String caller,
       Source source,
       StartPoint startPoint,
+      FleetProfile fleet,
       BooleanSupplier abandoned,
       Consumer<Verdict> done);
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -95,8 +96,8 @@ final class ProgramCalls {
           "A program's name is up to 128 letters, digits, `_`, `-` and `.`, and starts with none of the last two.");
     }
     Optional<StartPoint> given = StartJson.ofQuery(exchange);
-    StartPoint startPoint =
-        given.orElse(wallClock ? StartPoint.at(System.currentTimeMillis()) : StartPoint.BEGINNING);
+    StartPoint startPoint = given.orElseGet(this::usualStart);
+    boolean forced = isForced(exchange);
     Optional<Lane> priority =
         exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
     bodies.whole(
@@ -106,16 +107,62 @@ final class ProgramCalls {
           var change =
               new Change.AddProgram(
                   name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
+          // The same call again must succeed, however full the program has made the fleet.
+          FleetProfile fleet =
+              forced || programs(new Session<>(exchange, supervisor)).containsKey(name)
+                  ? FleetProfile.UNKNOWN
+                  : profile(exchange, priority.orElse(Lane.NORMAL));
           examine(
               exchange,
               new Source(name + ".dl", change.source()),
               startPoint,
-              accepted ->
-                  add(exchange, change.with(accepted.compiled()), priority, accepted.analysis()),
-              refused -> {
-                throw new Problem(422, refused.text()).with("diagnostics", refused.diagnostics());
-              });
+              fleet,
+              accepted -> {
+                EstimateJson.requireFit(accepted.estimate(), accepted.compiled().lookBack(), fleet);
+                add(exchange, change.with(accepted.compiled()), priority, accepted.analysis());
+              },
+              ProgramCalls::refuse);
         });
+  }
+
+  /** What a program would cost if it were added with the same query. */
+  void estimate(Exchange exchange) {
+    StartPoint startPoint = StartJson.ofQuery(exchange).orElseGet(this::usualStart);
+    bodies.whole(
+        exchange,
+        MAX_SOURCE_BYTES,
+        bytes -> {
+          FleetProfile fleet = profile(exchange, Lane.NORMAL);
+          examine(
+              exchange,
+              new Source("draft.dl", decode(bytes)),
+              startPoint,
+              fleet,
+              it ->
+                  exchange.reply(
+                      200, EstimateJson.of(it.estimate(), it.compiled().lookBack(), fleet)),
+              ProgramCalls::refuse);
+        });
+  }
+
+  private StartPoint usualStart() {
+    return wallClock ? StartPoint.at(System.currentTimeMillis()) : StartPoint.BEGINNING;
+  }
+
+  private FleetProfile profile(Exchange exchange, Lane lane) {
+    return new Session<>(exchange, supervisor).ask(machines -> machines.role().profile(lane));
+  }
+
+  private static boolean isForced(Exchange exchange) {
+    boolean forced = exchange.query("force").filter("true"::equals).isPresent();
+    if (forced && !exchange.bearer().isAdmin()) {
+      throw new Problem(403, "Only the admin may add a program that is estimated not to fit.");
+    }
+    return forced;
+  }
+
+  private static void refuse(Examiner.Refused refused) {
+    throw new Problem(422, refused.text()).with("diagnostics", refused.diagnostics());
   }
 
   private void add(
@@ -175,6 +222,7 @@ final class ProgramCalls {
         exchange,
         new Source(program.name() + ".dl", program.source()),
         program.startPoint(),
+        FleetProfile.UNKNOWN,
         accepted -> exchange.reply(200, body.setAll(accepted.analysis())),
         refused -> {
           body.putObject("outputs");
@@ -287,6 +335,7 @@ final class ProgramCalls {
       Exchange exchange,
       Source source,
       StartPoint startPoint,
+      FleetProfile fleet,
       Consumer<Examiner.Accepted> then,
       Consumer<Examiner.Refused> otherwise) {
     var abandoned = new AtomicBoolean();
@@ -295,6 +344,7 @@ final class ProgramCalls {
         exchange.bearer().name(),
         source,
         startPoint,
+        fleet,
         abandoned::get,
         verdict ->
             exchange.later(

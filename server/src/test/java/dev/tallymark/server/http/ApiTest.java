@@ -13,12 +13,15 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.estimate.Estimate;
+import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.seal.Need;
@@ -125,6 +128,11 @@ class ApiTest {
   }
 
   private final class EndlessTally implements Tally, Tally.Subscription {
+    @Override
+    public FleetProfile profile(Lane lane) {
+      return new FleetProfile(new TreeMap<>(), 1, 1, 1);
+    }
+
     private Runnable wake = () -> {};
 
     @Override
@@ -245,14 +253,17 @@ class ApiTest {
 
   private void serveTally() throws Exception {
     Examiner lenient =
-        (_, _, startPoint, _, done) ->
+        (_, source, startPoint, fleet, _, done) ->
             done.accept(
                 new Examiner.Accepted(
                     Json.object(),
                     new CompiledProgram(
                         new LookBack(startPoint, new TreeMap<>()),
                         new Outline(List.of(), Optional.empty()),
-                        StoredPlan.of(new byte[0]))));
+                        StoredPlan.of(new byte[0])),
+                    fleet.equals(FleetProfile.UNKNOWN) || !source.text().equals("x")
+                        ? Estimate.NOTHING
+                        : new Estimate(9, 0, 0, 0, 0, 0, Optional.of("Too large."))));
     this.<Tally>serve(
         new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }
@@ -443,6 +454,18 @@ class ApiTest {
     BufferedReader reply = call("GET /v1/programs/p/answers", "");
     sockets.getLast().setSoTimeout(15_000);
     assertThat(reply.lines().filter(line -> line.startsWith(":")).findFirst()).isPresent();
+  }
+
+  @Test
+  void aNewProgramThatCannotFitIsRefusedUnlessTheAdminForcesIt() throws Exception {
+    serveTally();
+    BufferedReader refused = call("PUT /v1/programs/large", "x");
+    assertThat(head(refused)).contains("422");
+    assertThat(refused.readLine()).contains("Too large.", "\"memory_bytes\":9", "does-not-fit");
+    String forced = "PUT /v1/programs/large?force=true";
+    assertThat(head(send(request(forced, tokens.analyst(), 1) + "x"))).contains("403");
+    assertThat(head(call(forced, "x"))).doesNotContain("422");
+    assertThat(head(call("PUT /v1/programs/p", "x"))).as("one that runs").doesNotContain("422");
   }
 
   @Test

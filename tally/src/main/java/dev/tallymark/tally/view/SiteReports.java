@@ -2,6 +2,7 @@ package dev.tallymark.tally.view;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WriteOff;
@@ -45,6 +46,12 @@ public final class SiteReports {
     var reports = new TreeMap<String, SiteReport>();
     heard.forEach((depot, last) -> reports.put(depot, last.report));
     return reports;
+  }
+
+  public SortedMap<String, DepotProfile> profiles() {
+    var profiles = new TreeMap<String, DepotProfile>();
+    heard.forEach((depot, last) -> profiles.put(depot, last.report.profile()));
+    return profiles;
   }
 
   private void receive(String from, byte[] body) {

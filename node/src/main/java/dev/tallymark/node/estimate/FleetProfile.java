@@ -1,0 +1,23 @@
+package dev.tallymark.node.estimate;
+
+import java.util.Collections;
+import java.util.SortedMap;
+
+/**
+ * The traffic of a fleet and the room that it has, as one tally node knows them. That node takes
+ * the others to be like itself.
+ *
+ * @param depots those that have reported since the node started
+ * @param busiestNodeShare the share of the shards that runs on the tally node which has most
+ * @param roomBytes for the state of all programs at one tally node, in memory and on disk
+ * @param freeBytes the part of that room which a new program could have for rows of its own
+ */
+public record FleetProfile(
+    SortedMap<String, DepotProfile> depots,
+    double busiestNodeShare,
+    long roomBytes,
+    long freeBytes) {
+  /** With no traffic, every estimate is zero and nothing is refused. */
+  public static final FleetProfile UNKNOWN =
+      new FleetProfile(Collections.emptySortedMap(), 1, 0, 0);
+}
