@@ -80,7 +80,10 @@ final class Workload {
     theme =
         Optional.of(shapes.get(own.nextInt(shapes.size())))
             .filter(_ -> own.nextInt(100) < VARIANTS_PERCENT)
-            .or(() -> counting(own));
+            .or(() -> counting(own))
+            // Under a wall clock no program with a tick is taken, so such a theme would be drawn
+            // for ever.
+            .filter(one -> !(shape.wallClock() && one.contains("tick(")));
   }
 
   /** Some of the runs that have no other theme run variants of a windowed count. */

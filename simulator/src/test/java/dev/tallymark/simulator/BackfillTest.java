@@ -98,7 +98,10 @@ class BackfillTest {
 
   @Test
   void aProgramThatIsLessFarBehindDoesNotWaitForALongPass() {
-    fleet.catalog.apply(new Change.AddProgram("recent", SEEN, 40 * HOUR, true));
+    // So many that a depot cannot find all their first entries before it seals.
+    IntStream.range(0, 25)
+        .forEach(
+            i -> fleet.catalog.apply(new Change.AddProgram("recent" + i, SEEN, 40 * HOUR, true)));
     add("everything", SEEN);
     fleet.settle();
     assertThat(

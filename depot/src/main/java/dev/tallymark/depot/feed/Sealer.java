@@ -81,8 +81,14 @@ final class Sealer {
       return;
     }
     pressing = false;
+    // Until a new program has been moved to its first entry, nobody can tell how far behind it is.
     List<Long> backfilling =
-        straysBefore(recent).filter(id -> parts.running(id) != null).sorted().toList();
+        straysBefore(recent)
+            .filter(stray -> stray.placed)
+            .map(stray -> stray.program)
+            .filter(id -> parts.running(id) != null)
+            .sorted()
+            .toList();
     boolean late = pack.size() > 0 && pack.position() < recent;
     lookDue = now + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI;
     boolean current =
@@ -157,14 +163,12 @@ final class Sealer {
         .toList();
   }
 
-  private Stream<Long> straysBefore(long position) {
-    return pack.strays().headMap(position).values().stream()
-        .flatMap(List::stream)
-        .map(stray -> stray.program);
+  private Stream<Pack.Stray> straysBefore(long position) {
+    return pack.strays().headMap(position).values().stream().flatMap(List::stream);
   }
 
   private Stream<Long> awaitedBefore(long position) {
-    Stream<Long> strays = straysBefore(position);
+    Stream<Long> strays = straysBefore(position).map(stray -> stray.program);
     return (pack.position() < position ? Stream.concat(pack.members(), strays) : strays)
         .filter(id -> parts.running(id) instanceof Program program && program.isAwaited());
   }

@@ -2,10 +2,11 @@ package dev.tallymark.node.link;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * How much of a depot's log a twin has the consequences of, program by program. Most programs share
@@ -33,12 +34,23 @@ public record Coverage(Reach usual, SortedMap<Long, Reach> exceptions) {
     if (exceptions.isEmpty() && earlier.exceptions.isEmpty()) {
       return programs == 0 || usual.position() >= earlier.usual.position();
     }
-    List<Long> unusual =
-        Stream.concat(exceptions.keySet().stream(), earlier.exceptions.keySet().stream())
-            .distinct()
-            .toList();
-    return (unusual.size() >= programs || usual.position() >= earlier.usual.position())
-        && unusual.stream().allMatch(one -> of(one).position() >= earlier.of(one).position());
+    // One pass over both, since a seal may list thousands.
+    var now = new ArrayDeque<>(exceptions.entrySet());
+    var then = new ArrayDeque<>(earlier.exceptions.entrySet());
+    int unusual = 0;
+    for (; !now.isEmpty() || !then.isEmpty(); unusual++) {
+      long program = Math.min(firstOf(now), firstOf(then));
+      Reach reached = firstOf(now) == program ? now.remove().getValue() : usual;
+      Reach before = firstOf(then) == program ? then.remove().getValue() : earlier.usual;
+      if (reached.position() < before.position()) {
+        return false;
+      }
+    }
+    return unusual >= programs || usual.position() >= earlier.usual.position();
+  }
+
+  private static long firstOf(Deque<Map.Entry<Long, Reach>> exceptions) {
+    return exceptions.isEmpty() ? Long.MAX_VALUE : exceptions.element().getKey();
   }
 
   public void write(Out out) {

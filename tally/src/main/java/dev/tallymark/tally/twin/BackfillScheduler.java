@@ -28,15 +28,12 @@ final class BackfillScheduler {
    * be much further behind than the rest.
    *
    * @param scale 0 for programs that are less than an hour behind, and one more for each doubling
+   * @param heavy whether they could not keep up with the cohorts that they were in
    */
-  record Kind(int scale) {
-    /** Programs that could not keep up with the cohorts that they were in. */
-    static final Kind HEAVY = new Kind(-1);
-
-    static final Kind WHOLE_LOG = new Kind(Long.SIZE);
-
-    static Kind behindBy(long millis) {
-      return new Kind(Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, millis) / HOUR_MILLIS));
+  record Kind(int scale, boolean heavy) {
+    static Kind behindBy(long millis, boolean heavy) {
+      return new Kind(
+          Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, millis) / HOUR_MILLIS), heavy);
     }
 
     /** Whether its pass is long enough to be worth waiting for company. */
@@ -67,6 +64,10 @@ final class BackfillScheduler {
   private final Alarm turn;
   private final Map<Kind, Gathering> gatherings = new LinkedHashMap<>();
   private final Set<Long> waiting = new HashSet<>();
+
+  /** The programs that were too slow for their cohorts, until they wait for another. */
+  private final Set<Long> dropped = new HashSet<>();
+
   private final Deque<BackfillCohort> cohorts = new ArrayDeque<>();
   private final Map<Long, BackfillCohort> byProgram = new HashMap<>();
 
@@ -128,7 +129,7 @@ final class BackfillScheduler {
   private void look() {
     for (BackfillCohort cohort : List.copyOf(cohorts)) {
       List<Long> heavy = cohort.review();
-      heavy.forEach(program -> gather(program, Kind.HEAVY));
+      dropped.addAll(heavy);
       if (!heavy.isEmpty()) {
         reporting.addAll(context.frontier().roster().names());
       }
@@ -139,6 +140,7 @@ final class BackfillScheduler {
     byProgram
         .entrySet()
         .removeIf(one -> one.getValue().hasEnded() || !one.getValue().has(one.getKey()));
+    dropped.removeIf(program -> context.evaluations().get(program).isEmpty());
     reporting.removeIf(this::assign);
     for (Kind kind : List.copyOf(gatherings.keySet())) {
       if (gatherings.get(kind) instanceof Gathering gathering && isDue(kind, gathering)) {
@@ -174,9 +176,8 @@ final class BackfillScheduler {
   private Kind kindOf(String depot, long program) {
     Coverage coverage = context.frontier().coverage(depot);
     long horizon = coverage.of(program).horizon();
-    return horizon == Time.NEVER
-        ? Kind.WHOLE_LOG
-        : Kind.behindBy(coverage.usual().horizon() - horizon);
+    long lag = horizon == Time.NEVER ? Long.MAX_VALUE : coverage.usual().horizon() - horizon;
+    return Kind.behindBy(lag, dropped.remove(program));
   }
 
   private void gather(long program, Kind kind) {

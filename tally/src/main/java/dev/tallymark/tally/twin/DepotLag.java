@@ -38,7 +38,8 @@ final class DepotLag {
     long usualPosition = coverage.usual().position();
     length = claim.length();
     usual = claim.late() ? requireNonNullElse(usual, new Outset(usualPosition, now)) : null;
-    if (!claim.backfilling().isEmpty() || !strays.isEmpty()) {
+    // Thousands of programs may stay stranded from one seal to the next.
+    if (strays.size() != stranded.size() || !claim.backfilling().equals(stranded)) {
       var newer = new HashMap<Long, Outset>();
       for (long program : claim.backfilling()) {
         newer.put(
@@ -46,12 +47,12 @@ final class DepotLag {
             strays.getOrDefault(program, new Outset(coverage.of(program).position(), now)));
       }
       strays = newer;
+      // One that is ahead of the usual place will be picked up from there.
+      stranded =
+          claim.backfilling().stream()
+              .filter(id -> coverage.of(id).position() < usualPosition)
+              .toList();
     }
-    // One that is ahead of the usual place will be picked up from there.
-    stranded =
-        claim.backfilling().stream()
-            .filter(id -> coverage.of(id).position() < usualPosition)
-            .toList();
     backfilled
         .entrySet()
         .removeIf(one -> one.getValue().position() <= coverage.of(one.getKey()).position());

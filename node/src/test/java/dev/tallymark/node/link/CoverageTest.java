@@ -1,0 +1,34 @@
+package dev.tallymark.node.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class CoverageTest {
+  @Test
+  void aCoverageFollowsAnotherUnlessSomeProgramHasGoneBack() {
+    Coverage earlier = coverage(10, Map.of(1L, at(5), 3L, at(20)));
+    assertThat(coverage(20, Map.of(1L, at(5), 2L, at(10))).follows(earlier, 4)).isTrue();
+    assertThat(coverage(20, Map.of(1L, at(4))).follows(earlier, 4)).isFalse();
+    assertThat(coverage(20, Map.of(2L, at(9))).follows(earlier, 4)).isFalse();
+    assertThat(coverage(19, Map.of()).follows(earlier, 4)).isFalse();
+  }
+
+  @Test
+  void theUsualPlaceCountsOnlyIfSomeProgramIsThere() {
+    Coverage earlier = coverage(10, Map.of(1L, at(5)));
+    assertThat(coverage(5, Map.of()).follows(earlier, 1)).isTrue();
+    assertThat(coverage(5, Map.of()).follows(earlier, 2)).isFalse();
+  }
+
+  private static Coverage coverage(long usual, Map<Long, Reach> exceptions) {
+    return new Coverage(at(usual), new TreeMap<>(exceptions));
+  }
+
+  private static Reach at(long position) {
+    return new Reach(position, position, List.of(), position, List.of());
+  }
+}
