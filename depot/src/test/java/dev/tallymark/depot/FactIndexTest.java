@@ -27,7 +27,7 @@ class FactIndexTest {
 
   private static final IndexLimits ROOMY = new IndexLimits(1 << 20, 300, 8);
 
-  private final FailingDisk disk = new FailingDisk(new World(0).start("a", Host::disk).node());
+  private final FailingDisk disk = new FailingDisk();
   private final SplittableRandom random = new SplittableRandom(1);
   private int parcels;
 
@@ -184,40 +184,5 @@ class FactIndexTest {
 
   private static long clock(byte[] row) {
     return Scans.STREAMS.clock(Scans.SCAN, row);
-  }
-
-  /** Stops taking writes after some, which leaves what a power cut could. */
-  private static final class FailingDisk implements Disk {
-    private final Disk disk;
-    int writesLeft = Integer.MAX_VALUE;
-    int scans;
-
-    FailingDisk(Disk disk) {
-      this.disk = disk;
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return disk.get(key);
-    }
-
-    @Override
-    public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
-      scans++;
-      return disk.scan(from, to, maxItems, maxBytes);
-    }
-
-    @Override
-    public void write(Batch batch) {
-      if (writesLeft-- <= 0) {
-        throw new Failure(Failure.Kind.FULL, "the power is cut");
-      }
-      disk.write(batch);
-    }
-
-    @Override
-    public void sync(Runnable done) {
-      disk.sync(done);
-    }
   }
 }

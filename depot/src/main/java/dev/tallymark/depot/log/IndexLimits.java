@@ -9,5 +9,5 @@ package dev.tallymark.depot.log;
  */
 public record IndexLimits(long heapBytes, int checkpointFacts, int checkpointEntries) {
   public static final IndexLimits USUAL =
-      new IndexLimits(Math.min(Runtime.getRuntime().maxMemory() / 10, 32 << 20), 8192, 4096);
+      new IndexLimits(Math.min(Runtime.getRuntime().maxMemory() / 10, 128 << 20), 8192, 4096);
 }
