@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.IndexLimits;
 import dev.tallymark.depot.log.Log;
-import dev.tallymark.fakes.World;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
-import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FactIndexTest {

@@ -52,6 +52,9 @@ public final class Jvm {
           // Profiles are for the compiler that these do not use.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-AOTReplayTraining",
+          // These two would wake an idle process five times a second.
+          "-XX:AsyncDeflationInterval=60000",
+          "-XX:ServiceThreadCleanupInterval=60000",
           "-XX:ActiveProcessorCount=1",
           "-XX:ReservedCodeCacheSize=32m",
           "-XX:TrimNativeHeapInterval=15000",
