@@ -59,6 +59,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A hub with 3,000 programs](a-hub-with-3000-programs.md): strays that leap, a close that does not wait, and a thread for the feed.
 - [A survivor must know that it is whole](a-survivor-must-know-that-it-is-whole.md): failover between two disks, when either may be an old copy.
 - [Facts are stored once, and indexed by a hash](facts-are-stored-once-and-indexed-by-hash.md): knowing a retry, and counting for a close.
+- [Facts are indexed in pages by time](facts-are-indexed-in-pages-by-time.md): no key for each fact, and entries that are compressed once. It replaces the index of the entries above and below.
 - [Closed facts need a smaller index](closed-facts-need-a-smaller-index.md): from 48 bytes a fact to under 30, and a start that does not read everything.
 - [Expiry is an entry in the log](expiry-is-an-entry-in-the-log.md): dropping old facts without a race, or a state that is held once.
 - [Three witnesses to the time of day](three-witnesses-to-the-time-of-day.md): closing by a clock that may jump.
