@@ -49,8 +49,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one twin's thread pays for programs once their windows are full: {@code SharingCosts
  * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot]}. {@code PROGRAMS} is {@code missing}, for
- * copies with different bounds; {@code variants}, for the twenty ways to write it; or a pattern for
- * the names of analysts' shapes. With {@code hot}, one parcel has a tenth of the scans.
+ * copies with different bounds; {@code variants}, for it and the twenty other ways to write it, or
+ * {@code variants:PATTERN} for some of them; or a pattern for the names of analysts' shapes. With
+ * {@code hot}, one parcel has a tenth of the scans.
  *
  * <p>There is one shard with 600 depots, which close after every 10,000 facts. The figures are for
  * the last sixth of the hours. They run from decoding messages to deriving answers. What a depot's
@@ -193,10 +194,12 @@ public final class SharingCosts {
       return Stream.iterate(0, i -> i + 1)
           .map(i -> new Source(which, missing.replace("t + 24h", "t + 24h - " + i * 10 + "m")));
     }
-    if (which.equals("variants")) {
+    if (which.startsWith("variants")) {
+      String names = which.equals("variants") ? ".*" : which.substring("variants:".length());
       return Stream.concat(
           Stream.of(new Source("missing", missing)),
           Programs.missingVariants().stream()
+              .filter(program -> program.name().matches(names))
               .map(program -> new Source(program.name(), program.source())));
     }
     return Stream.generate(new Programs(profile)::next)
