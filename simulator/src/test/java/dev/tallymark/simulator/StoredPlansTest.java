@@ -9,12 +9,15 @@ import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
@@ -117,6 +120,45 @@ class StoredPlansTest {
     fleet.settle();
     assertThat(savedAt("t0")).isEqualTo(program);
     assertThat(answers(program)).containsExactlyInAnyOrderElementsOf(ANSWERS);
+  }
+
+  @Test
+  void whatOneShardHadDoneUnderTheOldPlanIsNoProgressUnderTheNew() {
+    var sharded = new ScriptedFleet(2, 2, 2);
+    var source = new Source("p", TWO_OUTPUTS);
+    sharded.catalog.apply(
+        ADD.with(CompiledProgram.compile(SCHEMA, 2, source, StartPoint.BEGINNING).orElseThrow()));
+    Deployment program = programIn(sharded.catalog.fleet());
+    sharded.settle();
+    Runnable mendSecond = loseAnswersOf(sharded, 1);
+    sharded.close(10, "d000", "d001");
+    sharded.settle();
+
+    Runnable mendFirst = loseAnswersOf(sharded, 0);
+    var other = OtherPlanner.compile(SCHEMA, 2, source, StartPoint.BEGINNING);
+    sharded.catalog.apply(new Change.ReplanProgram(program.id(), other));
+    sharded.settle();
+    mendSecond.run();
+    sharded.settle();
+    Deployment now = programIn(sharded.catalog.fleet());
+    assertThat(sharded.events("t0", now, Optional.empty()))
+        .noneMatch(Tally.Progress.class::isInstance);
+    mendFirst.run();
+    sharded.settle();
+    assertThat(sharded.events("t0", now, Optional.empty()))
+        .anyMatch(Tally.Progress.class::isInstance);
+  }
+
+  private static Runnable loseAnswersOf(ScriptedFleet fleet, int shard) {
+    return fleet
+        .world
+        .network()
+        .lose(
+            message ->
+                message.topic() == Topic.FLOW
+                    && Route.read(new In(message.body())) instanceof Route route
+                    && route.from() == shard
+                    && route.to() == Route.ANSWERS);
   }
 
   private void scanTwoParcels() {
