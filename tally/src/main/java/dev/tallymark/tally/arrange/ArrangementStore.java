@@ -20,9 +20,13 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Where the arrangements of one twin lie: in memory, in scratch pages, and in its checkpoints. */
 final class ArrangementStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ArrangementStore.class);
+
   /** Dropping or spilling a segment takes about a millisecond. */
   private static final int SEGMENTS_PER_STEP = 2;
 
@@ -84,11 +88,13 @@ final class ArrangementStore {
   }
 
   SharedArrangement create(ArrangementSpec spec, long floor) {
+    LOG.info("Ordering arrangement {} from {} on: {}", nextId, floor, spec);
     return open(nextId++, spec, floor);
   }
 
   /** Not while a checkpoint is under way, since a program in it may read the arrangement. */
   void retire(SharedArrangement arrangement) {
+    LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
     live.remove(arrangement.id);
     dismantling.add(arrangement.rows);
     retiredLogs.add(arrangement.log);
