@@ -20,21 +20,32 @@ import java.util.function.ToLongFunction;
  * up.
  */
 final class ArrangementChoice {
-  /** The broadest first, and of those the newest, which has all the columns of its elders. */
+  /**
+ * The broadest first. Of those, one that must keep its rows for ever anyway, and then the newest, which has all the columns of its elders.
+ */
   private static final Comparator<SharedArrangement> PREFERENCE =
       Comparator.comparingInt((SharedArrangement one) -> one.spec().guards().size())
-          .thenComparingLong(one -> -one.id);
+          .thenComparing(one -> !one.keepsForEver)
+.thenComparingLong(one -> -one.id);
+
+/** A backfill is worth waiting for if it has at most this many times as far to go. */
+private static final long LONGEST_DETOUR = 3;
 
   /** What to order when nothing suits a reader. */
   record Proposal(ArrangementSpec spec, long since) {}
 
   private ArrangementChoice() {}
 
-  /** One that has caught up is best, since the reader is then live at once. */
+/**
+ * One that has caught up is best, since the reader is then live at once.
+ *
+ * @param present how far most depots have closed
+ */
   static Optional<SharedArrangement> existing(
-      Collection<SharedArrangement> all, ArrangedRead read, long since, Set<Long> backfilling) {
+      Collection<SharedArrangement> all, ArrangedRead read, long since, Set<Long> backfilling, long present) {
     return all.stream()
         .filter(one -> one.suits(read) && one.floor <= since)
+        .filter(one -> !backfilling.contains(one.id) || !one.backfill.hasBegun() || isWorthWaitingFor(one, since, present))
         .min(
             Comparator.comparing((SharedArrangement one) -> backfilling.contains(one.id))
                 .thenComparing(PREFERENCE));
@@ -71,19 +82,26 @@ final class ArrangementChoice {
   static Optional<SharedArrangement> successor(Collection<SharedArrangement> all, Binding reader) {
     return all.stream()
         .filter(one -> one.suits(reader.input.read()))
-        .min(PREFERENCE)
+ // A reader whose floor never rises would pin the rows of one that it can never move to.
+ .filter(one -> !reader.keepsForEver() || one.floor <= reader.input.floor())
+ .min(PREFERENCE)
         .filter(best -> PREFERENCE.compare(best, reader.current) < 0);
   }
 
   /** Whether all its readers will soon move on, so that backfilling it further would be wasted. */
-  static boolean isSuperseded(SharedArrangement arrangement) {
+  static boolean isSuperseded(SharedArrangement arrangement, long present) {
     return arrangement.readers.stream()
         .allMatch(
             reader ->
                 reader.successor instanceof SharedArrangement next
                     && next.floor <= reader.input.floor()
-                    && isWithinReach(next.floor, arrangement.floor, next.windowMillis));
-  }
+                    && isWorthWaitingFor(next, arrangement.backfill.limit(), present)); }
+
+/** Whether a backfill will reach the present not much later than one from the given time. */
+private static boolean isWorthWaitingFor(SharedArrangement one, long from, long present) {
+  long reached = one.backfill.limit();
+  return reached >= from || Saturating.subtract(present, reached) / LONGEST_DETOUR <= Saturating.subtract(present, from);
+}
 
   /**
    * Who has to go when memory runs out. Each arrangement is charged to the reader that holds it

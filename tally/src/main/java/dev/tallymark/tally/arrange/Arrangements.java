@@ -263,7 +263,7 @@ public final class Arrangements {
   private SharedArrangement choose(Planned planned, ArrangedRead read) {
     long since = planned.program().since();
     Set<Long> backfilling = intake.backfilling();
-    return ArrangementChoice.existing(store.all(), read, since, backfilling)
+    return ArrangementChoice.existing(store.all(), read, since, backfilling, intake.present())
         .orElseGet(
             () -> {
               List<ArrangementSpec> siblings =
@@ -280,7 +280,7 @@ public final class Arrangements {
   }
 
   private void chooseSuccessors() {
-    store.all().forEach(one -> one.windowMillis = 0);
+    for (SharedArrangement one : store.all()) { one.windowMillis = 0; one.keepsForEver = one.readers.stream().anyMatch(Binding::keepsForEver); }
     for (Binding reader : bindings().toList()) {
       store.all().stream()
           .filter(one -> one.spec().covers(reader.input.read().spec()))

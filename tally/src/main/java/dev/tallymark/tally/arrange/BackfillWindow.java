@@ -18,6 +18,7 @@ final class BackfillWindow {
   private long leadMillis = FIRST_LEAD_MILLIS;
   private long limit;
   private long rowsInStep;
+ private boolean begun;
 
   BackfillWindow(long since) {
     limit = Saturating.add(since, leadMillis);
@@ -28,7 +29,10 @@ final class BackfillWindow {
     return limit;
   }
 
-  long leadMillis() {
+  /** Until then nothing tells where the depots' logs begin, and the limit may lie far before that. */
+boolean hasBegun() { return begun; }
+
+long leadMillis() {
     return leadMillis;
   }
 
@@ -46,7 +50,7 @@ final class BackfillWindow {
     } else if (rowsInStep > MOST_ROWS_PER_STEP) {
       leadMillis = Math.max(1, leadMillis / 2);
     }
-    rowsInStep = 0;
+    rowsInStep = 0; begun = true;
     limit = Math.max(limit, Saturating.add(slowestClose, leadMillis));
   }
 }

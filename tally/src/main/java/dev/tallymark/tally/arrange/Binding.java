@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
 import dev.tallymark.seal.In;
@@ -50,7 +51,9 @@ final class Binding {
     current.readers.add(this);
   }
 
-  long bytesReceived() {
+  boolean keepsForEver() { return input.read().windowMillis() == Lag.UNBOUNDED; }
+
+long bytesReceived() {
     return bytesBefore + current.bytesReceived;
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.seal.Time;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -143,7 +144,13 @@ final class RowFrontier {
         .min();
   }
 
-  void write(Out out) {
+  /** A silent depot or one that has closed ahead does not move the median. */
+long medianClose() {
+  long[] closes = sources.values().stream().mapToLong(source -> source.coverage.usual().horizon()).sorted().toArray();
+  return closes.length == 0 ? Time.NEVER : closes[closes.length / 2];
+}
+
+void write(Out out) {
     out.list(sources.entrySet(), (one, o) -> one.getValue().coverage.write(o.text(one.getKey())));
   }
 

@@ -207,10 +207,10 @@ public final class RowIntake {
 
   /** Reconsiders how far the depots may go with each arrangement. */
   public RowPace pace(Collection<String> depots, Predicate<String> isHeard) {
-    var limits = new TreeMap<Long, Long>();
+    var limits = new TreeMap<Long, Long>(); long present = present();
     for (long id : frontier.backfilling()) {
       if (store.get(id) instanceof SharedArrangement one) {
-        if (!ArrangementChoice.isSuperseded(one) && !outrunsReaders(one)) {
+        if (!ArrangementChoice.isSuperseded(one, present) && !outrunsReaders(one)) {
           frontier.slowestBackfill(id, isHeard).ifPresent(one.backfill::follow);
         }
         limits.put(id, one.backfill.limit());
@@ -219,7 +219,9 @@ public final class RowIntake {
     return new RowPace(limits, stops(depots));
   }
 
-  Set<Long> backfilling() {
+  long present() { return frontier.medianClose(); }
+
+Set<Long> backfilling() {
     return frontier.backfilling();
   }
 

@@ -28,7 +28,10 @@ final class SharedArrangement {
   /** The longest window among the readers that have no more guards than it has. */
   long windowMillis;
 
-  long bytesReceived;
+  /** Whether it has a reader whose rows are never spent. */
+boolean keepsForEver;
+
+long bytesReceived;
 
   /** Rows up to this clock may be from a site that is lost, so their readers must stay here. */
   long irreplaceableThrough = Time.NEVER;
