@@ -12,7 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Twins may differ in which answers they give from before a program's start. */
+/** Twins may differ in which answers they derive from before a program's start. */
 class AnswersBeforeStartTest {
   private static final String MOVED =
       """
@@ -23,7 +23,7 @@ class AnswersBeforeStartTest {
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
 
   @Test
-  void oneThatOnlyTheSlowerTwinGivesComesAfterProgressAndHaltsNoNode() {
+  void oneThatOnlyTheSlowerTwinDerivesNeverComesAfterProgress() {
     Deployment moved = deployStartingAt(90 * HOUR);
     fleet.tally("t1").crash();
     fleet.scan("old", "d000", 81 * HOUR, "depart");
@@ -39,7 +39,7 @@ class AnswersBeforeStartTest {
     fleet.settle();
 
     assertThat(fleet.answers("t0", moved))
-        .containsExactly(List.of("old", 91 * HOUR), List.of("old", 82 * HOUR));
+        .containsExactly(List.of("old", 91 * HOUR));
   }
 
   private Deployment deployStartingAt(long start) {

@@ -147,10 +147,14 @@ final class ArrangeInputs {
     return true;
   }
 
-  private boolean isKnownIn(Literal.Point point, String relation, int key) {
+  private boolean mayBeArranged(String relation) {
+ return depots.sends.stream().anyMatch(send -> send.relation().equals(relation) && comesOnlyFromDepots(send, outlines));
+}
+
+private boolean isKnownIn(Literal.Point point, String relation, int key) {
     var known = new ArrayList<Term>(point.outer());
     changing(point.body()).stream()
-        .filter(atom -> depots.sends.stream().noneMatch(s -> s.relation().equals(atom.relation())))
+        .filter(atom -> !mayBeArranged(atom.relation()))
         .forEach(atom -> known.addAll(Variables.of(atom)));
     return point.body().stream()
         .allMatch(

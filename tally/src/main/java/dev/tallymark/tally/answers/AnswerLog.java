@@ -249,10 +249,7 @@ final class AnswerLog {
   /** Twins that had different parts of a lost site's log may overtake each other's progress. */
   private void checkIsAboveProgress(Tuple answer) {
     long stamp = answer.stamp();
-    if (isBelowProgress(stamp)
-        && !isOptional(answer)
-        && !anyLost
-        && answer.need().writtenOff().isEmpty()) {
+    if (isBelowProgress(stamp) && !anyLost && answer.need().writtenOff().isEmpty()) {
       Invariant.check(
           false,
           "no answer comes after the progress that covers it: %s has one at %d, after %d"
@@ -273,19 +270,7 @@ final class AnswerLog {
   private boolean isSurelyHeld(Tuple answer) {
     return answer.need().writtenOff().isEmpty()
         && isBelowProgress(answer.stamp())
-        && !isOptional(answer)
         && !clerk.mayCheck();
-  }
-
-  /**
-   * A twin may skip the joins among rows from before the program's start, depending on the order in
-   * which they came. So one twin's progress does not speak for such an answer of the other. It must
-   * still be kept, since the twin that gave it will not give it again for a later derivation.
-   */
-  private boolean isOptional(Tuple answer) {
-    return answer.need().parts().isEmpty()
-        && answer.stamp() != Time.NEVER
-        && answer.stamp() <= planned().program().startPoint().start();
   }
 
   private boolean isBelowProgress(long stamp) {

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import dev.tallymark.seal.Time;
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.node.Alarm;
@@ -338,12 +340,14 @@ public final class Twin {
   }
 
   private void send(Planned planned, Item.Derived item) {
-    if (planned.send(item.stage(), item.send()) instanceof Send.Answer) {
-      notary.add(item);
-    } else {
-      outboxes.route(planned, item);
-    }
-  }
+    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) { outboxes.route(planned, item); } else if (!isBeforeStart(planned, item.tuple())) { notary.add(item); } }
+
+/**
+ * Nobody has asked for a streamed answer that follows from facts up to the start alone. Twins may differ in which of them they derive, so one twin's progress could not speak for the other's.
+ */
+private static boolean isBeforeStart(Planned planned, Tuple answer) {
+  return answer.need().parts().isEmpty() && answer.stamp() != Time.NEVER && answer.stamp() <= planned.program().startPoint().start();
+}
 
   /** Seals what the engines have finished. Their tuples are in the outboxes by now. */
   private void state(boolean busy) {
