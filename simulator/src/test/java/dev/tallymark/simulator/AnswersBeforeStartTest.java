@@ -20,11 +20,16 @@ class AnswersBeforeStartTest {
       .output moved
       moved(p, u) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: e, at: u}, d != e, t < u, u <= t + 12h.""";
 
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private static final String SEEN = """
+      .decl seen(parcel: symbol)
+      .output seen
+      seen(p) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t <= u.""";
+
+private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
 
   @Test
   void oneThatOnlyTheSlowerTwinDerivesNeverComesAfterProgress() {
-    Deployment moved = deployStartingAt(90 * HOUR);
+    Deployment moved = deploy(MOVED, 90 * HOUR);
     fleet.tally("t1").crash();
     fleet.scan("old", "d000", 81 * HOUR, "depart");
     fleet.scan("old", "d001", 82 * HOUR, "arrive");
@@ -42,12 +47,33 @@ class AnswersBeforeStartTest {
         .containsExactly(List.of("old", 91 * HOUR));
   }
 
-  private Deployment deployStartingAt(long start) {
+  /** The first twin derives it from before the start, and the second from after it. */
+@Test
+void oneWithNoClockThatTheTwinsDeriveAtDifferentTimesHaltsNoNode() {
+  Deployment seen = deploy(SEEN, 90 * HOUR);
+  fleet.tally("t1").crash();
+  fleet.scan("old", "d001", 81 * HOUR, "arrive");
+  fleet.settle();
+  fleet.scan("old", "d000", 91 * HOUR, "arrive");
+  fleet.scan("new", "d000", 92 * HOUR, "arrive");
+  fleet.close(95 * HOUR, "d000", "d001");
+  assertThat(fleet.answers("t0", seen)).containsExactly(List.of("new"));
+
+  ScriptedFleet.site("d001").forEach(name -> fleet.member(name).pause());
+  fleet.tally("t1").start();
+  fleet.settle();
+  ScriptedFleet.site("d001").forEach(name -> fleet.member(name).resume());
+  fleet.settle();
+
+  assertThat(fleet.answers("t0", seen)).containsExactly(List.of("new"));
+}
+
+private Deployment deploy(String source, long start) {
     var compiled =
         CompiledProgram.compile(
-                ScriptedFleet.SCHEMA, 1, new Source("moved", MOVED), StartPoint.at(start))
+                ScriptedFleet.SCHEMA, 1, new Source("moved", source), StartPoint.at(start))
             .orElseThrow();
-    fleet.catalog.apply(new Change.AddProgram("moved", MOVED, 0, true).with(compiled));
+    fleet.catalog.apply(new Change.AddProgram("moved", source, 0, true).with(compiled));
     fleet.settle();
     return requireNonNull(fleet.catalog.fleet().programs().get("moved"));
   }
