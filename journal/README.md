@@ -106,6 +106,7 @@ figures were measured and which options were only reasoned about. An entry descr
 
 ## Deploying
 - [The look-back is derived from the outputs down, and guarded in the rules](look-back-is-derived-top-down-and-guarded-in-the-rules.md): `start` chooses answers, never facts.
+- [A twin withholds the streamed answers from before a start](answers-before-a-start-are-withheld.md): they cost more than all the others, and twins may differ in them.
 - [Plans are stored in the catalog, by a codec that reads their records' declarations](plans-are-stored-by-a-reflective-codec.md): so an upgrade changes no running program.
 - [Estimates come from samples of the depots' logs, and refuse only what surely cannot fit](estimates-come-from-sampled-logs-and-refuse-cautiously.md): memory, growth and backfill before a deploy.
 - [A checkpoint that cannot be read is derived again](an-unreadable-checkpoint-is-derived-again.md): it once cost a depot its whole store.

@@ -27,3 +27,8 @@ with no lock, no shared horizon and no way for an analyst's window to fill the m
 
 **Backfill.** Rows leave an arrangement in the order in which they came. A small depot reads a day of its log in a moment, and would pin everything behind the hub. `BackfillWindow`
 keeps the depots level in event time, with a lead that grows until a step hides a round trip.
+
+Deploying 611 programs at once on 12 depots ordered some 40 arrangements in 15 s, and two thirds of the twin's thread went to appending rows. One rule was too timid: an arrangement stopped its
+backfill for a successor only if the two began within two windows, which is never true of one that reads everything. It now compares how far each still has to go, and waits if
+the successor has at most three times as far. The narrow ones then retire nearly empty. Two broad ones with different columns still made a pass each, and the twin stayed bound by appending.
+The same run showed that a reader whose rows are never spent could pin a successor that it would never move to. It no longer gets one.
