@@ -20,12 +20,13 @@ class AnswersBeforeStartTest {
       .output moved
       moved(p, u) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: e, at: u}, d != e, t < u, u <= t + 12h.""";
 
-  private static final String SEEN = """
+  private static final String SEEN =
+      """
       .decl seen(parcel: symbol)
       .output seen
       seen(p) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t <= u.""";
 
-private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
 
   @Test
   void oneThatOnlyTheSlowerTwinDerivesNeverComesAfterProgress() {
@@ -43,32 +44,31 @@ private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
     ScriptedFleet.site("d001").forEach(name -> fleet.member(name).resume());
     fleet.settle();
 
-    assertThat(fleet.answers("t0", moved))
-        .containsExactly(List.of("old", 91 * HOUR));
+    assertThat(fleet.answers("t0", moved)).containsExactly(List.of("old", 91 * HOUR));
   }
 
   /** The first twin derives it from before the start, and the second from after it. */
-@Test
-void oneWithNoClockThatTheTwinsDeriveAtDifferentTimesHaltsNoNode() {
-  Deployment seen = deploy(SEEN, 90 * HOUR);
-  fleet.tally("t1").crash();
-  fleet.scan("old", "d001", 81 * HOUR, "arrive");
-  fleet.settle();
-  fleet.scan("old", "d000", 91 * HOUR, "arrive");
-  fleet.scan("new", "d000", 92 * HOUR, "arrive");
-  fleet.close(95 * HOUR, "d000", "d001");
-  assertThat(fleet.answers("t0", seen)).containsExactly(List.of("new"));
+  @Test
+  void oneWithNoClockThatTheTwinsDeriveAtDifferentTimesHaltsNoNode() {
+    Deployment seen = deploy(SEEN, 90 * HOUR);
+    fleet.tally("t1").crash();
+    fleet.scan("old", "d001", 81 * HOUR, "arrive");
+    fleet.settle();
+    fleet.scan("old", "d000", 91 * HOUR, "arrive");
+    fleet.scan("new", "d000", 92 * HOUR, "arrive");
+    fleet.close(95 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", seen)).containsExactly(List.of("new"));
 
-  ScriptedFleet.site("d001").forEach(name -> fleet.member(name).pause());
-  fleet.tally("t1").start();
-  fleet.settle();
-  ScriptedFleet.site("d001").forEach(name -> fleet.member(name).resume());
-  fleet.settle();
+    ScriptedFleet.site("d001").forEach(name -> fleet.member(name).pause());
+    fleet.tally("t1").start();
+    fleet.settle();
+    ScriptedFleet.site("d001").forEach(name -> fleet.member(name).resume());
+    fleet.settle();
 
-  assertThat(fleet.answers("t0", seen)).containsExactly(List.of("new"));
-}
+    assertThat(fleet.answers("t0", seen)).containsExactly(List.of("new"));
+  }
 
-private Deployment deploy(String source, long start) {
+  private Deployment deploy(String source, long start) {
     var compiled =
         CompiledProgram.compile(
                 ScriptedFleet.SCHEMA, 1, new Source("moved", source), StartPoint.at(start))

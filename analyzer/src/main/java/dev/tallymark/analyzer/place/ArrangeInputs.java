@@ -148,10 +148,11 @@ final class ArrangeInputs {
   }
 
   private boolean mayBeArranged(String relation) {
- return depots.sends.stream().anyMatch(send -> send.relation().equals(relation) && comesOnlyFromDepots(send, outlines));
-}
+    return depots.sends.stream()
+        .anyMatch(send -> send.relation().equals(relation) && comesOnlyFromDepots(send, outlines));
+  }
 
-private boolean isKnownIn(Literal.Point point, String relation, int key) {
+  private boolean isKnownIn(Literal.Point point, String relation, int key) {
     var known = new ArrayList<Term>(point.outer());
     changing(point.body()).stream()
         .filter(atom -> !mayBeArranged(atom.relation()))

@@ -269,14 +269,20 @@ final class AnswerLog {
    */
   private boolean isSurelyHeld(Tuple answer) {
     return answer.need().writtenOff().isEmpty()
-        && isBelowProgress(answer.stamp()) && (mayFollowFromBeforeStart(answer) || !clerk.mayCheck()); }
+        && isBelowProgress(answer.stamp())
+        && (mayFollowFromBeforeStart(answer) || !clerk.mayCheck());
+  }
 
-/**
- * A twin withholds a streamed answer that it first derives from facts before the program's start, and then takes any later derivation for a repeat. The other twin may have met the later one first. If progress has passed such an answer, it is here already or nobody asked for it.
- */
-private boolean mayFollowFromBeforeStart(Tuple answer) {
-  return answer.need().parts().isEmpty() && !anyLost && planned().program().startPoint().start() != Time.NEVER;
-}
+  /**
+   * A twin withholds a streamed answer that it first derives from facts before the program's start,
+   * and then takes any later derivation for a repeat. The other twin may have met the later one
+   * first. If progress has passed such an answer, it is here already or nobody asked for it.
+   */
+  private boolean mayFollowFromBeforeStart(Tuple answer) {
+    return answer.need().parts().isEmpty()
+        && !anyLost
+        && planned().program().startPoint().start() != Time.NEVER;
+  }
 
   private boolean isBelowProgress(long stamp) {
     boolean ofThisPlan = progressOfOtherPlans == Time.NEVER || stamp > progressOfOtherPlans;

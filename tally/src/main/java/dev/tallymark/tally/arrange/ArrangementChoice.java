@@ -21,31 +21,40 @@ import java.util.function.ToLongFunction;
  */
 final class ArrangementChoice {
   /**
- * The broadest first. Of those, one that must keep its rows for ever anyway, and then the newest, which has all the columns of its elders.
- */
+   * The broadest first. Of those, one that must keep its rows for ever anyway, and then the newest,
+   * which has all the columns of its elders.
+   */
   private static final Comparator<SharedArrangement> PREFERENCE =
       Comparator.comparingInt((SharedArrangement one) -> one.spec().guards().size())
           .thenComparing(one -> !one.keepsForEver)
-.thenComparingLong(one -> -one.id);
+          .thenComparingLong(one -> -one.id);
 
-/** A backfill is worth waiting for if it has at most this many times as far to go. */
-private static final long LONGEST_DETOUR = 3;
+  /** A backfill is worth waiting for if it has at most this many times as far to go. */
+  private static final long LONGEST_DETOUR = 3;
 
   /** What to order when nothing suits a reader. */
   record Proposal(ArrangementSpec spec, long since) {}
 
   private ArrangementChoice() {}
 
-/**
- * One that has caught up is best, since the reader is then live at once.
- *
- * @param present how far most depots have closed
- */
+  /**
+   * One that has caught up is best, since the reader is then live at once.
+   *
+   * @param present how far most depots have closed
+   */
   static Optional<SharedArrangement> existing(
-      Collection<SharedArrangement> all, ArrangedRead read, long since, Set<Long> backfilling, long present) {
+      Collection<SharedArrangement> all,
+      ArrangedRead read,
+      long since,
+      Set<Long> backfilling,
+      long present) {
     return all.stream()
         .filter(one -> one.suits(read) && one.floor <= since)
-        .filter(one -> !backfilling.contains(one.id) || !one.backfill.hasBegun() || isWorthWaitingFor(one, since, present))
+        .filter(
+            one ->
+                !backfilling.contains(one.id)
+                    || !one.backfill.hasBegun()
+                    || isWorthWaitingFor(one, since, present))
         .min(
             Comparator.comparing((SharedArrangement one) -> backfilling.contains(one.id))
                 .thenComparing(PREFERENCE));
@@ -82,9 +91,9 @@ private static final long LONGEST_DETOUR = 3;
   static Optional<SharedArrangement> successor(Collection<SharedArrangement> all, Binding reader) {
     return all.stream()
         .filter(one -> one.suits(reader.input.read()))
- // A reader whose floor never rises would pin the rows of one that it can never move to.
- .filter(one -> !reader.keepsForEver() || one.floor <= reader.input.floor())
- .min(PREFERENCE)
+        // A reader whose floor never rises would pin the rows of one that it can never move to.
+        .filter(one -> !reader.keepsForEver() || one.floor <= reader.input.floor())
+        .min(PREFERENCE)
         .filter(best -> PREFERENCE.compare(best, reader.current) < 0);
   }
 
@@ -95,13 +104,16 @@ private static final long LONGEST_DETOUR = 3;
             reader ->
                 reader.successor instanceof SharedArrangement next
                     && next.floor <= reader.input.floor()
-                    && isWorthWaitingFor(next, arrangement.backfill.limit(), present)); }
+                    && isWorthWaitingFor(next, arrangement.backfill.limit(), present));
+  }
 
-/** Whether a backfill will reach the present not much later than one from the given time. */
-private static boolean isWorthWaitingFor(SharedArrangement one, long from, long present) {
-  long reached = one.backfill.limit();
-  return reached >= from || Saturating.subtract(present, reached) / LONGEST_DETOUR <= Saturating.subtract(present, from);
-}
+  /** Whether a backfill will reach the present not much later than one from the given time. */
+  private static boolean isWorthWaitingFor(SharedArrangement one, long from, long present) {
+    long reached = one.backfill.limit();
+    return reached >= from
+        || Saturating.subtract(present, reached) / LONGEST_DETOUR
+            <= Saturating.subtract(present, from);
+  }
 
   /**
    * Who has to go when memory runs out. Each arrangement is charged to the reader that holds it

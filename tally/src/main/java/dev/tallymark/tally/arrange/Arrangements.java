@@ -280,7 +280,10 @@ public final class Arrangements {
   }
 
   private void chooseSuccessors() {
-    for (SharedArrangement one : store.all()) { one.windowMillis = 0; one.keepsForEver = one.readers.stream().anyMatch(Binding::keepsForEver); }
+    for (SharedArrangement one : store.all()) {
+      one.windowMillis = 0;
+      one.keepsForEver = one.readers.stream().anyMatch(Binding::keepsForEver);
+    }
     for (Binding reader : bindings().toList()) {
       store.all().stream()
           .filter(one -> one.spec().covers(reader.input.read().spec()))

@@ -18,7 +18,7 @@ final class BackfillWindow {
   private long leadMillis = FIRST_LEAD_MILLIS;
   private long limit;
   private long rowsInStep;
- private boolean begun;
+  private boolean begun;
 
   BackfillWindow(long since) {
     limit = Saturating.add(since, leadMillis);
@@ -29,10 +29,14 @@ final class BackfillWindow {
     return limit;
   }
 
-  /** Until then nothing tells where the depots' logs begin, and the limit may lie far before that. */
-boolean hasBegun() { return begun; }
+  /**
+   * Until then nothing tells where the depots' logs begin, and the limit may lie far before that.
+   */
+  boolean hasBegun() {
+    return begun;
+  }
 
-long leadMillis() {
+  long leadMillis() {
     return leadMillis;
   }
 
@@ -50,7 +54,8 @@ long leadMillis() {
     } else if (rowsInStep > MOST_ROWS_PER_STEP) {
       leadMillis = Math.max(1, leadMillis / 2);
     }
-    rowsInStep = 0; begun = true;
+    rowsInStep = 0;
+    begun = true;
     limit = Math.max(limit, Saturating.add(slowestClose, leadMillis));
   }
 }

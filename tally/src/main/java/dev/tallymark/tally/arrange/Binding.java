@@ -51,9 +51,11 @@ final class Binding {
     current.readers.add(this);
   }
 
-  boolean keepsForEver() { return input.read().windowMillis() == Lag.UNBOUNDED; }
+  boolean keepsForEver() {
+    return input.read().windowMillis() == Lag.UNBOUNDED;
+  }
 
-long bytesReceived() {
+  long bytesReceived() {
     return bytesBefore + current.bytesReceived;
   }
 

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.seal.Time;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -9,6 +8,7 @@ import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import java.util.Collection;
 import java.util.HashMap;
@@ -145,12 +145,16 @@ final class RowFrontier {
   }
 
   /** A silent depot or one that has closed ahead does not move the median. */
-long medianClose() {
-  long[] closes = sources.values().stream().mapToLong(source -> source.coverage.usual().horizon()).sorted().toArray();
-  return closes.length == 0 ? Time.NEVER : closes[closes.length / 2];
-}
+  long medianClose() {
+    long[] closes =
+        sources.values().stream()
+            .mapToLong(source -> source.coverage.usual().horizon())
+            .sorted()
+            .toArray();
+    return closes.length == 0 ? Time.NEVER : closes[closes.length / 2];
+  }
 
-void write(Out out) {
+  void write(Out out) {
     out.list(sources.entrySet(), (one, o) -> one.getValue().coverage.write(o.text(one.getKey())));
   }
 

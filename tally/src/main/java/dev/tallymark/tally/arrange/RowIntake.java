@@ -207,7 +207,8 @@ public final class RowIntake {
 
   /** Reconsiders how far the depots may go with each arrangement. */
   public RowPace pace(Collection<String> depots, Predicate<String> isHeard) {
-    var limits = new TreeMap<Long, Long>(); long present = present();
+    var limits = new TreeMap<Long, Long>();
+    long present = present();
     for (long id : frontier.backfilling()) {
       if (store.get(id) instanceof SharedArrangement one) {
         if (!ArrangementChoice.isSuperseded(one, present) && !outrunsReaders(one)) {
@@ -219,9 +220,11 @@ public final class RowIntake {
     return new RowPace(limits, stops(depots));
   }
 
-  long present() { return frontier.medianClose(); }
+  long present() {
+    return frontier.medianClose();
+  }
 
-Set<Long> backfilling() {
+  Set<Long> backfilling() {
     return frontier.backfilling();
   }
 

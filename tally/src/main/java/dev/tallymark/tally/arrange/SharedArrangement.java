@@ -29,9 +29,9 @@ final class SharedArrangement {
   long windowMillis;
 
   /** Whether it has a reader whose rows are never spent. */
-boolean keepsForEver;
+  boolean keepsForEver;
 
-long bytesReceived;
+  long bytesReceived;
 
   /** Rows up to this clock may be from a site that is lost, so their readers must stay here. */
   long irreplaceableThrough = Time.NEVER;

@@ -1,8 +1,7 @@
 package dev.tallymark.tally.twin;
 
-import dev.tallymark.seal.Time;
-import dev.tallymark.engine.Tuple;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
@@ -22,6 +21,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.Tally;
@@ -340,14 +340,22 @@ public final class Twin {
   }
 
   private void send(Planned planned, Item.Derived item) {
-    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) { outboxes.route(planned, item); } else if (!isBeforeStart(planned, item.tuple())) { notary.add(item); } }
+    if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
+      outboxes.route(planned, item);
+    } else if (!isBeforeStart(planned, item.tuple())) {
+      notary.add(item);
+    }
+  }
 
-/**
- * Nobody has asked for a streamed answer that follows from facts up to the start alone. Twins may differ in which of them they derive, so one twin's progress could not speak for the other's.
- */
-private static boolean isBeforeStart(Planned planned, Tuple answer) {
-  return answer.need().parts().isEmpty() && answer.stamp() != Time.NEVER && answer.stamp() <= planned.program().startPoint().start();
-}
+  /**
+   * Nobody has asked for a streamed answer that follows from facts up to the start alone. Twins may
+   * differ in which of them they derive, so one twin's progress could not speak for the other's.
+   */
+  private static boolean isBeforeStart(Planned planned, Tuple answer) {
+    return answer.need().parts().isEmpty()
+        && answer.stamp() != Time.NEVER
+        && answer.stamp() <= planned.program().startPoint().start();
+  }
 
   /** Seals what the engines have finished. Their tuples are in the outboxes by now. */
   private void state(boolean busy) {
