@@ -56,5 +56,8 @@ Segment files of our own were not built. RocksDB's threads now take about a sixt
 The two rows in bold got worse, and we have not found out why. The first is the slowest of only 24 closes. The largest depot process at 50,000 facts a second also grew,
 from about 114 MiB to 125, since a busy heap is now swept less often.
 
+A million facts in random order over 50 hours, from one client, went in at 105,000 a second, against 29,000 before (one run each, on a busy machine).
+The older build's fleet was then started with the new build, which took 6 s. It knew 100,000 retries, and still held exactly a million facts.
+
 A quiet pair's cost is spread thinly over HTTP, timers and about 80 wake-ups a second, and no method has more than 6% of it. The log was never much of it.
 These runs send each close over HTTP, which a depot with its own clock is spared.
