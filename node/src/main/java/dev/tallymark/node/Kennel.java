@@ -57,6 +57,11 @@ public final class Kennel {
 
   private static final int JOINT_PERCENT_OVER_QUOTA = 10;
 
+  /** What a node needs whatever it runs comes out of that share. It matters in a small heap. */
+  private static final long RESERVE_BYTES = 80 << 20;
+
+  private static final int MAX_RESERVE_PERCENT = 16;
+
   private final Quotas quotas;
   private final Watchdog watchdog;
   private final long maxQueued;
@@ -111,8 +116,11 @@ public final class Kennel {
     this.quotas = quotas;
     maxBytes = heapBytes / 100 * quotas.heapPercent();
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
+    long reserve = Math.min(RESERVE_BYTES, heapBytes / 100 * MAX_RESERVE_PERCENT);
     jointBytes =
-        heapBytes / 100 * Math.max(JOINT_PERCENT, quotas.heapPercent() + JOINT_PERCENT_OVER_QUOTA);
+        Math.max(
+            heapBytes / 100 * JOINT_PERCENT - reserve,
+            maxBytes + heapBytes / 100 * JOINT_PERCENT_OVER_QUOTA);
     long arrangementLimit = heapBytes / 100 * MAX_ARRANGEMENT_PERCENT;
     long leftForPrograms = jointBytes - arrangementLimit;
     arrangementMemory =

@@ -40,15 +40,23 @@ class KennelTest {
 
   @Test
   void programsAndArrangementsDoNotEachGetTheirWholeShareOfOneHeap() {
-    var pool = new Kennel(new Quotas(1, 1, 40), 100 * MIB);
-    pool.arrangementMemory().add(45 * MIB);
+    var pool = new Kennel(new Quotas(1, 1, 40), 10_000 * MIB);
+    pool.arrangementMemory().add(4_500 * MIB);
     assertThat(pool.arrangementMemory().mustSpill()).isFalse();
 
-    honest(pool, 20);
+    honest(pool, 2_000);
     assertThat(pool.arrangementMemory().mustSpill()).isTrue();
     assertThat(pool.arrangementMemory().isExhausted()).isFalse();
 
-    honest(pool, 15);
+    honest(pool, 1_500);
+    assertThat(pool.arrangementMemory().isExhausted()).isTrue();
+  }
+
+  @Test
+  void aSmallHeapKeepsAReserveForTheNodeItself() {
+    var pool = new Kennel(new Quotas(1, 1, 40), 512 * MIB);
+    honest(pool, 100);
+    pool.arrangementMemory().add(200 * MIB);
     assertThat(pool.arrangementMemory().isExhausted()).isTrue();
   }
 
@@ -58,7 +66,7 @@ class KennelTest {
         Kennel.forLanes(new Quotas(1, 1, 40), 100 * MIB, Scratch.NONE, Watchdog.NONE);
     ArrangementMemory critical = requireNonNull(pools.get(Lane.CRITICAL)).arrangementMemory();
     Leash analysts = honest(requireNonNull(pools.get(Lane.NORMAL)), 35);
-    critical.add(49 * MIB);
+    critical.add(45 * MIB);
     analysts.weigh(35 * MIB);
 
     assertThat(analysts.stopped()).isPresent();
