@@ -100,7 +100,11 @@ final class BackfillFlows {
 
   /** The twins will open them again, and their orders will be judged anew. */
   void restartAll() {
-    flows.values().forEach(flow -> flow.link.restart());
+    for (Flow flow : flows.values()) {
+      // Its place in the log may have expired.
+      flow.reader = null;
+      flow.link.restart();
+    }
   }
 
   private void expire() {
