@@ -196,6 +196,22 @@ def add_program(run, name, program, since):
     return entry
 
 
+def deploy(run, name, program, start=None, priority="normal"):
+    """Adds a program that is true of all facts. The admin is its author, so that it may enter any lane."""
+    entry = run.record["programs"][name] = {"program": program, "since": None, "start": start, "priority": priority, "removed": None}
+    sent, query = now(), f"priority={priority}" + ("" if start is None else f"&start={start}")
+    reply = change(run, "PUT", f"/v1/programs/{name}?{query}", source(program, run.hour), admin=True)
+    if reply.status == 422 and "expired_through" in reply.json:
+        entry.update(removed=now(), refused=reply.json["expired_through"], start=int(sent) if start is None and run.wall else start)
+        return entry
+    entry.update(start=reply.json.get("start"), reads_from=reply.json.get("reads_from"))
+    by_the_clock = start is None and run.wall
+    starts_right = sent - 1 <= (entry["start"] or 0) <= now() + 1 if by_the_clock else entry["start"] == start
+    run.probe("programs", reply.status in (200, 201) and starts_right and reply.json.get("priority") == priority,
+              f"PUT {name}?{query}: {reply.status} {reply.body[:300]}")
+    return entry
+
+
 def churn(run):
     """Adds copies with an old `since`, follows them for a while, and removes most."""
     r, count = random.Random(run.seed), 0

@@ -24,6 +24,9 @@ class Crowd:
         for program in family.STANDING[::4]:
             self.add(program, self.run.origin)
 
+    def draw(self):
+        return self.random.choice(family.STANDING) if self.random.random() < 0.4 else family.draw(self.random)
+
     def since(self):
         r, hour, clock = self.random, self.run.hour, self.run.clock()
         back = r.choice((clock - self.run.origin, 40 * hour, 10 * hour, 2 * hour, 0, -3 * hour))
@@ -36,8 +39,7 @@ class Crowd:
             with run.churning:
                 since = self.since()
                 for _ in range(r.choice((1, 1, 3)) * (len(self.pool) < self.SIZE)):
-                    program = r.choice(family.STANDING) if r.random() < 0.4 else family.draw(r)
-                    self.add(program, since, r.choice((-1, run.clock(), since + 45 * run.hour, since + 45 * run.hour)))
+                    self.add(self.draw(), since, r.choice((-1, run.clock(), since + 45 * run.hour, since + 45 * run.hour)))
                 done = [entry for entry in self.pool if entry[0].progress >= entry[1]]
                 for entry in r.sample(done, min(len(done), r.choice((0, 1, 2, 4)))):
                     self.pool.remove(entry)
@@ -48,7 +50,7 @@ class Crowd:
 
 def remove(run, subscriber):
     run.record["programs"][subscriber.name]["removed"] = now()
-    reply = change(run, "DELETE", f"/v1/programs/{subscriber.name}")
+    reply = change(run, "DELETE", f"/v1/programs/{subscriber.name}", admin="start" in run.record["programs"][subscriber.name])
     run.probe("programs", reply.status in (204, 404), f"DELETE {subscriber.name}: {reply.status}")
     subscriber.stopped = True
 

@@ -2,6 +2,7 @@
 import pickle
 
 from judge import Judge
+from lanes import LATE
 from model import HOUR
 
 
@@ -73,8 +74,30 @@ def last_gap(record):
     return next(e[2] for e in reversed(events(record)) if e[0] == "expired")
 
 
+def start_earlier(record):
+    """Programs that left out the answers before their `start` now owe them."""
+    for entry in record["programs"].values():
+        entry.update(start=None if entry["since"] is None else entry.get("start"))
+
+
+def read_a_window_in_part(record):
+    """An alert on a parcel that was seen again, as if the second scan had been before the look-back."""
+    alerts = {tuple(e[2]["row"].values()) for e in events(record) if e[0] == "answer"}
+    scan = next(f for p in record["posts"] if p["stream"] == "scan" and p["status"] == 200 and not p["reply"].get("late")
+                for f in p["facts"] if f[:3] not in alerts and f[4] != "delivered")
+    answer(record)["row"].update(zip(answer(record)["row"], scan[:3]))
+
+
 TWIN = "lost.24.any.any"
 FORGERIES = {
+    "priorities": [
+        ("complete", start_earlier),
+        ("complete", lambda r: events(r).pop(first(r))),
+        ("right", read_a_window_in_part),
+        ("no-repeat", lambda r: events(r).insert(first(r), events(r)[first(r)])),
+        ("labeled", lambda r: answer(r)["seal"].update(since=5)),
+        ("look-back", lambda r: r["programs"][LATE]["reads_from"].update(scan=0)),
+    ],
     "pairs": PLAIN,
     "sharing": [
         ("right", lambda r: swap_in(r, "lost.12.any.any")),
@@ -103,9 +126,9 @@ FORGERIES = {
 
 def unnoticed(scenario, record):
     """The forgeries that the judge lets pass."""
-    shown = lambda s: s["name"] == "missing" or s["name"].startswith("lost.")
+    shown = lambda s: s["name"] in ("missing", LATE) or s["name"].startswith("lost.")
     kept = {s["name"]: s for s in record["subscriptions"] if shown(s) and s["node"]}
-    small = {**record, "subscriptions": [s for name, s in kept.items() if name in ("missing", TWIN)], "siblings": kept}
+    small = {**record, "subscriptions": [s for name, s in kept.items() if name in ("missing", TWIN, LATE)], "siblings": kept}
     honest, frozen, passed = Judge(small).verdict().broken, pickle.dumps(small), []
     for number, (promise, forge) in enumerate(FORGERIES[scenario]):
         forged = pickle.loads(frozen)

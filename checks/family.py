@@ -30,6 +30,11 @@ STANDING = [f"lost.{h}.{pair}" for h in BOUNDS for pair in ("any.any", "R1.any",
     "chain.12.d000", "chain.24.d000", "missing_unless_contained.12", "missing_unless_contained.36"]
 
 
+# `routed` counts the distinct parcels of each route in a window. `detailed` reads columns that no `lost` does.
+WIDER = [f"detailed.{h}.{a}" for h in (12, 24, 48) for a in ("any", "north")]
+BY_ROUTE = [f"routed.{h}.{a}" for h in (1, 2, 12) for a in ("any", "north", "overdue")]
+
+
 def draw(random):
     return random.choice(SHAPES[random.choice(["lost"] * 6 + ["fresh"] * 4 + list(SHAPES))])
 
@@ -57,6 +62,11 @@ def source(name):
         "busy": ("w: time, n: number", f""".decl seen(p: symbol, w: time)
             seen(p, w) :- {scan(a, "p", "d", "t")}, w = bucket(t, {h}h).
             busy(w, n) :- seen(_, w), n = count : {{ seen(_, w) }}."""),
+        "routed": ("r: symbol, w: time, n: number", f""".decl seen(p: symbol, r: symbol, w: time)
+            seen(p, r, w) :- {scan(a, "p", "d", "t", ", route: r")}, w = bucket(t, {h}h).
+            routed(r, w, n) :- seen(_, r, w), n = count : {{ seen(_, r, w) }}."""),
+        "detailed": ("p: symbol, r: symbol, s: symbol, x: time, t: time", f"""detailed(p, r, s, x, t) :-
+            {scan(a, "p", "d", "t", ", route: r, status: s, due: x")}, !{{ scan{{parcel: p, route: r, at: u}}, t < u, u <= t + {h}h }}."""),
         "piled": ("d: symbol, w: time, n: number", f"""piled(d, w, n) :- scan{{depot: d, at: t}}, w = bucket(t, {h}h),
             n = count : {{ scan{{depot: d, at: u{route}}}, w <= u, u < w + {h}h }}."""),
         "paged": ("d: symbol, t: time", f"""paged(d, t) :- {scan(a, "_", "d", "t")}, !{{ paged(d, u), t - {h}h <= u, u < t }}."""),
@@ -113,6 +123,14 @@ def derivations(model, name, closure):
     elif shape == "busy":
         for w, facts in grouped(scans(a), lambda x: x[2] - x[2] % span).items():
             yield (w, len({x[0] for x in facts})), w, [("scan", w + span - 1, depots(a))]
+    elif shape == "routed":
+        for (r, w), facts in grouped(scans(a), lambda x: (x[3], x[2] - x[2] % span)).items():
+            yield (r, w, len({x[0] for x in facts})), w, [("scan", w + span - 1, depots(a))]
+    elif shape == "detailed":
+        seen = grouped(scans("any"), lambda x: (x[0], x[3]))
+        for p, _, t, r, status, due, _ in scans(a):
+            if not any(t < x[2] <= t + span for x in seen[p, r]):
+                yield (p, r, status, due, t), t, [("scan", t + span, ALL)]
     elif shape == "piled":
         place = lambda x: (x[1], x[2] - x[2] % span)
         counted = grouped(scans(a), place)

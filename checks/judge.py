@@ -45,8 +45,19 @@ class Judge:
         for name, entry in self.r["programs"].items():
             if "refused" in entry:
                 limit = max(self.may_expire(depot, entry["removed"]) for depot in self.r["depots"])
-                self.hold("expiry", entry["since"] <= entry["refused"] <= limit, f"{name} was refused: {entry}; the limit is {limit}")
+                self.hold("expiry", self.least_look_back(entry) <= entry["refused"] <= limit, f"{name} was refused: {entry}; the limit is {limit}")
+            elif entry.get("reads_from") and self.least_look_back(entry) > -FOREVER:
+                self.hold("look-back", (entry["reads_from"]["scan"] or 0) >= self.least_look_back(entry), f"{name} reads too much: {entry}")
         return self
+
+    def least_look_back(self, entry):
+        """The earliest clock that the program can have a reason to read. With `start` it is known only for the plainest shapes."""
+        shape, *rest = entry["program"].split(".")
+        if entry["since"] is not None:
+            return entry["since"]
+        if entry["start"] is None or shape not in ("missing", "lost", "detailed", "routed", "busy", "picked"):
+            return -FOREVER
+        return entry["start"] - int(rest[0] if rest else 24) * self.r["hour"]
 
     def could_have_closed(self, depot, stream, when):
         times, throughs = self.closes[depot, stream]
@@ -114,20 +125,27 @@ class Judge:
             self.hold("lateness", fact[-1] > fact[2], f"{fact} is recorded at or before its own time")
 
     def model(self, name):
-        if name not in self.models:
-            entry = self.r["programs"][name]
-            self.models[name] = Model(self.facts, self.r["named"], self.r["hour"], entry["since"],
-                                      self.r["horizon"]).answers(entry["program"])
-        return self.models[name]
+        entry = self.r["programs"][name]
+        first_tick = entry["since"]
+        if first_tick is None:  # Ticks from before `start` may have answers too.
+            first_tick = min(0, entry["start"] or 0) if not self.r["wall"] else int(self.r["began"])
+            first_tick -= 0 if entry["start"] is None else 100 * self.r["hour"]
+        key = entry["program"], entry["since"], first_tick
+        if key not in self.models:
+            self.models[key] = Model(self.facts, self.r["named"], self.r["hour"], entry["since"],
+                                     self.r["horizon"], first_tick).answers(entry["program"])
+        return self.models[key]
 
     def subscription(self, s):
         entry, model = self.r["programs"][s["name"]], self.model(s["name"])
         due = sorted(((min(max([last] + [n[1] for n in needs]) for last, needs in ways), row)
                       for row, ways in model.items()), reverse=True)
+        if entry.get("start") is not None:  # Answers that were final by then may come, and need not.
+            due = [(time, row) for time, row in due if time > entry["start"]]
         have, here, progress, node = set(), set(), -FOREVER, None
         gone, covered, shape = -FOREVER, -FOREVER, entry["program"].split(".")[0]
         for kind, when, data in s["events"]:
-            where = f"{s['name']} ({entry['program']} since {entry['since']}) at {node}, {(when - self.r['began']) / 1000:.1f} s"
+            where = f"{s['name']} ({entry['program']} since {entry['since']}, start {entry.get('start')}) at {node}, {(when - self.r['began']) / 1000:.1f} s"
             if kind == "open":
                 (node, status), here, progress = data, set(), -FOREVER
                 self.hold("resume", status in (200, 503, 429) or entry["removed"] and when > entry["removed"],
@@ -159,12 +177,12 @@ class Judge:
                 if self.r["end"]:  # A run that was cut short does not know all of the facts.
                     self.hold("right", right, f"{where}: {row} is not in the model")
                 if right:
-                    self.answer(f"{where}: {row}", when, data, model[row])
+                    self.answer(f"{where}: {row}", when, data, model[row], entry["since"])
         if self.r["end"] and not entry["removed"] and not entry.get("stopped"):
             lacking = [row for time, row in due if gone < time <= self.r["end"] and row not in have]
             self.hold("complete", not lacking, lambda: f"{s['name']} never got {len(lacking)}, such as {lacking[0]}")
 
-    def answer(self, where, when, data, ways):
+    def answer(self, where, when, data, ways, since):
         seal, cuts = data["seal"], [self.spell_out(needs) for _, needs in ways]
         label = self.spell_out((n["stream"], n["through"], n["depots"]) for n in seal["needs"])
         closed = lambda cut: all(self.could_have_closed(*key, when) >= t for key, t in cut.items())
@@ -172,6 +190,7 @@ class Judge:
         # A need that names a depot which is not in the roster yet is a need of every depot.
         stranger = any(d != ALL and set(d) & set(self.r["joined"]) for _, needs in ways for _, _, d in needs)
         fits = label in cuts or stranger and any(all(label.get(k, -1) >= t for k, t in c.items()) for c in cuts)
+        self.hold("labeled", seal.get("since") == (since or None), lambda: f"{where} has {seal}, and its program `since` {since}")
         self.hold("labeled", data["final"] is True and fits and (seal["id"] is None) == (not seal["needs"]),
                   lambda: f"{where} needs {ways[0][1]}, but has {seal}")
 

@@ -87,20 +87,22 @@ def closure(edges):
 
 
 class Model:
-    def __init__(self, facts, depots, hour, since, horizon):
-        self.f = {s: [x for x in facts.get(s, ()) if clock(s, x) >= since] for s in COLUMNS}
+    def __init__(self, facts, depots, hour, since, horizon, first_tick=None):
+        """With `since` None, no fact is hidden."""
+        self.f = {s: [x for x in facts.get(s, ()) if since is None or clock(s, x) >= since] for s in COLUMNS}
+        self.first_tick = since if first_tick is None else first_tick
         self.static, self.h, self.since, self.horizon = statics(depots), hour, since, horizon
         self.named = depots
 
     def answers(self, program):
         if stretched(program):
             base, hour = stretched(program, self.h)
-            return Model(self.f, self.named, hour, self.since, self.horizon).answers(base)
+            return Model(self.f, self.named, hour, self.since, self.horizon, self.first_tick).answers(base)
         ways = family.derivations(self, program, closure) if "." in program else getattr(self, program)()
         return group((row, (last, needs)) for row, last, needs in ways)
 
     def ticks(self, period):
-        return range(-(-self.since // period) * period, self.horizon + 1, period)
+        return range(-(-self.first_tick // period) * period, self.horizon + 1, period)
 
     def lost(self):
         seen = group((x[0], x[2]) for x in self.f["scan"])

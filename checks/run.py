@@ -16,6 +16,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import doctor
+import lanes
 import longlife
 import scenarios
 from clients import now
@@ -25,7 +26,7 @@ from model import HOME
 from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
-         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"]]
+         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts"], ["lookback"]]
 LIMIT = 320
 
 
@@ -45,7 +46,7 @@ def play(name, seed, keep, seconds):
             from interface import interface
             interface(trial)
         else:
-            (getattr(scenarios, name, None) or getattr(longlife, name))(trial)
+            next(getattr(m, name) for m in (scenarios, longlife, lanes) if hasattr(m, name))(trial)
     except TimeoutError as stuck:
         trial.probe("heals", False, str(stuck))
     except Exception:

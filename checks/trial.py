@@ -33,9 +33,9 @@ class Trial:
                                                   *(["--allowance", "2s"] if wall else ["--clock", "manual"])])
         self.origin = int(now()) if wall else 0
 
-    def load(self, analysts=None):
+    def load(self, analysts=None, add=None):
         for program in self.standing:
-            add_program(self, program, program, self.origin)
+            add(program) if add else add_program(self, program, program, self.origin)
             self.subscribers.append(Subscriber(self, program))
         self.started = time.time()
         self.scanners = {d: Scanner(self, d, self.clock()) for d in self.record["depots"]}
@@ -201,8 +201,12 @@ class Trial:
             subscriber.stopped = True
         for name in fleet.nodes:
             if name in fleet.tallies:
-                listed = sorted(p["name"] for p in fleet.ask(name, "GET", "/v1/programs").json.get("programs", ()))
+                programs = fleet.ask(name, "GET", "/v1/programs").json.get("programs", ())
+                listed = sorted(p["name"] for p in programs)
                 self.probe("programs", listed == kept, f"{name} differs in {set(listed) ^ set(kept)}")
+                for p in programs:
+                    confirmed = self.record["programs"].get(p["name"], {}).get("priority", "normal")
+                    self.probe("priority", p.get("priority") == confirmed, f"{name} lists {p}, but {confirmed} was confirmed")
                 for seal in self.random.sample(self.seals, min(100, len(self.seals))):
                     self.probe("evidence", look_up(self, name, seal), f"in the end {seal} fails at {name}")
             else:
