@@ -117,7 +117,7 @@ FORGERIES = {
         ("durable", lambda r: r.update(keep_facts=r["keep_facts"] + 24 * HOUR)),
         ("durable", lambda r: r["audits"][-1].update(stream="scan", facts=[], got=r["posts"][-1]["got"])),
         ("expiry", lambda r: last_gap(r).update(through=r["end"] - r["keep_answers"] + 1)),
-        ("expiry", lambda r: r["programs"].update(forged={"since": 2**60, "refused": 2**60, "removed": 1e18})),
+        ("expiry", lambda r: r["programs"].update(forged={"program": "missing", "since": 2**60, "refused": 2**60, "removed": 1e18})),
         ("expiry", lambda r: r["posts"][0].update(status=409, reply={"late": [0], "expired_through": 2**60})),
         ("complete", lambda r: last_gap(r).update(through=0)),
     ],

@@ -109,7 +109,8 @@ def refusals(c):
 def facts(c):
     c.expect(201, "t0", "PUT", "/v1/programs/echo", ECHO, since=0)
     c.post((200, 400), "")
-    odd = ["", " ", "a\tb", "a\nb", "\0", '"\\', "\u2028", "😀", "é", "e\u0301", "data: x\n\n", "x" * 200_000, "?", "\ufffd"]
+    c.post(400, scan("x" * 65_537), line=0)
+    odd = ["", " ", "a\tb", "a\nb", "\0", '"\\', "\u2028", "😀", "é", "e\u0301", "data: x\n\n", "x" * 65_536, "?", "\ufffd"]
     c.post(200, "\r\n".join(scan(p, due=-2**63) for p in odd), acked=len(odd))
     rows = {(p, 1000, -2**63) for p in odd}
     for half in ("\ud800", "\ud801"):  # Half a surrogate pair is refused, or else kept as it is.
@@ -118,9 +119,9 @@ def facts(c):
     c.post(200, "\n".join((scan("iso", "1970-01-01T01:00:02.0009+01:00"), scan("iso", 2000), scan("zero", 0), scan("old", -5),
                            scan("far", 2**53 - 1, due=FOREVER))), acked=5, headers={"Content-Type": "application/x-www-form-urlencoded"})
     c.post(200, scan("full").ljust(16 * 2**20), acked=1)
-    rows |= {("iso", 2000, 0), ("zero", 0, 0), ("far", 2**53 - 1, FOREVER), ("full", 1000, 0)}
+    rows |= {("iso", 2000, 0), ("zero", 0, 0), ("old", -5, 0), ("far", 2**53 - 1, FOREVER), ("full", 1000, 0)}
     stored = [(x["parcel"], x["at"], x["due"]) for x in c.audit()]
-    c.check(sorted(stored) == sorted(rows | {("old", -5, 0)}), f"the audit differs in {ascii(set(stored) ^ rows)[:300]}")
+    c.check(sorted(stored) == sorted(rows), f"the audit differs in {ascii(set(stored) ^ rows)[:300]}")
     live = c.follow("echo", "t1", -1)
     c.check(until(lambda: live.rows == rows, 15), f"with no close, the answers differ in {ascii(live.rows ^ rows)[:300]}")
     c.expect(200, "d000-b", "POST", "/v1/close", {"through": "1970-01-01T00:00:05Z"}, through=5000)

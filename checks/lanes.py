@@ -177,8 +177,8 @@ def stop_the_clock(t, depot):
 def starts(t):
     """Under a wall clock, where the default start is now, with retention."""
     t.found(2, "--proxy", "--tallies", 4, "--shards", 2, wall=True, density=2)
-    retain(t, 150 * t.hour, None)
     f = spread(t)
+    retain(t, 150 * t.hour, None)  # From now on a program that reads everything is refused.
     f.back_up(*f.nodes)
     stir(t)
     time.sleep(10)
