@@ -33,6 +33,10 @@ class BackfillTest {
   private static final String MISSING_BY_EXTRACT =
       example("missing").replace("status: s},", "status: s, signer: n}, n != \"nobody\",");
 
+  /** It reads a column that the live program's arrangement lacks, so a new one is backfilled. */
+  private static final String MISSING_BY_ROUTE =
+      example("missing").replace("at: u},", "at: u, route: r}, r != p,");
+
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
   private final Deployment live = fleet.deploy("live", MISSING_BY_EXTRACT);
   private final List<Envelope> sent = new ArrayList<>();
@@ -60,11 +64,9 @@ class BackfillTest {
     assertThat(sent).noneMatch(BackfillTest::isBackfill);
   }
 
-  /** It reads a column that the live program's arrangement lacks, so a new one is backfilled. */
   @Test
   void aProgramIsSealedNoFurtherThanItsNewArrangement() {
-    Deployment late =
-        add("late", example("missing").replace("at: u},", "at: u, route: r}, r != p,"));
+    Deployment late = add("late", MISSING_BY_ROUTE);
     fleet.world.run(20_000);
     assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
   }
@@ -84,16 +86,35 @@ class BackfillTest {
 
   @Test
   void aBackfillWhoseSealsOvertakeItsDataLosesNothing() {
-    Runnable mend =
-        fleet
-            .world
-            .network()
-            .lose(one -> isBackfill(one) && !LinkText.isSeal(one.topic(), one.body()));
+    Runnable mend = fleet.world.network().lose(one -> isBackfill(one) && !isSeal(one));
     Deployment late = add("late", MISSING_BY_EXTRACT);
     fleet.world.run(1_000);
     mend.run();
     fleet.world.run(20_000);
     assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
+  }
+
+  @Test
+  void anArrangementWhoseSealsOvertakeItsRowsLosesNothing() {
+    Runnable mend = fleet.world.network().lose(one -> isFlow(one) && !isSeal(one));
+    Deployment late = add("late", MISSING_BY_ROUTE);
+    fleet.world.run(1_000);
+    mend.run();
+    fleet.world.run(20_000);
+    assertThat(fleet.answers("t0", late)).hasSize(HOURS - 24);
+  }
+
+  @Test
+  void anArrangementsBackfillGoesOnAfterItsDepotHasRestarted() {
+    Runnable mend = fleet.world.network().lose(one -> isFlow(one) && isSeal(one));
+    Deployment late = add("late", MISSING_BY_ROUTE);
+    assertThat(fleet.answers("t0", late)).isEmpty();
+    fleet.member("d000-a").crash();
+    mend.run();
+    fleet.member("d000-a").start();
+    fleet.close(200 * HOUR, "d000", "d001");
+    fleet.world.run(15_000);
+    assertThat(fleet.answers("t0", late)).hasSize(HOURS);
   }
 
   @Test
@@ -121,11 +142,7 @@ class BackfillTest {
 
   @Test
   void aBackfillGoesOnAfterItsDepotHasRestarted() {
-    Runnable mend =
-        fleet
-            .world
-            .network()
-            .lose(one -> isBackfill(one) && LinkText.isSeal(one.topic(), one.body()));
+    Runnable mend = fleet.world.network().lose(one -> isBackfill(one) && isSeal(one));
     Deployment late = add("late", MISSING_BY_EXTRACT);
     fleet.settle();
     fleet.member("d000-a").crash();
@@ -156,6 +173,15 @@ class BackfillTest {
       }
     }
     return tuples;
+  }
+
+  private static boolean isFlow(Envelope message) {
+    return message.topic() == Topic.FLOW
+        && Route.read(new In(message.body())).from() == Route.DEPOT;
+  }
+
+  private static boolean isSeal(Envelope message) {
+    return LinkText.isSeal(message.topic(), message.body());
   }
 
   private static boolean isBackfill(Envelope message) {

@@ -18,7 +18,11 @@ class CopyAfterExpiryTest {
   private static final List<Object> LOST = List.of("lost", "d000", HOUR);
 
   private final ScriptedFleet fleet = new ScriptedFleet(1, 4, 1);
-  private final Deployment missing = fleet.deploy("missing", example("missing"));
+  private final Deployment missing = fleet.deploy("missing", missingSource());
+
+  String missingSource() {
+    return example("missing");
+  }
 
   @Test
   void aTwinFromBeforeTheStartOfADepotsLogCopiesItsTwin() {
@@ -54,7 +58,7 @@ class CopyAfterExpiryTest {
   @Test
   void withNoCopyAnywhereOnlyTheProgramsThatReadExpiredFactsStop() {
     expireAScanThatIsStillPending();
-    fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), 5 * HOUR, true));
+    fleet.catalog.apply(new Change.AddProgram("recent", missingSource(), 5 * HOUR, true));
     Deployment recent = requireNonNull(fleet.catalog.fleet().programs().get("recent"));
     fleet.scan("later", "d000", 6 * HOUR, "arrive");
 
@@ -79,7 +83,7 @@ class CopyAfterExpiryTest {
     fleet.tally("t0").restore(old);
     fleet.tally("t1").crash();
     fleet.catalog.setCutOff("t0", true);
-    fleet.catalog.apply(new Change.AddProgram("recent", example("missing"), 5 * HOUR, true));
+    fleet.catalog.apply(new Change.AddProgram("recent", missingSource(), 5 * HOUR, true));
     fleet.tally("t0").start();
     fleet.tally("t1").start();
     fleet.close(6 * HOUR, "d000");

@@ -76,17 +76,31 @@ class IsolationTest {
 
   @Test
   void aBackfillOfManyTimesTheQuotaIsNotSuspended() {
+    backfillManyTimesTheQuota(example("missing"));
+  }
+
+  @Test
+  void aBackfillOfExtractsIsNotSuspendedEither() {
+    backfillManyTimesTheQuota(ScriptedFleet.unarrangedMissing());
+  }
+
+  private void backfillManyTimesTheQuota(String source) {
     String name =
         "a parcel with a name that is long enough to fill the quota several times over ".repeat(4);
     IntStream.range(0, 1000).forEach(i -> fleet.scan(name + i, "d000", 1, "arrive"));
     fleet.close(25 * HOUR, "d000", "d001");
-    assertThat(fleet.answers("t0", fleet.deploy("missing", example("missing")))).hasSize(1000);
+    assertThat(fleet.answers("t0", fleet.deploy("missing", source))).hasSize(1000);
   }
 
   @Test
   void aProgramThatPilesUpWhileADepotIsCutOffWaitsAndIsNotSuspended() {
+    pileUpDuringAnOutage(example("missing"));
+    pileUpDuringAnOutage(ScriptedFleet.unarrangedMissing());
+  }
+
+  private static void pileUpDuringAnOutage(String source) {
     var small = new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, _ -> 5 << 20);
-    Deployment missing = small.deploy("missing", example("missing"));
+    Deployment missing = small.deploy("missing", source);
     small.close(1, "d000", "d001");
     small.world.network().isolate(ScriptedFleet.site("d001"));
     int days = 600;

@@ -20,13 +20,15 @@ import org.junit.jupiter.api.Test;
 /** A twin that has more than it can do. Here work takes time, and the limits are small. */
 class OverloadTest {
   private static final String SCENE = "simulator/OverloadTest$Scene#catchUp";
+  private static final String HEAVY = "simulator/OverloadTest$Scene#oneHeavyProgram";
   private static final List<Edit> SLOW =
       List.of(
           new Edit("node/Leash", "SLICE = 8_000;", "SLICE = 100;"),
           new Edit(
               "tally/twin/RunQueue", "QUICK_WORK_A_TURN = 24_000;", "QUICK_WORK_A_TURN = 1_200;"),
           new Edit("tally/twin/Twin", "atRest ? cutDue : now()", "atRest ? cutDue : now() + 5"),
-          new Edit("tally/twin/DepotIntake", "MAX_BACKLOG = 100_000;", "MAX_BACKLOG = 1_000;"));
+          new Edit("tally/twin/DepotIntake", "MAX_BACKLOG = 100_000;", "MAX_BACKLOG = 1_000;"),
+          new Edit("tally/twin/ProgramBudgets", "RESTS = 10_000_000;", "RESTS = 10_000;"));
 
   @Test
   void itSlowsThePackAsAWholeAndRecovers() throws Exception {
@@ -41,18 +43,38 @@ class OverloadTest {
         .contains("programs held");
   }
 
+  @Test
+  void aProgramThatNeverRestsIsHeldAloneUntilItDoes() throws Exception {
+    assertThat(new MutatedSystem(SLOW, List.of(HEAVY)).test(HEAVY)).isEmpty();
+  }
+
+  @Test
+  void holdingNoProgramIsNoticed() throws Exception {
+    var edits = new ArrayList<>(SLOW);
+    edits.add(new Edit("tally/twin/ProgramBudgets", "> WORK_BETWEEN_RESTS", "< 0"));
+    assertThat(new MutatedSystem(edits, List.of(HEAVY)).test(HEAVY).orElseThrow())
+        .contains("programs held");
+  }
+
   static final class Scene {
     private static final int PROGRAMS = 40;
     private static final int PARCELS = 200;
+    private static final String SEEN =
+        ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.";
+    private static final String PAIRS =
+        """
+        .decl first(p: symbol)
+        .output first
+        first(p) :- scan{parcel: p, at: t}, scan{parcel: q, at: t}, strlen(cat(p, q)) = 6.
+        """;
 
     private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
     private final List<Reply.Ack> acks = new ArrayList<>();
     private int rounds;
 
     void catchUp() {
-      String source = ".decl seen(p: symbol)\n.output seen\nseen(p) :- scan{parcel: p}.";
       for (int i = 0; i < PROGRAMS; i++) {
-        fleet.catalog.apply(new Change.AddProgram("p" + i, source, 0, true));
+        fleet.catalog.apply(new Change.AddProgram("p" + i, SEEN, 0, true));
       }
       fleet.settle();
       fleet.world.network().tap(message -> hear(message.from(), message.topic(), message.body()));
@@ -70,6 +92,30 @@ class OverloadTest {
       recover();
     }
 
+    void oneHeavyProgram() {
+      Deployment light = fleet.deploy("light", SEEN);
+      Deployment heavy = fleet.deploy("heavy", PAIRS);
+      fleet.world.network().tap(message -> hear(message.from(), message.topic(), message.body()));
+      fleet.tally("t1").crash();
+      for (int i = 0; i < 8; i++) {
+        load();
+        fleet.world.run(200);
+      }
+      assertThat(acks.stream().flatMap(ack -> Pace.decode(ack.terms()).held().stream()).distinct())
+          .as("programs held")
+          .containsExactly(heavy.id());
+      assertThat(answerCount(light)).as("the light program's answers").isEqualTo(rounds * PARCELS);
+      assertThat(answerCount(heavy)).as("the heavy one's, so far").isLessThan(rounds * 10);
+
+      fleet.world.run(120_000);
+      assertThat(Pace.decode(acks.getLast().terms()).held()).as("held at last").isEmpty();
+      assertThat(answerCount(heavy)).as("the heavy one's, at last").isEqualTo(rounds * 10);
+    }
+
+    private int answerCount(Deployment program) {
+      return ScriptedFleet.rowsOf(fleet.events("t0", program, Optional.empty())).size();
+    }
+
     /** It goes on for a while as the twin catches up. */
     private void recover() {
       acks.clear();
@@ -84,8 +130,7 @@ class OverloadTest {
       assertThat(acks).as("credit withheld").anyMatch(ack -> !ack.credit());
       assertThat(acks.getLast().credit()).as("credit at last").isTrue();
       for (Deployment program : fleet.catalog.fleet().programs().values()) {
-        assertThat(ScriptedFleet.rowsOf(fleet.events("t0", program, Optional.empty())).size())
-            .isEqualTo(rounds * PARCELS);
+        assertThat(answerCount(program)).isEqualTo(rounds * PARCELS);
       }
     }
 

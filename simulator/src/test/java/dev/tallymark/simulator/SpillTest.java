@@ -22,7 +22,11 @@ class SpillTest {
 
   private final ScriptedFleet fleet =
       new ScriptedFleet(2, 2, 1, Quotas.DEFAULT, _ -> MEMORY_QUOTA * 100 / 40);
-  private final Deployment missing = fleet.deploy("missing", example("missing"));
+  private final Deployment missing = fleet.deploy("missing", missingSource());
+
+  String missingSource() {
+    return example("missing");
+  }
 
   @Test
   void itGoesToTheDiskAndSurvivesARestartAndIsFreedWithItsProgram() {

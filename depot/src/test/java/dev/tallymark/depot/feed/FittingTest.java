@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
@@ -22,6 +23,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -33,12 +35,13 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Over random programs: a depot's whole stage, given every fact and static row, sends just what its
- * extracts and remainder send behind their guards.
+ * extracts and remainder send behind their guards, and the rows of its arrangements.
  */
 class FittingTest {
   private static final Schema SCHEMA =
       Language.schema(new Source("schema", RandomCases.SCHEMA)).orElseThrow();
   private static final long PLENTY = 1 << 30;
+  private static final int SHARDS = 2;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Row(int stream, byte[] values) {}
@@ -49,16 +52,18 @@ class FittingTest {
   private int sentPastAGuard;
   private int pruned;
   private int remainders;
+  private int arrangedRows;
 
   @Test
   void aGuardNeverRejectsAFactThatItsRulesWouldUse() {
     for (long seed = 0; seed < 600; seed++) {
       Case drawn = RandomCases.lengthy(seed);
-      Compiler.compile(SCHEMA, new Source("p", drawn.program()), new Layout.Fleet(2))
+      Compiler.compile(SCHEMA, new Source("p", drawn.program()), new Layout.Fleet(SHARDS))
           .value()
           .ifPresent(plan -> drawn.depots().forEach(depot -> check(drawn, plan, depot)));
     }
-    assertThat(List.of(rejected, sentPastAGuard, pruned, remainders)).allMatch(count -> count > 20);
+    assertThat(List.of(rejected, sentPastAGuard, pruned, remainders, arrangedRows))
+        .allMatch(count -> count > 20);
   }
 
   private void check(Case drawn, Plan plan, String depot) {
@@ -73,16 +78,8 @@ class FittingTest {
     run(plan.stages().getFirst(), statics, depot, facts, (n, t) -> expected.add(sent(n, t)));
 
     Outline outline = FindExtracts.in(plan);
-    // The rows of arranged tables are no part of the outline. The simulator covers them.
-    List<String> arranged =
-        plan.stages().stream()
-            .flatMap(stage -> stage.tables().stream())
-            .filter(table -> table.arranged().isPresent())
-            .map(table -> table.relation().name())
-            .toList();
-    expected.removeIf(
-        one -> arranged.contains(plan.stages().getFirst().sends().get(one.send()).relation()));
-    var actual = new HashSet<Sent>();
+    var actual = new HashSet<>(arrangedRows(plan, facts));
+    arrangedRows += actual.size();
     var extractor = Extractor.create(SCHEMA);
     for (Extract extract : outline.extracts()) {
       var fitting = new Fitting(extract.form().stage(SCHEMA), SCHEMA, new Statics(statics), depot);
@@ -117,6 +114,33 @@ class FittingTest {
       }
     }
     assertThat(actual).as(() -> depot + " in " + drawn).isEqualTo(expected);
+  }
+
+  /** What the depot sends to the arrangements of all shards. It is no part of the outline. */
+  private static List<Sent> arrangedRows(Plan plan, List<Row> facts) {
+    var specs = new HashMap<String, ArrangementSpec>();
+    plan.stages().stream()
+        .flatMap(stage -> stage.tables().stream())
+        .forEach(
+            table -> table.arranged().ifPresent(spec -> specs.put(table.relation().name(), spec)));
+    var rows = new ArrayList<Sent>();
+    var sends = plan.stages().getFirst().sends();
+    for (int send = 0; send < sends.size(); send++) {
+      if (specs.get(sends.get(send).relation()) instanceof ArrangementSpec spec) {
+        for (int shard = 0; shard < SHARDS; shard++) {
+          var projection = new RowProjection(SCHEMA, spec, Time.NEVER, shard, SHARDS);
+          var located = new RowProjection.LocatedFact();
+          for (Row fact : facts) {
+            var row = new Out();
+            located.open(fact.values);
+            if (fact.stream == spec.stream() && projection.project(located, row)) {
+              rows.add(new Sent(send, Values.decode(row.toBytes())));
+            }
+          }
+        }
+      }
+    }
+    return rows;
   }
 
   /** By the index, which must agree with the guard itself. */

@@ -38,6 +38,7 @@ class ArrangementsTest {
   void programsThatDifferInTheLengthOfASilence() {
     List<SharedTwinTrial.Use> uses = trials(150, random -> written(Variants.SILENCES, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::forgot).hasSizeGreaterThan(uses.size() / 3);
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::shared).hasSizeGreaterThan(uses.size() / 3);
     trials(
         120,
         random -> written(Variants.SILENCES, random),
@@ -75,7 +76,10 @@ class ArrangementsTest {
   @Test
   void negationsThatThePlannerUnfolds() {
     List<SharedTwinTrial.Use> uses =
-        trials(80, random -> List.of(IndirectNegations.of(random), IndirectNegations.of(random)));
+        trials(
+            80,
+            random -> List.of(IndirectNegations.of(random), IndirectNegations.of(random)),
+            SharedTwinTrial::runWithEarlyRefutations);
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
   }
 

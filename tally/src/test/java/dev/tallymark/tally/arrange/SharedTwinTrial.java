@@ -93,6 +93,7 @@ final class SharedTwinTrial {
   private boolean arranged;
   private boolean shared;
   private boolean forgot;
+  private boolean refutesEarly;
 
   SharedTwinTrial(Case subject, List<String> programs, int shards, RandomGenerator random) {
     this.random = random;
@@ -135,6 +136,12 @@ final class SharedTwinTrial {
 
   Use run() {
     return run(among(0, 5, 30), among(0, 1, 4), among(60, 60, 8), among(1, 10));
+  }
+
+  /** For programs in which a plain engine keeps candidates that the operators can refute. */
+  Use runWithEarlyRefutations() {
+    refutesEarly = true;
+    return run();
   }
 
   /** Nearly always some checkpoint is under way, and the twin crashes as soon as it is done. */
@@ -475,7 +482,8 @@ final class SharedTwinTrial {
   private void assertHolders(Running one, Plain alone) {
     var holders =
         assertThat(waiting(one.chain)).as("who holds back %s", one.planned.program().source());
-    if (one.planned.program().source().chars().filter(c -> c == '{').count() <= 3) {
+    if (!refutesEarly
+        || one.planned.program().source().chars().filter(c -> c == '{').count() <= 3) {
       holders.isEqualTo(waiting(alone.chain));
     } else {
       holders.isSubsetOf(waiting(alone.chain));
