@@ -36,3 +36,6 @@ these bounds the work is left to the engine, and no program is refused for them:
 | 16,384 values read or computed for a row of a table, at the worst | the operators that do not fit are left out |
 
 The fuzzer has eight attacks on arrangements. Only seeds from 10,000 on draw them, so that the seeds which found defects still give the same programs.
+
+**Later.** With these charges a rule with thirty streamed thresholds was refused, which a test requires us to accept. Working out a query's limits once for each loop, and not twice, left it at
+20.7 million steps. The budget is now 22 million. By proportion the largest start that we saw, 88 MiB, could become 121 of the 128 MiB that the watchdog allows. That margin is thin.

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  */
 public final class StartupCost {
   /** For all the stages of one program. It is some tenths of a second of one core. */
-  public static final long STEPS = 16_000_000;
+  public static final long STEPS = 22_000_000;
 
   /** Each fact at each depot may be tried against each extract, before any quota applies. */
   private static final int MAX_EXTRACTS = 500;

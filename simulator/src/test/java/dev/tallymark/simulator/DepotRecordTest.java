@@ -11,6 +11,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class DepotRecordTest {
+  /** More entries than a log keeps in memory, even of those that a restart reads. */
+  private static final int CLOSES = 300;
+
   @Test
   void aCorruptBlockEndsTheNodeButHidesNothingThatItCommitted() {
     var world = new World(1);
@@ -18,7 +21,7 @@ class DepotRecordTest {
     cluster.machines().forEach(Machine::start);
     DepotRecord depot = cluster.depots().firstEntry().getValue();
     var scanner = new Scanner(world, new Dice(new SplittableRandom(1)), depot);
-    for (int through = 1; through <= 17; through++) {
+    for (int through = 1; through <= CLOSES; through++) {
       scanner.close(through, Scanner.ALL_STREAMS, () -> {});
       assertThat(world.runUntil(scanner::isIdle, 30_000)).isTrue();
     }
@@ -33,7 +36,7 @@ class DepotRecordTest {
     owner.disk().corruptBlock();
     assertThatThrownBy(() -> behind.follow(owner.node().depot().log()))
         .isInstanceOf(Disk.Failure.class);
-    assertThat(behind.closed(0)).isEqualTo(17);
+    assertThat(behind.closed(0)).isEqualTo(CLOSES);
     assertThat(owner.disk().isCorrupt()).isTrue();
   }
 }

@@ -43,6 +43,7 @@ final class Limits {
   private final Scope scope;
   private final List<Test> tests = new ArrayList<>();
   private final Map<String, List<Test>> testsByVariable = new HashMap<>();
+
   private final Map<Variable, List<Term>> definitions = new HashMap<>();
 
   /** It holds for as long as the scope learns no new variable. */
@@ -56,13 +57,23 @@ final class Limits {
         note(right, operator.turned(), left);
       }
     }
-    CompileBudget.spend(STEPS_PER_TEST * (4L * tests.size() + definitions.size()));
+    CompileBudget.spend(STEPS_PER_TEST * ((long) tests.size() + definitions.size()));
     for (Test test : tests) {
-      var names = new HashSet<String>();
-      collectUnknowns(test.unknown, names);
-      names.forEach(
-          name -> testsByVariable.computeIfAbsent(name, _ -> new ArrayList<>()).add(test));
+      if (test.unknown instanceof Variable variable && !definitions.containsKey(variable)) {
+        if (!scope.knows(variable)) {
+          file(variable.name(), test);
+        }
+      } else {
+        CompileBudget.spend(3 * STEPS_PER_TEST);
+        var names = new HashSet<String>();
+        collectUnknowns(test.unknown, names);
+        names.forEach(name -> file(name, test));
+      }
     }
+  }
+
+  private void file(String variable, Test test) {
+    testsByVariable.computeIfAbsent(variable, _ -> new ArrayList<>(2)).add(test);
   }
 
   private void note(Term term, Operator operator, Term other) {
@@ -97,6 +108,7 @@ final class Limits {
         || !(testsByVariable.get(column.name()) instanceof List<Test> limiting)) {
       return List.of();
     }
+
     CompileBudget.spend(STEPS_PER_TEST * limiting.size());
     var found = new ArrayList<Found>();
     for (Test test : limiting) {

@@ -98,7 +98,8 @@ public final class QueryBuilder {
   private Query build(@Nullable Match delta) {
     addChecks();
     while (!remaining.isEmpty()) {
-      addLevel(best());
+      var limits = new Limits(scope, remaining);
+      addLevel(best(limits), limits);
     }
     int[] registers = results.stream().mapToInt(term -> scope.compile(term, checks)).toArray();
     attachChecks();
@@ -116,8 +117,7 @@ public final class QueryBuilder {
         mayRepeat);
   }
 
-  private Literal best() {
-    var limits = new Limits(scope, remaining);
+  private Literal best(Limits limits) {
     int[] merits = remaining.stream().mapToInt(literal -> merit(literal, limits)).toArray();
     int best = 0;
     for (int i = 1; i < merits.length; i++) {
@@ -127,7 +127,7 @@ public final class QueryBuilder {
     return remaining.get(best);
   }
 
-  private void addLevel(Literal literal) {
+  private void addLevel(Literal literal, Limits limits) {
     CompileBudget.spend(STEPS_PER_LEVEL);
     remaining.remove(literal);
     int before = scope.names().size();
@@ -136,8 +136,8 @@ public final class QueryBuilder {
           case Atom atom ->
               sources
                   .inPlace(atom.relation())
-                  .map(rows -> probeInPlace(atom, rows))
-                  .orElseGet(() -> probe(atom));
+                  .map(rows -> probeInPlace(atom, rows, limits))
+                  .orElseGet(() -> probe(atom, limits));
           case Literal.Range range -> sequence(range);
           case Literal.Negation negation ->
               new Absence(whole(sources, inner(negation), negation.body(), List.of()));
@@ -205,7 +205,7 @@ public final class QueryBuilder {
     };
   }
 
-  private Probe probe(Atom atom) {
+  private Probe probe(Atom atom, Limits limits) {
     Store store = sources.store(atom.relation());
     store.markProbed();
     List<Term> arguments = atom.arguments();
@@ -213,7 +213,6 @@ public final class QueryBuilder {
         IntStream.range(0, arguments.size()).filter(c -> scope.knows(arguments.get(c))).toArray();
     int[] keyRegisters =
         Arrays.stream(key).map(column -> Match.operand(arguments.get(column), scope)).toArray();
-    var limits = new Limits(scope, remaining);
     List<Limits.Found> best = List.of();
     int rangeColumn = -1;
     for (int column = 0; column < arguments.size(); column++) {
@@ -230,9 +229,8 @@ public final class QueryBuilder {
         scope.machine(), match(atom, key), key, keyRegisters, index, rangeColumn, compiled);
   }
 
-  private Level probeInPlace(Atom atom, RowSource rows) {
+  private Level probeInPlace(Atom atom, RowSource rows, Limits limits) {
     Term clock = atom.arguments().get(rows.clockColumn());
-    var limits = new Limits(scope, remaining);
     Limit[] compiled =
         (scope.knows(clock) ? List.of(Limits.exactly(clock)) : limits.on(clock))
             .stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
