@@ -236,7 +236,7 @@ def audit(run, node, stream):
     sent, reply = now(), run.fleet.ask(node, "GET", f"/v1/facts/{stream}", timeout=20)
     if reply.status == 200:
         facts = [tuple(f[c] for c in COLUMNS[stream]) for f in map(json.loads, reply.body.splitlines())]
-        run.record["audits"].append({"depot": run.fleet.nodes[node]["depot"], "node": node, "stream": stream,
+        run.record["audits"].append({"depot": run.fleet.known[node]["depot"], "node": node, "stream": stream,
                                      "sent": sent, "got": now(), "facts": facts})
     return reply.status == 200
 

@@ -88,8 +88,17 @@ def read_a_window_in_part(record):
     answer(record)["row"].update(zip(answer(record)["row"], scan[:3]))
 
 
+def last_labeled(record):
+    return next(e[2] for e in reversed(events(record)) if e[0] == "answer" and "written_off" in e[2]["seal"])
+
+
 TWIN = "lost.24.any.any"
 FORGERIES = {
+    "writeoff": [
+        ("not-early", lambda r: last_labeled(r)["seal"].pop("written_off")),
+        ("right", lambda r: last_labeled(r)["row"].update(parcel="forged")),
+        ("write-off", lambda r: r["written_off"].update(sent=1e18)),
+    ],
     "priorities": [
         ("complete", start_earlier),
         ("complete", lambda r: events(r).pop(first(r))),

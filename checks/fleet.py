@@ -85,13 +85,14 @@ class Fleet:
         if self.config.get("authority"):
             TRUST.load_verify_locations(cadata=self.config["authority"])
         self.nodes = {n["name"]: n for n in self.config["nodes"]}
+        self.known = dict(self.nodes)  # With those that a scenario destroys.
         self.tallies = [name for name, n in self.nodes.items() if n["role"] == "tally"]
 
     def site(self, depot):
         return [name for name, n in self.nodes.items() if n.get("depot") == depot]
 
     def ask(self, name, method, path, body=None, timeout=8, admin=False):
-        node = self.nodes[name]
+        node = self.known[name]
         token = self.config["token"] if admin else node.get("token") or self.config["analyst_token"]
         return call(node["url"], method, path, token, body, timeout)
 

@@ -42,6 +42,7 @@ class Judge:
         for subscription in self.r["subscriptions"]:
             self.subscription(subscription)
         self.evidence()
+        self.agreement()
         for name, entry in self.r["programs"].items():
             if "refused" in entry:
                 limit = max(self.may_expire(depot, entry["removed"]) for depot in self.r["depots"])
@@ -58,6 +59,25 @@ class Judge:
         if entry["start"] is None or shape not in ("missing", "lost", "detailed", "routed", "busy", "picked"):
             return -FOREVER
         return entry["start"] - int(rest[0] if rest else 24) * self.r["hour"]
+
+    def is_beyond_the_loss(self, shape, time):
+        """Whether answers of that time are so late that no fact of a site that was written off bears on them."""
+        bounded = shape in ("missing", "lost", "fresh", "routed", "busy", "unmet", "sent", "worst_depot", "late_per_route")
+        return bounded and time > self.r["written_off"]["last"] + 50 * self.r["hour"]
+
+    def written_off(self, where, when, label):
+        loss = self.r["written_off"]
+        self.hold("write-off", loss and label == [loss["depot"]] and when > loss["sent"], f"{where} is labeled {label}")
+
+    def agreement(self):
+        """Every subscriber that was there in the end has had the same labeled answers."""
+        labeled = defaultdict(set)
+        for s in self.r["subscriptions"] if self.r["written_off"] and self.r["end"] else ():
+            labeled[s["name"]].add(frozenset(tuple(data["row"].values()) for kind, _, data in s["events"]
+                                             if kind == "answer" and "written_off" in data["seal"]))
+        for name, sets in labeled.items():
+            self.hold("write-off", len(sets) == 1,
+                      lambda: f"only some got these labeled answers of {name}: {list(frozenset.union(*sets) - frozenset.intersection(*sets))[:3]}")
 
     def could_have_closed(self, depot, stream, when):
         times, throughs = self.closes[depot, stream]
@@ -153,8 +173,12 @@ class Judge:
             elif kind == "progress":
                 self.hold("progress", data["through"] >= progress, f"{where}: {data} after {progress}")
                 covered = progress = data["through"]
+                if "written_off" in data:
+                    self.written_off(where, when, data["written_off"])
                 while due and due[-1][0] <= progress:
                     time, row = due.pop()
+                    if "written_off" in data and not self.is_beyond_the_loss(shape, time):
+                        continue
                     self.hold("complete", row in have or time <= gone, f"{where}: progress {progress} came without {row}")
             elif kind == "expired":
                 gone = max(gone, data["through"])
@@ -174,6 +198,10 @@ class Judge:
                 here.add(row)
                 have.add(row)
                 right = row in model and data["relation"] == RELATION.get(shape, shape)
+                if "written_off" in data["seal"]:
+                    self.written_off(f"{where}: {row}", when, data["seal"]["written_off"])
+                    if not self.is_beyond_the_loss(shape, max(need["through"] for need in data["seal"]["needs"])):
+                        continue
                 if self.r["end"]:  # A run that was cut short does not know all of the facts.
                     self.hold("right", right, f"{where}: {row} is not in the model")
                 if right:
@@ -185,7 +213,7 @@ class Judge:
     def answer(self, where, when, data, ways, since):
         seal, cuts = data["seal"], [self.spell_out(needs) for _, needs in ways]
         label = self.spell_out((n["stream"], n["through"], n["depots"]) for n in seal["needs"])
-        closed = lambda cut: all(self.could_have_closed(*key, when) >= t for key, t in cut.items())
+        closed = lambda cut: all(self.could_have_closed(*key, when) >= t or key[0] in seal.get("written_off", ()) for key, t in cut.items())
         self.hold("not-early", any(map(closed, cuts)) and closed(label), lambda: f"{where} came before {cuts[0]} was closed")
         # A need that names a depot which is not in the roster yet is a need of every depot.
         stranger = any(d != ALL and set(d) & set(self.r["joined"]) for _, needs in ways for _, _, d in needs)
@@ -208,6 +236,7 @@ class Judge:
             if e["status"] == 200:
                 marks = {(m["depot"], m["stream"]): m for m in e["marks"]}
                 need = self.spell_out((n["stream"], n["through"], n["depots"]) for n in e["seal"]["needs"])
+                need = {key: t for key, t in need.items() if key[0] not in e["seal"].get("written_off", ())}
                 self.hold("evidence", len(marks) == len(e["marks"]) and
                           all(k in marks and marks[k]["through"] >= t for k, t in need.items()), f"{where} has only {e['marks']}")
                 for key, m in marks.items():

@@ -19,6 +19,7 @@ import doctor
 import lanes
 import longlife
 import scenarios
+import sites
 from clients import now
 from fleet import tallymark
 from judge import Judge
@@ -26,7 +27,7 @@ from model import HOME
 from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
-         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts"], ["lookback"]]
+         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts", "holiday"], ["lookback"], ["writeoff"]]
 LIMIT = 320
 
 
@@ -46,7 +47,7 @@ def play(name, seed, keep, seconds):
             from interface import interface
             interface(trial)
         else:
-            next(getattr(m, name) for m in (scenarios, longlife, lanes) if hasattr(m, name))(trial)
+            next(getattr(m, name) for m in (scenarios, longlife, lanes, sites) if hasattr(m, name))(trial)
     except TimeoutError as stuck:
         trial.probe("heals", False, str(stuck))
     except Exception:

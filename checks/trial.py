@@ -22,7 +22,8 @@ class Trial:
         self.churning, self.seals, self.subscribers, self.scanners, self.notes = threading.Lock(), [], [], {}, []
         self.record = {key: [] for key in ("posts", "closes", "subscriptions", "audits", "evidence", "probes", "one_disk", "faults",
                                               "moves", "suspensions", "rebuilds")}
-        self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None)
+        self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None,
+                           written_off=None)
         self.standing, self.edges = PROGRAMS, False
 
     def found(self, depots, *options, wall=False, joiners=0, density=16):
