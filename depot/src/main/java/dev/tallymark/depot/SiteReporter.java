@@ -29,6 +29,7 @@ final class SiteReporter {
   private final LatenessMeter lateness;
   private final TrafficSampler traffic;
   private boolean warned;
+  private boolean hasReported;
 
   SiteReporter(
       Host host,
@@ -49,8 +50,12 @@ final class SiteReporter {
 
   /** Reports now, and again for as long as the session leads. */
   void report() {
-    traffic.beginRound();
-    sample();
+    // The sample reads old entries, which a member that has just taken over has no time for.
+    if (hasReported) {
+      traffic.beginRound();
+      sample();
+    }
+    hasReported = true;
     SiteClock time = lead.time();
 
     byte[] report =
