@@ -27,7 +27,7 @@ a busy machine's CPU first. We take that for the cause, but did not test it. The
 ## The backfill of `missing` is as fast as the hub's one thread (d6c9fcb9)
 
 Each of eight twins has its own flow, and each flow parses all of the hub's 217 million facts. That thread was 94% busy, a twin 59%, and an ordinary depot 10%.
-Rebuilding entries of the older format took 38% of it, and locating the columns of other shards' facts 18%. With both mended, the backfill went from 4.9 to 5.9 hours of facts a minute, though in different runs.
+Rebuilding entries of the older format took 38% of it, and locating the columns of other shards' facts 18%. With both mended, the backfill went from 5.0 to 5.9 hours of facts a minute, though in different runs.
 What is left would need one pass for all twins.
 
 ## Two defects that only a large fleet showed
