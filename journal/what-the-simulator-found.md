@@ -25,6 +25,11 @@ Seeds name runs on the commit of the day, and move when the code does.
 | 3711857 | an answer was not in the model | The oracle's mistake: the answer was right. It took a variable for a witness of a `max` in which only a `count` used it. See `a-witness-reaches-out-of-nested-aggregates.md` |
 | 299, 985, 4157, 6473 | the oracle disagreed, or gave up | `_` beside a nested aggregate (first two, settled with the one-process tests), and two ways of mistaking a witness |
 
+Seed 1142 let facts expire while only one twin had saved a program (I8). We suspected arrangements and the many moves of that run, and both were innocent.
+A voter that restarted fetched the catalog from any node with a newer version, and depots hold only the digest of each plan. The digests replaced the plans at a tally node,
+whose planner could not make those plans again, so its twin suspended the programs. A twin's word left out what it had suspended, so it still vouched, and the older twins were let go.
+Now voters ask tally nodes first, no node gives up a plan for its digest, and a twin that alone cannot run a plan neither vouches nor counts as a copy.
+
 The catalog's own fault test found two more; see `a-voter-rejoins-at-every-start.md`.
 No seed showed a lost fact, or an answer that came before its closes.
 

@@ -76,14 +76,16 @@ final class Copy {
     if (committed.version() == version() + 1) {
       advance(Delta.step(fleet, committed), committed);
     } else if (committed.version() > version()) {
-      advance(Delta.whole(genesis, committed), committed);
+      advance(Delta.whole(genesis, committed).withPlansFrom(fleet), committed);
     }
   }
 
   /** Ignores a delta that is old, or that starts from a version which is still to come. */
   void learn(Delta delta) {
     if (delta.from() <= version() && version() < delta.to()) {
-      advance(delta, delta.over(delta.isWhole() ? genesis : fleet));
+      // It may come from a depot, and a twin cannot run a program from the digest of its plan.
+      Delta full = delta.withPlansFrom(fleet);
+      advance(full, full.over(full.isWhole() ? genesis : fleet));
     }
   }
 

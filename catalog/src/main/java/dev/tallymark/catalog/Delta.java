@@ -58,6 +58,19 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     return new Delta(from, to, smaller);
   }
 
+  /** The same news, with the body of each plan that it names by digest and that fleet holds. */
+  Delta withPlansFrom(Fleet known) {
+    var fuller = new TreeMap<>(items);
+    fuller.replaceAll(
+        (item, value) ->
+            item.charAt(0) == PROGRAM
+                    && value.length > 0
+                    && known.programs().get(item.substring(1)) instanceof Deployment held
+                ? Forms.bytes(Deployment.read(new In(value)).withPlanFrom(held), Deployment::write)
+                : value);
+    return new Delta(from, to, fuller);
+  }
+
   Fleet over(Fleet base) {
     byte[] shards = items.get(SHARDS);
     byte[] retention = items.get(RETENTION);

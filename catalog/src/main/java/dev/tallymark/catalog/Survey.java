@@ -54,7 +54,9 @@ final class Survey {
 
   private void check(boolean blind, long waited, Runnable done) {
     long newest = herald.audience().stream().mapToLong(herald::versionAt).max().orElse(0);
-    if (newest > copy.version() && (blind || waited < PATIENCE_MILLIS)) {
+    if (newest > copy.version()
+        && !mayTallyHaveMore(blind)
+        && (blind || waited < PATIENCE_MILLIS)) {
       List<String> ahead =
           herald.audience().stream().filter(node -> herald.versionAt(node) == newest).toList();
       if (waited < PATIENCE_MILLIS && waited + PULL_MILLIS >= PATIENCE_MILLIS) {
@@ -69,7 +71,7 @@ final class Survey {
           otherTallies().filter(node -> herald.versionAt(node) > copy.version()).toList();
       ahead.forEach(this::pull);
       long wait = ahead.isEmpty() ? CHECK_MILLIS : PULL_MILLIS;
-      host.clock().after(wait, () -> check(blind, waited + wait, done));
+      host.clock().after(wait, () -> check(blind, waited, done));
     } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
@@ -84,6 +86,15 @@ final class Survey {
    */
   private boolean talliesAgree() {
     return otherTallies().allMatch(node -> herald.versionAt(node) == copy.version());
+  }
+
+  /**
+   * Depots hold only the digests of plans, so they are asked only for what no tally node has. Blind
+   * voters do not wait for a silent one, since until they have a copy they can serve nothing.
+   */
+  private boolean mayTallyHaveMore(boolean blind) {
+    return otherTallies()
+        .anyMatch(node -> heard(node) ? herald.versionAt(node) > copy.version() : !blind);
   }
 
   private Stream<String> otherTallies() {

@@ -8,13 +8,21 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.StoredPlan;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters that have lost every disk hear of a copy, and cannot fetch it. */
 class SurveyTest {
+  private static final StoredPlan PLAN = StoredPlan.of(new byte[] {1, 2, 3});
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void theyWaitForItHoweverLongItTakes(int tallies) {
@@ -80,6 +88,57 @@ class SurveyTest {
     cluster.world.run(10_000);
     assertThat(cluster.propose(holder, add("c"))).isEqualTo(Outcome.CHANGED);
     assertThat(cluster.newest().programs()).containsOnlyKeys("a", "b", "c");
+  }
+
+  @Test
+  void aVoterThatIsBehindTakesNoDigestFromADepotWhileATallyNodeHasThePlan() {
+    var cluster = new Cluster(4, 4, 3);
+    List<Machine<Catalog>> voters = cluster.voters();
+    cluster.world.run(2_000);
+    List<FakeDisk.Copy> backups = voters.stream().map(voter -> voter.disk().copy()).toList();
+    cluster.commit(addWithPlan("a"));
+    cluster.world.run(2_000);
+
+    Runnable mend = cluster.world.network().isolate(List.of("t3"));
+    for (int i = 0; i < voters.size(); i++) {
+      voters.get(i).restore(backups.get(i));
+    }
+    voters.forEach(Machine::start);
+    cluster.world.run(3_000);
+    mend.run();
+    cluster.world.run(10_000);
+    cluster.tallies.forEach(tally -> assertHasPlan(cluster, tally, "a"));
+  }
+
+  @Test
+  void aDepotsNewerCopyDoesNotReplaceAPlanWithItsDigest() {
+    var cluster = new Cluster(5, 1, 3);
+    Machine<Catalog> voter = cluster.tallies.getFirst();
+    cluster.commit(addWithPlan("a"));
+    cluster.world.run(2_000);
+    FakeDisk.Copy backup = voter.disk().copy();
+    cluster.commit(add("b"));
+    cluster.world.run(2_000);
+
+    voter.restore(backup);
+    voter.start();
+    cluster.world.run(10_000);
+    assertThat(voter.node().current().programs()).containsOnlyKeys("a", "b");
+    assertHasPlan(cluster, voter, "a");
+  }
+
+  private static Change addWithPlan(String name) {
+    var options =
+        new ProgramOptions(
+            Optional.empty(), Optional.empty(), Optional.of(PLAN), Lane.NORMAL, Optional.empty());
+    return new Change.AddProgram(name, "source of " + name, 0, true).with(options);
+  }
+
+  private static void assertHasPlan(Cluster cluster, Machine<Catalog> tally, String program) {
+    assertThat(Catalogs.savedOn(tally.disk().durableView(), cluster.genesis).programs())
+        .extractingByKey(program)
+        .extracting(Deployment::planBytes)
+        .isEqualTo(PLAN.bytes());
   }
 
   /** Lets a minute pass, and gives back what ends the loss. */

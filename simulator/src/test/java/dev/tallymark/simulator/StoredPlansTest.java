@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.SCHEMA;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,9 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -21,6 +24,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Nodes run the plan that the catalog holds, whatever their own planner would make. */
@@ -120,6 +125,41 @@ class StoredPlansTest {
     fleet.settle();
     assertThat(savedAt("t0")).isEqualTo(program);
     assertThat(answers(program)).containsExactlyInAnyOrderElementsOf(ANSWERS);
+  }
+
+  @Test
+  void noFactExpiresOnTheWordOfATwinThatAloneCannotRunAPlan() {
+    fleet.propose(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    fleet.world.run(20_000);
+    fleet.tally("t1").crash();
+    fleet.world.run(3_000);
+    Deployment program = programIn(fleet.propose(ADD.with(OTHER)));
+    fleet.scan("a", "d000", 1, "arrive");
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.world.run(5_000);
+    var withDigests = new TreeMap<>(fleet.tally("t1").disk().items());
+    fleet.member("d000-a").disk().items().entrySet().stream()
+        .filter(item -> Space.CATALOG.has(item.getKey()))
+        .forEach(item -> withDigests.put(item.getKey(), item.getValue()));
+    fleet.tally("t1").restore(new FakeDisk.Copy(withDigests));
+    fleet.tally("t1").start();
+    fleet.world.run(45_000);
+    assertThat(fleet.member("d000-a").node().log().start()).isZero();
+    assertThat(fleet.tally("t1").node().isWhole()).isFalse();
+    assertThat(answers(program)).hasSize(1);
+  }
+
+  @Test
+  void aProgramThatNoTwinCanRunDoesNotPinTheFactsOfAnother() {
+    fleet.propose(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
+    var refused = new Change.AddProgram("old", TWO_OUTPUTS + " arrived(p) :- nothing(p).", 0, true);
+    fleet.propose(refused.with(ProgramOptions.DEFAULT.withOutline(OWN.outline())));
+    fleet.propose(ADD.with(OWN));
+    fleet.scan("a", "d000", 1, "arrive");
+    restart("t1");
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.world.run(45_000);
+    assertThat(fleet.member("d000-a").node().log().start()).isPositive();
   }
 
   @Test

@@ -9,9 +9,12 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.twin.Twin;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ final class ShardThread {
   private volatile @Nullable Berth berth;
 
   // Touched on that thread only.
+  private final Set<Long> suspendedEverywhere = new HashSet<>();
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
 
@@ -59,7 +63,16 @@ final class ShardThread {
                 host,
                 shard,
                 first,
-                (fleet, store) -> new Twin(host, shard, genesis, fleet, plans, kennel, store),
+                (fleet, store) ->
+                    new Twin(
+                        host,
+                        shard,
+                        genesis,
+                        fleet,
+                        plans,
+                        kennel,
+                        store,
+                        suspendedEverywhere::contains),
                 change -> node.clock().after(0, () -> propose.accept(change)),
                 twins -> node.clock().after(0, () -> handover.areGood(shard.lane(), twins)));
   }
@@ -76,6 +89,17 @@ final class ShardThread {
               } else {
                 following.by(followDue);
               }
+            });
+  }
+
+  /** The program has stopped for good. That is remembered for a twin that starts later. */
+  void suspend(Suspended one) {
+    host.clock()
+        .after(
+            0,
+            () -> {
+              suspendedEverywhere.add(one.program());
+              twin().ifPresent(twin -> twin.suspend(one.program(), one.reason()));
             });
   }
 
@@ -115,6 +139,7 @@ final class ShardThread {
       berth = build.apply(own);
     }
     berth.follow(own);
+    suspendedEverywhere.removeIf(own.removed()::test);
     newest = null;
     followDue = host.clock().steadyMillis() + FOLLOW_MILLIS;
   }

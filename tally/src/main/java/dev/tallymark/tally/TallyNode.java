@@ -220,7 +220,7 @@ public final class TallyNode implements Tally {
   }
 
   private void suspendHere(Suspended one) {
-    shards.values().forEach(shard -> shard.hand(twin -> twin.suspend(one.program(), one.reason())));
+    shards.values().forEach(shard -> shard.suspend(one));
   }
 
   private void askTwin(

@@ -55,6 +55,24 @@ public record Deployment(
         id, name, source, since, origin, quotas, author, reign, options.withPlanDigestOnly());
   }
 
+  /**
+   * Equal to this one, with the body of its plan if it has only the digest and the other has more.
+   */
+  public Deployment withPlanFrom(Deployment other) {
+    return other.planBytes() > planBytes() && other.options.plan().equals(options.plan())
+        ? new Deployment(
+            id,
+            name,
+            source,
+            since,
+            origin,
+            quotas,
+            author,
+            reign,
+            options.withPlan(other.options.plan()))
+        : this;
+  }
+
   /** How much of its plan this copy holds. */
   public int planBytes() {
     return options.plan().map(StoredPlan::bytes).orElse(0);

@@ -47,7 +47,7 @@ final class PlanLoader {
     }
     Result<CompiledProgram> again = compileAgain();
     if (again.value().isEmpty()) {
-      return unusable("this version of Tallymark refuses it" + firstError(again), Optional.empty());
+      return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty());
     }
     // A catalog that was salvaged from the depots has digests alone, but the planner may be the
     // same.

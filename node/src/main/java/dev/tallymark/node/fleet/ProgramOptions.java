@@ -60,6 +60,10 @@ public record ProgramOptions(
         outline, lookBack, plan.map(StoredPlan::digestOnly), priority, previous);
   }
 
+  ProgramOptions withPlan(Optional<StoredPlan> stored) {
+    return new ProgramOptions(outline, lookBack, stored, priority, previous);
+  }
+
   public ProgramOptions withPriority(Lane lane) {
     return new ProgramOptions(outline, lookBack, plan, lane, previous);
   }

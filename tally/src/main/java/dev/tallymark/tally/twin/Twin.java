@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +83,7 @@ public final class Twin {
   private final Notary notary;
   private final Checkpoints checkpoints;
   private final TwinStore store;
+  private final LongPredicate isSuspendedEverywhere;
   private final Savings savings;
   private final Lacks lacks;
   private final WriteOffFence fence;
@@ -115,8 +117,10 @@ public final class Twin {
       Fleet fleet,
       Function<Deployment, Planned> plans,
       Kennel kennel,
-      TwinStore store) {
+      TwinStore store,
+      LongPredicate isSuspendedEverywhere) {
     this.host = host;
+    this.isSuspendedEverywhere = isSuspendedEverywhere;
     this.store = store;
     shard = place.shard();
     this.genesis = genesis;
@@ -224,7 +228,7 @@ public final class Twin {
 
   /** Whether it counts as one of its shard's two copies. */
   public boolean isGood() {
-    return savings.isGood() && !lacks.any() && fence.isSettled();
+    return savings.isGood() && !lacks.any() && !lacksPlan() && fence.isSettled();
   }
 
   /** False while a write-off has not chosen this twin's state. */
@@ -438,7 +442,16 @@ public final class Twin {
     return frontier.hasHeardEveryDepot()
         && inbox.hasHeardEveryShard()
         && !lacks.any()
+        && !lacksPlan()
         && fence.isSettled();
+  }
+
+  /** Whether the other twin may hold the only copy of a program that this one cannot run (I8). */
+  private boolean lacksPlan() {
+    return !fleet.isReplayable()
+        && evaluations.suspended().stream()
+            .filter(one -> Planned.Unusable.isReason(one.reason()))
+            .anyMatch(one -> !isSuspendedEverywhere.test(one.program()));
   }
 
   private boolean take(List<Item> items) {
