@@ -31,7 +31,22 @@ That first version was wrong for a depot that has closed ahead, which made every
 Now each shard counts its own parcels from the arrangement (`WindowCounter`): a row counts if no earlier row of its key is in the same group and window.
 Only the counts change keys. It applies where the count waits for every depot, so that no label changes.
 
-@MEASURED@
+**Measured.** These are one twin's thread at a70fe1ef, as the median and range of three runs. [docs/performance.md](../docs/performance.md#a-full-window) has the commands and limits.
+
+- With 100 million facts in the window, `missing` costs 453 ns a fact (405–477) and 1,803 MiB. With a tenth of the facts on one parcel it costs 520 ns (487–578).
+- A further broad program costs 74 ns a fact (73–74) at the median of 20 shapes, against a target of 100. Sixteen shapes keep at most 0.2% of the arrangements' memory.
+  `late_by_region` keeps 1.4%. `handled_too_often`, `skipped_step` and `long_haul` keep 12% to 65% and cost 650 to 3,500 ns, in a window of 30 million.
+- Of twenty variants of `missing`, 17 are within twice its own cost, and 18 when the shared cost is counted. `missing_unless_held_first` costs 2.4 times as much.
+  `missing_by_deadline` and `missing_bound_by_route` cost 22 times as much, in a window of 40 million. So some cliffs remain.
+
+| about 10 million facts in the window | the sieve and shelf (8e78b66), ns a fact | MiB | arrangements, ns a fact | MiB |
+| --- | ---: | ---: | ---: | ---: |
+| `missing` alone | 570 (566–574) | 80 | 316 (307–321) | 174 |
+| ten copies with different bounds | 758 (739–758) | 80 | 837 (833–838) | 174 |
+| twelve broad programs | 1,374 (1,296–1,436) | 40 | 817 (816–828) | 146 |
+
+**The sieve is better at what it was built for.** It held 1.5 million pending rows where the arrangement holds all 7.1 million scans, and a further copy cost it
+about 20 ns a fact against 58 now. We pay that for rules that the sieve could not run.
 
 **What went wrong.**
 
