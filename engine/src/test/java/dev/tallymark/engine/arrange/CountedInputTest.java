@@ -1,0 +1,78 @@
+package dev.tallymark.engine.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class CountedInputTest {
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema", ".stream scan(parcel: symbol, depot: symbol owner, at: time clock)"))
+          .orElseThrow();
+
+  private static final String PARCELS_BY_WINDOW =
+      """
+      .decl seen(p: symbol, w: time)
+      seen(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 10).
+      .decl out(w: time, n: number)
+      .output out
+      out(w, n) :- seen(_, w), n = count : { seen(_, w) }.""";
+
+  private static final class NoDisk implements SpillPages {
+    @Override
+    public Optional<MemorySegment> take() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void give(MemorySegment page) {}
+  }
+
+  @Test
+  void aRowThatComesAgainAfterItsWindowWasCountedGivesNoSecondTotal() {
+    Stage stage =
+        Compiler.compile(SCHEMA, new Source("p", PARCELS_BY_WINDOW), new Layout.Fleet(1))
+            .orElseThrow()
+            .stages()
+            .get(1);
+    ArrangedRead read = ArrangedReads.of(SCHEMA, stage).getFirst();
+    ArrangementLimits limits = ArrangementLimits.DEFAULT;
+    var rows = new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, new NoDisk()), limits);
+    var input =
+        new CountedInput(SCHEMA, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits);
+    input.open();
+    rows.append(Values.encode(List.of("a", 1L)));
+    rows.append(Values.encode(List.of("b", 2L)));
+    input.aimAt(Cut.level(new Roster(List.of("d0")), 1, 9));
+    assertThat(totalsOf(input)).containsExactly(2L);
+
+    rows.append(Values.encode(List.of("a", 1L)));
+    assertThat(totalsOf(input)).isEmpty();
+  }
+
+  private static List<Object> totalsOf(CountedInput input) {
+    var totals = new ArrayList<Object>();
+    var batch = new RowBatch(ArrangementLimits.DEFAULT);
+    input.queueNewRows();
+    while (input.hasRowsDue()) {
+      var _ = input.siftNext(batch, total -> totals.add(Values.decode(total.values()).getLast()));
+    }
+    return totals;
+  }
+}
