@@ -44,6 +44,8 @@ final class TrafficSampler {
     if (next < 0) {
       long horizon = log.prefix(log.committed()).horizon();
       next = horizon < Long.MIN_VALUE + RECENT_MILLIS ? 0 : log.firstFor(horizon - RECENT_MILLIS);
+      // A depot that has closed far beyond its last fact has no recent ones to judge by.
+      next = Math.max(0, Math.min(next, log.committed() - ENTRIES_PER_ROUND));
     }
     if (next >= end) {
       end = log.committed();
