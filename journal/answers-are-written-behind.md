@@ -37,6 +37,16 @@ So on that machine 100,000 a second are carried, but the node's first thread is 
 further and further behind. Once one twin lagged by more than `Recent` remembers, each of its copies was looked up: a log checked
 2,048 answers below each step of its progress, and among 1,000 logs that is all of them. The 2,048 are now for a node and a second.
 
+## A correction: what a subscriber reads is written first
+"A crash costs only a repeat" assumed that the depots' logs are still there. `OldCopyIT` failed now and then because they need not be: it stops every process
+within a second of an answer, and puts a site back to an old copy. The answer had been delivered, no node had written it, and nothing could derive it again.
+
+| option | why not |
+| --- | --- |
+| Save when told to stop | `down` kills, and a crash would still lose it |
+| Sync before delivery | a sync on the path of every answer, against a failure that needs an old copy and a power cut of every tally node in the same second |
+| **Write before delivery, and sync behind** | chosen. It costs one write for each program that has new answers and a subscriber. We did not measure that by itself |
+
 ## What is left
 Answers, sockets and HTTP share one thread, so a flood of answers delays seals too.
 

@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static dev.tallymark.simulator.ScriptedFleet.rowsOf;
 import static dev.tallymark.simulator.ScriptedFleet.site;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -10,6 +11,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.view.SiteTrouble;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -47,6 +49,19 @@ class OldCopyTest {
     restartTallies();
 
     expectStopped();
+  }
+
+  @Test
+  void anAnswerThatWasDeliveredAnInstantBeforeEveryProcessEndedIsKept() {
+    List<FakeDisk.Copy> backup = backUpAndGoOn();
+    fleet.world.runUntil(
+        () -> !rowsOf(fleet.events("t0", missing, Optional.empty())).isEmpty(), 1_000);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    restore(backup);
+
+    restartTallies();
+
+    assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
   }
 
   @Test

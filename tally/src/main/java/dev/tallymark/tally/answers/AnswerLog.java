@@ -314,9 +314,18 @@ final class AnswerLog {
     wake();
   }
 
-  /** Expiry leaves holes among the positions. */
+  /**
+   * Reads answers for a subscriber. Expiry leaves holes among the positions.
+   *
+   * <p>They are written first, so that they outlive this process. The twins could usually send them
+   * again, but not if a site that they rest on has been put back to an old copy meanwhile.
+   */
   List<Stored> read(long from, long to, int max) {
-    return entries(from, to, max).stream()
+    List<Entry> entries = entries(from, to, max);
+    if (!entries.isEmpty() && entries.getLast().position >= tail.written()) {
+      tail.write();
+    }
+    return entries.stream()
         .map(
             entry ->
                 new Stored(

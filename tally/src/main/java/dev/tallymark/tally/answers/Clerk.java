@@ -12,9 +12,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the answer logs of a node share. It writes their tails behind, a little at a time and in the
- * quiet part of each second, so that no subscriber waits for the disk. That loses nothing: the
- * twins send again whatever came after the places that were last saved.
+ * What the answer logs of a node share. It writes the answers that no subscriber has read, a little
+ * at a time and in the quiet part of each second. That loses nothing: the twins send again whatever
+ * came after the places that were last saved.
  */
 final class Clerk {
   /** A millisecond or two. */
