@@ -97,7 +97,12 @@ public final class Machine<T> {
   /** The world has one thread, so a node's further state machines take turns with its first. */
   private Host hostOf(Incarnation incarnation, Disk opened) {
     return new Host(
-        name, incarnation, random.split(), incarnation, opened, _ -> hostOf(incarnation, opened));
+        name,
+        incarnation,
+        random.split(),
+        incarnation,
+        opened,
+        (_, _) -> hostOf(incarnation, opened));
   }
 
   /** Ends the process. What it wrote stays, though it is no more durable than it was. */

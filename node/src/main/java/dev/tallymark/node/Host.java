@@ -30,7 +30,7 @@ public record Host(
 
   /** The same host, and the same further threads, under that watchdog. */
   public Host watchedBy(Watchdog watching) {
-    Threads watched = purpose -> threads.start(purpose).watchedBy(watching);
+    Threads watched = (purpose, lane) -> threads.start(purpose, lane).watchedBy(watching);
     return new Host(name, clock, random, network, disk, watched, watching);
   }
 }

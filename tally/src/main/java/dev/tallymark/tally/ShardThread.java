@@ -54,7 +54,7 @@ final class ShardThread {
       Kennel kennel,
       Consumer<Change> propose,
       ShardHandover handover) {
-    host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word());
+    host = node.threads().start("shard-" + shard.shard() + "-" + shard.lane().word(), shard.lane());
     this.shard = shard;
     following = new Alarm(host.clock(), this::followNewest);
     build =

@@ -1,6 +1,7 @@
 package dev.tallymark.cli.fleet;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.tallymark.server.host.ThreadPriorities;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,8 @@ public final class Jvm {
   }
 
   private static List<String> join(List<String> own, String heap) {
-    return Stream.of(COMMON, own, List.of("-Xmx" + heap)).flatMap(List::stream).toList();
+    return Stream.of(COMMON, ThreadPriorities.jvmOptions(), own, List.of("-Xmx" + heap))
+        .flatMap(List::stream)
+        .toList();
   }
 }

@@ -1,15 +1,18 @@
 package dev.tallymark.cli.cluster;
 
 import static dev.tallymark.cli.cluster.Cluster.scan;
+import static dev.tallymark.cli.cluster.Shell.eventually;
 import static dev.tallymark.cli.cluster.Shell.succeed;
 import static dev.tallymark.cli.cluster.Shell.tallymark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code up}, {@code down} and {@code configure}. */
@@ -27,6 +30,9 @@ class CommandsIT {
       Node replica = cluster.node("d000-b");
       owner.call("POST", "/v1/facts/scan", scan("P", "d000", 1)).is(200);
       long pid = owner.pid();
+      if (OS.LINUX.isCurrentOs()) {
+        eventually("the normal lane yields the CPU", () -> niceValue(pid, "feed-normal") >= 5);
+      }
       replica.kill();
       assertThat(tallymark("up", "--dir", cluster.dir(), "--depots", 1).output())
           .contains("3 processes are ready; 1 of them");
@@ -164,5 +170,20 @@ class CommandsIT {
         tallymark("down", "--dir", temp.resolve(host));
       }
     }
+  }
+
+  /** Of the process's thread with this name, or 0 if it cannot be read yet. */
+  private static int niceValue(long pid, String thread) {
+    try (var tasks = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      for (Path task : tasks.toList()) {
+        String stat = Files.readString(task.resolve("stat"));
+        if (stat.contains("(" + thread + ")")) {
+          return Integer.parseInt(stat.split(" ", -1)[18]);
+        }
+      }
+    } catch (IOException _) {
+      // Another thread has just ended.
+    }
+    return 0;
   }
 }

@@ -54,7 +54,7 @@ final class FeedThread implements Readers {
 
   FeedThread(Host first, Feed.Setup setup, Log log, Consumer<LogPoint> contradicted) {
     node = first.clock();
-    host = first.threads().start("feed-" + setup.lane().word());
+    host = first.threads().start("feed-" + setup.lane().word(), setup.lane());
     this.setup = setup;
     this.log = log;
     this.contradicted = point -> node.after(0, () -> contradicted.accept(point));

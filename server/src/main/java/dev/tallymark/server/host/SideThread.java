@@ -4,6 +4,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Lane;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -16,13 +17,17 @@ final class SideThread implements Clock, Network, Executor {
   private final Network network;
 
   /** The clock and the network are those of the node's first thread, which has the sockets. */
-  SideThread(String purpose, Clock clock, Network network) {
+  SideThread(String purpose, Lane lane, Clock clock, Network network) {
     this.clock = clock;
     this.network = network;
     tasks =
         new ScheduledThreadPoolExecutor(
             1,
-            Thread.ofPlatform().name(purpose).daemon().factory(),
+            Thread.ofPlatform()
+                .name(purpose)
+                .priority(ThreadPriorities.of(lane))
+                .daemon()
+                .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
@@ -56,7 +61,7 @@ final class SideThread implements Clock, Network, Executor {
     throw new UnsupportedOperationException("only a node's first thread listens");
   }
 
-  static Host refuse(String purpose) {
+  static Host refuse(String purpose, Lane lane) {
     throw new UnsupportedOperationException("only a node's first thread starts others");
   }
 

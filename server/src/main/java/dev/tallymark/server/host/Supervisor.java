@@ -9,6 +9,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Threads;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.server.wire.Loop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -196,9 +197,9 @@ public final class Supervisor<R> {
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
     Network network = mailbox;
-    sides.add(new SideThread("snapshot", clock, network));
+    sides.add(new SideThread("snapshot", Lane.NORMAL, clock, network));
     snapshots = new Snapshots(place, store, sides.getLast());
-    sides.add(new SideThread("scrub", clock, network));
+    sides.add(new SideThread("scrub", Lane.NORMAL, clock, network));
     scrubLater(store, sides.getLast());
     tidyLater(store, sides.getLast());
     if (!whole) {
@@ -212,8 +213,8 @@ public final class Supervisor<R> {
               });
     }
     Threads threads =
-        purpose -> {
-          sides.add(new SideThread(purpose, clock, network));
+        (purpose, lane) -> {
+          sides.add(new SideThread(purpose, lane, clock, network));
           SideThread side = sides.getLast();
           return new Host(
               name,
