@@ -152,7 +152,9 @@ public final class Arrangements {
   public void poll() {
     for (SharedArrangement grown : intake.takeGrown()) {
       for (Binding reader : grown.readers) {
-        if (reader.input.hasNewRows() && reader.owner.isAtRest() && reader.engine.poll(POLL_FUEL)) {
+        // A program that is busy may be so in another stage, and this one must not sleep on.
+        if (reader.input.hasNewRows()
+            && (!reader.owner.isAtRest() || reader.engine.poll(POLL_FUEL))) {
           reader.owner.wake();
         }
       }
