@@ -54,7 +54,7 @@ final class Fitting {
     this.stage = stage;
     this.schema = schema;
     this.statics = statics;
-    this.depot = hashOf(depot);
+    this.depot = Guard.hashOf(depot);
     for (Table table : stage.tables()) {
       relations.put(table.relation().name(), table.relation());
       wholeStatics.addAll(Steps.groupRelations(table.complete()));
@@ -226,14 +226,10 @@ final class Fitting {
   private static long @Nullable [] valuesOf(Term term, Map<Variable, long[]> known) {
     return switch (term) {
       case Variable variable -> known.get(variable);
-      case Term.Symbol(String text) -> hashOf(text);
-      case Term.Numeric(long bits, Type type) -> type == Type.FLOAT ? null : hashOf(bits);
+      case Term.Symbol(String text) -> Guard.hashOf(text);
+      case Term.Numeric(long bits, Type type) -> type == Type.FLOAT ? null : Guard.hashOf(bits);
       case Term.Call _ -> null;
     };
-  }
-
-  private static long[] hashOf(Object value) {
-    return new long[] {Values.hash(Values.encode(List.of(value)), 0)};
   }
 
   private static long[] sorted(LongStream hashes) {

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,18 @@ record Guard(List<Alternative> alternatives) {
       }
       return true;
     }
+  }
+
+  /** What an arrangement asks of a fact. */
+  static Guard of(ArrangementSpec spec) {
+    List<Among> conditions =
+        spec.guards().stream().map(one -> new Among(one.column(), hashOf(one.value()))).toList();
+    return new Guard(List.of(new Alternative(spec.stream(), conditions)));
+  }
+
+  /** The hashes of a column that must have this one value. */
+  static long[] hashOf(Object value) {
+    return new long[] {Values.hash(Values.encode(List.of(value)), 0)};
   }
 
   /** As for a program about another depot. */

@@ -17,9 +17,11 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -51,6 +53,9 @@ final class RowFeed {
     long limit;
     long stop = Time.FOR_EVER;
 
+    /** The number of the last chunk that it took part in. */
+    long chunk;
+
     Cursor(long id, RowProjection projection, long limit) {
       this.id = id;
       this.projection = projection;
@@ -74,6 +79,11 @@ final class RowFeed {
   private final TreeMap<Place, List<Cursor>> groups = new TreeMap<>();
   private final RowProjection.LocatedFact fact = new RowProjection.LocatedFact();
 
+  /** The cursors that want only facts with certain values, so that others cost them nothing. */
+  private final GuardIndex<Cursor> guarded;
+
+  private long chunks;
+
   /** No arrangement of the order may be {@link #expired}. */
   RowFeed(CommittedLog log, Genesis genesis, int shard, RowOrder order) {
     this.log = log;
@@ -82,14 +92,21 @@ final class RowFeed {
             .map(stream -> stream.columnsWith(Column.Role.PRIVATE))
             .toArray(int[][]::new);
     int shards = genesis.fleet().shards().size();
+    guarded = new GuardIndex<>(privateColumns.length);
+    // A search reads entries, and many arrangements are ordered from one time.
+    var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : order.arrangements()) {
       var projection =
           new RowProjection(genesis.schema(), wanted.spec(), wanted.since(), shard, shards);
       long position = order.have().of(wanted.id()).position();
       if (position <= log.start()) {
-        position = Math.max(log.start(), log.firstFor(wanted.since()));
+        position = Math.max(log.start(), firstFor.computeIfAbsent(wanted.since(), log::firstFor));
       }
-      join(new Place(position, 0), List.of(new Cursor(wanted.id(), projection, wanted.limit())));
+      var cursor = new Cursor(wanted.id(), projection, wanted.limit());
+      if (projection.isGuarded()) {
+        guarded.add(Guard.of(wanted.spec()), cursor);
+      }
+      join(new Place(position, 0), List.of(cursor));
     }
   }
 
@@ -210,18 +227,27 @@ final class RowFeed {
       Place place, Entry.Facts entry, List<Cursor> group, Packer packer, Fuel fuel) {
     List<Cursor> readers =
         group.stream().filter(cursor -> cursor.projection.stream() == entry.stream()).toList();
+    List<Cursor> unguarded =
+        readers.stream().filter(cursor -> !cursor.projection.isGuarded()).toList();
+    long chunk = ++chunks;
+    readers.forEach(cursor -> cursor.chunk = chunk);
+    var matched = new ArrayList<Cursor>();
+    Consumer<Cursor> match = matched::add;
     List<byte[]> facts = entry.rows();
     int next = readers.isEmpty() ? facts.size() : place.fact;
     for (int bytes = 0; next < facts.size() && bytes < CHUNK_BYTES; next++) {
       byte[] values = facts.get(next);
       bytes += Values.sizeWithout(values, privateColumns[entry.stream()]);
       fact.open(values);
-      for (int i = 0; i < readers.size(); i++) {
-        Cursor cursor = readers.get(i);
-        cursor.count += cursor.projection.project(fact, cursor.rows) ? 1 : 0;
+      project(unguarded, chunk);
+      if (unguarded.size() < readers.size()) {
+        matched.clear();
+        guarded.find(entry.stream(), values, match);
+        project(matched, chunk);
       }
-      fuel.spend(1 + readers.size() / PROJECTIONS_PER_FUEL);
+      fuel.spend(1 + (unguarded.size() + matched.size()) / PROJECTIONS_PER_FUEL);
     }
+    fuel.spend(group.size() / PROJECTIONS_PER_FUEL);
     for (Cursor cursor : readers) {
       if (cursor.rows.size() > 0) {
         packer.add(
@@ -232,6 +258,16 @@ final class RowFeed {
       }
     }
     return next < facts.size() ? new Place(place.position, next) : new Place(place.position + 1, 0);
+  }
+
+  /** Shows the current fact to those of the cursors that take part in the chunk. */
+  private void project(List<Cursor> cursors, long chunk) {
+    for (int i = 0; i < cursors.size(); i++) {
+      Cursor cursor = cursors.get(i);
+      if (cursor.chunk == chunk && cursor.projection.project(fact, cursor.rows)) {
+        cursor.count++;
+      }
+    }
   }
 
   private void join(Place place, List<Cursor> cursors) {

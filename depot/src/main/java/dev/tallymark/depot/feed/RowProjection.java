@@ -88,6 +88,10 @@ final class RowProjection {
     return stream;
   }
 
+  boolean isGuarded() {
+    return guardedColumns.length > 0;
+  }
+
   /** Writes the fact's row, if the arrangement has one for it on this shard, and says so. */
   boolean project(LocatedFact fact, Out out) {
     if (fact.shardBy(key, shards) != shard) {

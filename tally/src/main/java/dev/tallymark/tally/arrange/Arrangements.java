@@ -286,13 +286,14 @@ public final class Arrangements {
       one.windowMillis = 0;
       one.keepsForEver = one.readers.stream().anyMatch(Binding::keepsForEver);
     }
+    var index = new CoverIndex(store.all());
     for (Binding reader : bindings().toList()) {
-      store.all().stream()
-          .filter(one -> one.spec().covers(reader.input.read().spec()))
-          .forEach(one -> one.widenFor(reader.input.read()));
+      index.covering(reader.input.read().spec()).forEach(one -> one.widenFor(reader.input.read()));
     }
-    bindings()
-        .forEach(one -> one.successor = ArrangementChoice.successor(store.all(), one).orElse(null));
+    for (Binding reader : bindings().toList()) {
+      List<SharedArrangement> covering = index.covering(reader.input.read().spec());
+      reader.successor = ArrangementChoice.successor(covering, reader).orElse(null);
+    }
   }
 
   private void retire(List<SharedArrangement> unread) {
