@@ -64,6 +64,17 @@ paths:
           description: 'Since it started.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Stats'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stats/closes:
+    get:
+      operationId: recentCloses
+      tags: [any node]
+      summary: 'When recent closes passed each step at this node'
+      description: Takes the admin's token.
+      responses:
+        '200':
+          description: 'About the last 250 closes, in no order.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/RecentCloses'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /metrics:
     get:
       operationId: metrics
@@ -855,6 +866,21 @@ components:
         disk_bytes: {type: integer, format: int64}
         disk_free_bytes: {type: integer, format: int64}
         scratch_bytes: {type: integer, format: int64}
+    RecentCloses:
+      type: object
+      required: [now_us, steps]
+      properties:
+        now_us: {type: integer, format: int64}
+        steps:
+          type: array
+          items:
+            type: object
+            required: [step, through, at_us]
+            properties:
+              step: {type: string, enum: [begun, logged, synced, committed, sealed, in_effect, decided]}
+              lane: {type: string}
+              through: {type: array, items: {type: integer, format: int64}}
+              at_us: {type: array, items: {type: integer, format: int64}}
     TallyNode:
       type: object
       required: [node, state]

@@ -1,5 +1,6 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import java.util.LinkedHashMap;
@@ -43,14 +44,15 @@ final class Calls {
 
   private final Clock clock;
   private final Route route;
+  private final Alarm sweep;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private long nextId;
   private long weight;
-  private boolean sweeping;
 
   Calls(Host host, Route route) {
     this.route = route;
     clock = host.clock();
+    sweep = new Alarm(clock, this::sweep);
     nextId = host.random().nextLong(); // so that an answer to an earlier process matches nothing
   }
 
@@ -72,6 +74,9 @@ final class Calls {
     Call call = calls.remove(id);
     if (call != null) {
       weight -= call.weight;
+      if (calls.isEmpty()) {
+        sweep.cancel();
+      }
       call.done.accept(response);
     }
   }
@@ -90,14 +95,12 @@ final class Calls {
   }
 
   private void sweepLater() {
-    if (!sweeping && !calls.isEmpty()) {
-      sweeping = true;
-      clock.after(SWEEP_MILLIS, this::sweep);
+    if (!calls.isEmpty()) {
+      sweep.within(SWEEP_MILLIS);
     }
   }
 
   private void sweep() {
-    sweeping = false;
     long now = clock.steadyMillis();
     new LinkedHashMap<>(calls)
         .forEach(

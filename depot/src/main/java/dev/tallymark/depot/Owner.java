@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
@@ -205,6 +206,7 @@ final class Owner {
   }
 
   private void closeAll(long through) {
+    host.trace().passed(CloseTrace.Step.BEGUN, through);
     record(intake.close(through, streams.all()));
   }
 

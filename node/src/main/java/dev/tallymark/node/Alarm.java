@@ -7,6 +7,7 @@ public final class Alarm {
   private final Clock clock;
   private final Runnable task;
   private long due = UNSET;
+  private Clock.Timer timer = Clock.Timer.NONE;
   private boolean stopped;
 
   public Alarm(Clock clock, Runnable task) {
@@ -21,9 +22,25 @@ public final class Alarm {
   /** {@code Long.MAX_VALUE} asks for nothing. */
   public void by(long time) {
     if (time < due) {
-      due = time;
-      clock.after(Math.max(0, time - clock.steadyMillis()), () -> ring(time));
+      moveTo(time);
     }
+  }
+
+  /** Takes the place of what has been asked for, even if that was earlier. */
+  public void moveTo(long time) {
+    if (time != due) {
+      timer.dismiss();
+      due = time;
+      timer =
+          time == UNSET
+              ? Clock.Timer.NONE
+              : clock.timer(Math.max(0, time - clock.steadyMillis()), () -> ring(time));
+    }
+  }
+
+  /** Takes back what has been asked for. */
+  public void cancel() {
+    moveTo(UNSET);
   }
 
   /** The task never runs again. */
@@ -34,6 +51,7 @@ public final class Alarm {
   private void ring(long time) {
     if (!stopped && time == due) {
       due = UNSET;
+      timer = Clock.Timer.NONE;
       task.run();
     }
   }

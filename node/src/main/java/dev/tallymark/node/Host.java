@@ -16,7 +16,8 @@ public record Host(
     Network network,
     Disk disk,
     Threads threads,
-    Watchdog watchdog) {
+    Watchdog watchdog,
+    CloseTrace trace) {
 
   public Host(
       String name,
@@ -25,12 +26,18 @@ public record Host(
       Network network,
       Disk disk,
       Threads threads) {
-    this(name, clock, random, network, disk, threads, Watchdog.NONE);
+    this(name, clock, random, network, disk, threads, Watchdog.NONE, CloseTrace.NONE);
   }
 
   /** The same host, and the same further threads, under that watchdog. */
   public Host watchedBy(Watchdog watching) {
     Threads watched = (purpose, lane) -> threads.start(purpose, lane).watchedBy(watching);
-    return new Host(name, clock, random, network, disk, watched, watching);
+    return new Host(name, clock, random, network, disk, watched, watching, trace);
+  }
+
+  /** The same host, and the same further threads, noting the steps of closes there. */
+  public Host tracedBy(CloseTrace tracing) {
+    Threads traced = (purpose, lane) -> threads.start(purpose, lane).tracedBy(tracing);
+    return new Host(name, clock, random, network, disk, traced, watchdog, tracing);
   }
 }

@@ -42,6 +42,7 @@ final class NodeServer {
   private final Access access;
   private final Optional<Tls> tls;
   private final Loop loop = new Loop(Loop.threads(1));
+  private final RecentCloses closes = new RecentCloses();
   private final Meter meter;
   private final Transport transport;
 
@@ -104,12 +105,13 @@ final class NodeServer {
         loop,
         transport::send,
         new RocksPlace(data, settings),
-        host -> make.apply(host.watchedBy(watchdog)),
+        host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }
 
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
 
+    Api.addRecentCloses(routes, supervisor, access, closes::json);
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
     supervisor.start();

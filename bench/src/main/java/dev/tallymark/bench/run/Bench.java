@@ -139,10 +139,12 @@ public final class Bench {
     playing.get();
     long end = timetable.eventTime(Math.min(Timetable.now(), timetable.lastUpload()));
     await("last acks", Timetable.now() + DRAIN, () -> run.totals().open().sum() == 0);
+    List<CloseSteps.Row> steps = settings.wallClock() ? CloseSteps.read(control, run) : List.of();
     Census census = Census.take(control, cluster, through - settings.history().from());
     Optional<Recovery> recovery =
         recovering.isPresent() ? Optional.of(recovering.get().get()) : Optional.empty();
-    var measured = new Measured(first.get(), last.get(), growth.get(), census, recovery, behind);
+    var measured =
+        new Measured(first.get(), last.get(), growth.get(), census, recovery, steps, behind);
     beside.close();
     threads.forEach(Http::close);
     return judge(measured, end);
@@ -154,6 +156,7 @@ public final class Bench {
       List<Footprint> growth,
       Census census,
       Optional<Recovery> recovery,
+      List<CloseSteps.Row> closeSteps,
       List<String> behind) {
     Report.Cost costOf(Predicate<Cluster.Node> nodes) {
       return last.since(first, nodes);
@@ -183,6 +186,7 @@ public final class Bench {
             Footprint.of(end - settings.history().from(), measured.last),
             measured.growth,
             measured.recovery,
+            measured.closeSteps,
             sample.text());
     return run.report(
         judge.named(),

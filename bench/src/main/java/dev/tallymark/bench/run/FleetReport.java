@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  *     Unlike the waits for answers, this counts a program that has stopped answering
  * @param stopped the programs, other than an intruder, that were refused or suspended, with reasons
  * @param behind the others that had not reached the last close two minutes after it
+ * @param closeSteps where the wait for a close went, if the depots closed by their clocks
  * @param sample which answers were checked
  */
 public record FleetReport(
@@ -29,6 +30,7 @@ public record FleetReport(
     Footprint footprint,
     List<Footprint> growth,
     Optional<Recovery> recovery,
+    List<CloseSteps.Row> closeSteps,
     String sample) {
   private static final int SHOWN = 8;
 
@@ -38,6 +40,7 @@ public record FleetReport(
 
   List<String> lines() {
     var lines = new ArrayList<String>();
+    lines.addAll(CloseSteps.lines(closeSteps));
     lines.add("the hub, among the depots: " + hubNodes.text());
     recovery.ifPresent(outage -> lines.add(outage.text()));
     lines.add(Footprint.HEADING);

@@ -57,7 +57,9 @@ class OpenApiIT {
 
       Node tally = cluster.node("t0").as(cluster.adminToken());
       Node depot = cluster.node("d000-a").as(cluster.adminToken());
-      for (String path : List.of("/v1/health", "/v1/me", "/v1/schema", "/v1/stats", "/metrics")) {
+      for (String path :
+          List.of(
+              "/v1/health", "/v1/me", "/v1/schema", "/v1/stats", "/v1/stats/closes", "/metrics")) {
         api.call(tally, "GET", path, "", 200);
         api.call(depot, "GET", path, "", 200);
       }

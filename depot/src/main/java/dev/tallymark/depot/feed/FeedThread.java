@@ -170,7 +170,8 @@ final class FeedThread implements Readers {
               host.network(),
               host.disk(),
               host.threads(),
-              host.watchdog());
+              host.watchdog(),
+              host.trace());
       feed = new Feed(own, setup, fleet, followed);
     }
 
@@ -204,6 +205,11 @@ final class FeedThread implements Readers {
     @Override
     public void after(long millis, Runnable task) {
       host.clock().after(millis, () -> enter(task));
+    }
+
+    @Override
+    public Timer timer(long millis, Runnable task) {
+      return host.clock().timer(millis, () -> enter(task));
     }
   }
 }

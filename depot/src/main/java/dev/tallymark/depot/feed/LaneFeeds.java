@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.log.Log;
-import dev.tallymark.depot.log.LogFollower;
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Scratch;
@@ -16,6 +17,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Reply;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -23,17 +25,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** A depot's feeds, one for each lane. They share nothing but the log that they read. */
+/**
+ * A depot's feeds, one for each lane. They share nothing but the log that they read.
+ *
+ * <p>All depots close at one instant, and each tally node reads their seals on one thread. So the
+ * critical lane hears of a close first, and the others when its seals have had time to pass.
+ */
 public final class LaneFeeds {
+  private static final int DEPOTS_PER_MILLI = 10;
+  private static final long MAX_HEAD_START_MILLIS = 60;
+
+  private final Clock clock;
   private final Catalog catalog;
   private final Log log;
   private final CommittedLog committed;
   private final Map<Lane, FeedThread> feeds = new EnumMap<>(Lane.class);
 
-  /** The lanes that have something to do, as of one version of the catalog. */
-  private final Set<Lane> active = EnumSet.noneOf(Lane.class);
+  /** The lanes that have programs, as of one version of the catalog. */
+  private final Set<Lane> busy = EnumSet.noneOf(Lane.class);
+
+  /** The lanes that will be told of the log's growth when their alarm rings. */
+  private final Set<Lane> postponed = EnumSet.noneOf(Lane.class);
+
+  private final Map<Lane, Alarm> alarms = new EnumMap<>(Lane.class);
 
   private long version = -1;
+  private long horizon = Time.NEVER;
   private long term;
   private boolean leading;
 
@@ -42,6 +59,7 @@ public final class LaneFeeds {
       Host host, Genesis genesis, Catalog catalog, String depot, Log log, CommittedLog committed) {
     this.catalog = catalog;
     this.log = log;
+    clock = host.clock();
     this.committed = committed;
     Map<Lane, Kennel> pools =
         Kennel.forLanes(
@@ -52,41 +70,80 @@ public final class LaneFeeds {
     for (Lane lane : Lane.BY_PRIORITY) {
       var setup = new Feed.Setup(genesis, depot, lane, requireNonNull(pools.get(lane)));
       feeds.put(lane, new FeedThread(host, setup, log, committed::contradictedBy));
+      alarms.put(lane, new Alarm(clock, () -> tell(lane)));
     }
     host.network().listen(Topic.FLOW_REPLY, this::receive);
-    catalog.watch(_ -> tell());
-    committed.watch(this::tell);
+    catalog.watch(_ -> changed());
+    committed.watch(this::changed);
   }
 
   /** Those who read the log in one lane, for expiry. */
   public Readers readers(Lane lane) {
+    catchUp(lane);
     return of(lane);
   }
 
-  private void tell() {
+  private void changed() {
     Fleet fleet = catalog.current();
     boolean leads = committed.leads();
     if (!leads && !leading) {
       return;
     }
+    boolean onlyGrown = leads == leading && fleet.version() == version;
     term += leads == leading ? 0 : 1;
     leading = leads;
     if (fleet.version() != version) {
       version = fleet.version();
-      active.clear();
-      Lane.BY_PRIORITY.stream().filter(Lane::isAlwaysConnected).forEach(active::add);
-      fleet.runs().forEach(program -> active.add(program.priority()));
+      busy.clear();
+      fleet.runs().forEach(program -> busy.add(program.priority()));
     }
-    Optional<LogFollower.Head> head = leads ? Optional.of(log.head()) : Optional.empty();
+    long closedBefore = horizon;
+    horizon = log.horizon(log.committed());
+    boolean criticalFirst = horizon > closedBefore && busy.contains(Lane.CRITICAL);
     for (Lane lane : Lane.BY_PRIORITY) {
-      of(lane).follow(term, head.filter(_ -> active.contains(lane)), fleet);
+      if (!onlyGrown) {
+        tell(lane);
+      } else if (!busy.contains(lane)) {
+        if (lane.isAlwaysConnected()) {
+          postpone(lane, clock.millisToMidSecond());
+        }
+      } else if (criticalFirst && lane != Lane.CRITICAL) {
+        postpone(
+            lane,
+            Math.min(Math.ceilDiv(fleet.sites().size(), DEPOTS_PER_MILLI), MAX_HEAD_START_MILLIS));
+      } else if (!postponed.contains(lane)) {
+        tell(lane);
+      }
     }
+  }
+
+  private void postpone(Lane lane, long millis) {
+    if (postponed.add(lane)) {
+      requireNonNull(alarms.get(lane)).within(millis);
+    }
+  }
+
+  private void catchUp(Lane lane) {
+    if (postponed.contains(lane)) {
+      tell(lane);
+    }
+  }
+
+  private void tell(Lane lane) {
+    postponed.remove(lane);
+    requireNonNull(alarms.get(lane)).cancel();
+    boolean runs = leading && (busy.contains(lane) || lane.isAlwaysConnected());
+    of(lane).follow(term, runs ? Optional.of(log.head()) : Optional.empty(), catalog.current());
   }
 
   private void receive(String from, byte[] body) {
     var in = new In(body);
     Route route = Route.read(in);
-    of(route.lane()).receive(from, route, Reply.read(in));
+    Reply reply = Reply.read(in);
+    if (reply instanceof Reply.Open) {
+      catchUp(route.lane()); // the twin may have seen more of the log in another lane
+    }
+    of(route.lane()).receive(from, route, reply);
   }
 
   private FeedThread of(Lane lane) {

@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Readers;
+import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
@@ -120,6 +121,10 @@ final class Parts {
 
   Extracts extracts() {
     return extracts;
+  }
+
+  void traceSeal(long through) {
+    works.host().trace().passed(CloseTrace.Step.SEALED, works.lane(), through);
   }
 
   Genesis genesis() {

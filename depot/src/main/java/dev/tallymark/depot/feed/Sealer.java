@@ -117,6 +117,9 @@ final class Sealer {
               suspended,
               undefined(),
               rows.claim(pack.position(), recent));
+      if (passedPromise) {
+        parts.traceSeal(log.prefix(pack.position()).horizon());
+      }
       sealedAt = now;
       moved = false;
       passedPromise = false;

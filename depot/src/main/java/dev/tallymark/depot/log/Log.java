@@ -371,7 +371,8 @@ public final class Log {
     return position == start() ? base.newest() : stored(position - 1).newest();
   }
 
-  private long horizon(long position) {
+  /** The greatest finite close before a position. */
+  public long horizon(long position) {
     return position == start() ? base.prefix().horizon() : stored(position - 1).horizon();
   }
 

@@ -1,12 +1,16 @@
 package dev.tallymark.depot.pair;
 
+import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
+import dev.tallymark.node.CloseTrace;
 import dev.tallymark.seal.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's side of a session once the logs are equal. It sends new entries while it syncs them,
@@ -23,12 +27,17 @@ public final class Lead extends Session {
 
   private record Waiter(long until, Runnable task) {}
 
+  /** What was outstanding when the wait for the replica began, and how much it held then. */
+  private record Awaited(long end, long probe, long held, long patience) {}
+
   private final Log log;
   private final Clock clock;
   private final Runnable onCommit;
+  private final Alarm resend;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>();
   private final ArrayDeque<Waiter> probeWaiters = new ArrayDeque<>();
+  private CommittedLog.Prefix lastClose;
   private long weightInFlight;
   private long sent;
   private long durable;
@@ -38,7 +47,7 @@ public final class Lead extends Session {
   private long probeAnswered;
   private boolean flushDue;
   private boolean syncing;
-  private boolean watching;
+  private @Nullable Awaited awaited;
   private boolean spoke;
 
   Lead(Reconcile opening, Runnable onCommit) {
@@ -48,11 +57,17 @@ public final class Lead extends Session {
     clock = self.host.clock();
     sent = durable = replicaHeld = replicaDurable = log.length();
     log.commit(log.length());
+    lastClose = log.origin();
+    resend = new Alarm(clock, this::resendIfOverdue);
   }
 
   public void append(List<Entry> entries) {
     Invariant.check(!ended(), "only a leading owner writes");
     log.append(entries);
+    if (entries.getLast() instanceof Entry.Close) {
+      lastClose = log.prefix(log.length());
+      self.host.trace().passed(CloseTrace.Step.LOGGED, lastClose.horizon());
+    }
     long weight = entries.stream().mapToLong(Entries::weight).sum();
     flights.add(new Flight(log.length(), weight, clock.steadyMillis()));
     weightInFlight += weight;
@@ -130,6 +145,10 @@ public final class Lead extends Session {
       probeAnswered = Math.max(probeAnswered, ack.probe());
       commit();
       release(probeWaiters, probeAnswered);
+      if (isAnswered(sent, probe)) {
+        awaited = null;
+        resend.cancel();
+      }
     }
   }
 
@@ -151,6 +170,7 @@ public final class Lead extends Session {
       afterSync(
           () -> {
             syncing = false;
+            traceClose(CloseTrace.Step.SYNCED, durable, length);
             durable = length;
             sync();
             commit();
@@ -161,12 +181,19 @@ public final class Lead extends Session {
   private void commit() {
     long committed = Math.min(durable, replicaDurable);
     if (committed > log.committed()) {
+      traceClose(CloseTrace.Step.COMMITTED, log.committed(), committed);
       log.commit(committed);
       while (!flights.isEmpty() && flights.getFirst().end() <= committed) {
         weightInFlight -= flights.removeFirst().weight();
       }
       release(commitWaiters, committed);
       onCommit.run();
+    }
+  }
+
+  private void traceClose(CloseTrace.Step step, long from, long to) {
+    if (from < lastClose.position() && lastClose.position() <= to) {
+      self.host.trace().passed(step, lastClose.horizon());
     }
   }
 
@@ -180,28 +207,31 @@ public final class Lead extends Session {
     send(
         new Message.Append(
             name, log.point(from), entries, log.committed(), probe, clock.wallMillis()));
-    if (!watching) {
+    if (awaited == null) {
       watch(MIN_RESEND_MILLIS);
     }
   }
 
   /** Sends again what is outstanding now, if the replica has not answered it in time. */
   private void watch(long patience) {
-    long awaited = sent;
-    long awaitedProbe = probe;
-    long heldBefore = replicaHeld;
-    watching = replicaDurable < awaited || probeAnswered < awaitedProbe;
-    if (watching) {
-      after(
-          patience + Math.min(weightInFlight / WEIGHT_PER_MILLI, MAX_RESEND_MILLIS),
-          () -> {
-            boolean overdue = replicaDurable < awaited || probeAnswered < awaitedProbe;
-            if (overdue) {
-              transmit(replicaHeld, log.chunk(replicaHeld, awaited));
-            }
-            boolean stuck = overdue && replicaHeld == heldBefore;
-            watch(stuck ? Math.min(2 * patience, MAX_RESEND_MILLIS) : MIN_RESEND_MILLIS);
-          });
+    awaited = isAnswered(sent, probe) ? null : new Awaited(sent, probe, replicaHeld, patience);
+    if (awaited != null) {
+      resend.within(patience + Math.min(weightInFlight / WEIGHT_PER_MILLI, MAX_RESEND_MILLIS));
     }
+  }
+
+  private void resendIfOverdue() {
+    if (!ended() && awaited instanceof Awaited before) {
+      boolean overdue = !isAnswered(before.end, before.probe);
+      if (overdue) {
+        transmit(replicaHeld, log.chunk(replicaHeld, before.end));
+      }
+      boolean stuck = overdue && replicaHeld == before.held;
+      watch(stuck ? Math.min(2 * before.patience, MAX_RESEND_MILLIS) : MIN_RESEND_MILLIS);
+    }
+  }
+
+  private boolean isAnswered(long end, long asked) {
+    return replicaDurable >= end && probeAnswered >= asked;
   }
 }

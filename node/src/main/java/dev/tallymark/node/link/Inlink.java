@@ -20,6 +20,11 @@ public final class Inlink implements Link {
     /** The nodes that might speak for the sender, the likeliest first. */
     List<String> speakers();
 
+    /** True where hundreds of senders seal at one instant, and an answer waits for them all. */
+    default boolean delaysAcks() {
+      return false;
+    }
+
     /** What the state on its disk has, for a sender that wants to let go of its log (I8). */
     default byte[] saved() {
       return new byte[0];
@@ -31,6 +36,9 @@ public final class Inlink implements Link {
 
   private static final long FIRST_RETRY_MILLIS = 100;
   private static final long LAST_RETRY_MILLIS = 1_000;
+
+  /** Long enough for the answers to a close to have left. */
+  private static final long ACK_DELAY_MILLIS = 80;
 
   private final Host host;
   private final Route route;
@@ -116,7 +124,7 @@ public final class Inlink implements Link {
   private void receive(String from, Forward.InFlow message) {
     if (flow == null && message.flow().receiverHalf() == opening.receiverHalf()) {
       speaker = from;
-      flow = new Inflow(message.flow(), receiver, reply -> say(from, reply));
+      flow = new Inflow(message.flow(), receiver, reply -> say(from, reply), this::delayAck);
     }
     if (flow == null) {
       return;
@@ -146,6 +154,19 @@ public final class Inlink implements Link {
       reopen();
     }
     rank = Math.max(rank, theirRank);
+  }
+
+  private boolean delayAck() {
+    if (receiver.delaysAcks()) {
+      host.clock().after(ACK_DELAY_MILLIS, this::acknowledgeIfOwed);
+    }
+    return receiver.delaysAcks();
+  }
+
+  private void acknowledgeIfOwed() {
+    if (flow != null) {
+      flow.acknowledgeIfOwed();
+    }
   }
 
   private void ask() {

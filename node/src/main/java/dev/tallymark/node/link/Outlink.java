@@ -52,7 +52,7 @@ public final class Outlink implements Link {
   private final Alarm alarm;
   private @Nullable Serving serving;
   private long helloMillis = FIRST_HELLO_MILLIS;
-  private long spokeAt;
+  private long helloDue;
   private long question;
   private byte[] saved = new byte[0];
 
@@ -81,7 +81,7 @@ public final class Outlink implements Link {
   public void fill() {
     if (serving != null) {
       serving.cursor.fill(serving.flow, now());
-      alarm.by(serving.flow.due());
+      alarm.moveTo(Math.min(serving.flow.due(), helloDue));
     }
   }
 
@@ -145,16 +145,17 @@ public final class Outlink implements Link {
       if (serving.flow.isIgnored()) {
         say(new Forward.Hello(sender.rank()));
       }
-    } else if (now() >= spokeAt + LAST_HELLO_MILLIS) {
+    } else if (now() >= helloDue) {
       // The receiver may have turned to a node that no longer leads, and nothing else would tell
       // it.
       say(new Forward.Hello(sender.rank()));
     }
-    alarm.by(Math.min(serving.flow.due(), spokeAt + LAST_HELLO_MILLIS));
+    alarm.by(Math.min(serving.flow.due(), helloDue));
   }
 
   private void say(Forward message) {
-    spokeAt = now();
+    // Between two closes, and together with those of the node's other links.
+    helloDue = now() + LAST_HELLO_MILLIS / 2 + host.clock().millisToMidSecond();
     Out out = route.start();
     message.write(out);
     host.network().send(receiver, Topic.FLOW, out.toBytes());

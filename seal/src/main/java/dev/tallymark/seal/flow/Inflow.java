@@ -2,6 +2,7 @@ package dev.tallymark.seal.flow;
 
 import dev.tallymark.seal.Invariant;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,17 +31,30 @@ public final class Inflow {
 
   private static final int MAX_WAITING_SEALS = 32;
 
+  /** Where messages are lost or overtaken, a sender that hears sooner also repeats sooner. */
+  private static final int PROMPT_SEALS_AFTER_GAP = 30;
+
   private final FlowName name;
   private final Receiver receiver;
   private final Consumer<Reply> wire;
+  private final BooleanSupplier delay;
   private final Held held = new Held();
   private final TreeMap<Long, Forward.Seal> waiting = new TreeMap<>();
   private long knownSent;
   private long serialInEffect;
   private long acknowledged;
   private long bytesSinceAck;
+  private boolean owesAck;
 
-  public Inflow(FlowName name, Receiver receiver, Consumer<Reply> wire) {
+  /** Up to this serial every seal is acknowledged at once. */
+  private long promptThrough = 1;
+
+  /**
+   * {@code delay} is asked whether a routine acknowledgement may wait. If it says so, it must call
+   * {@link #acknowledgeIfOwed} soon.
+   */
+  public Inflow(FlowName name, Receiver receiver, Consumer<Reply> wire, BooleanSupplier delay) {
+    this.delay = delay;
     this.name = name;
     this.receiver = receiver;
     this.wire = wire;
@@ -72,6 +86,7 @@ public final class Inflow {
   public void receive(Forward.Seal seal) {
     Invariant.check(seal.flow().equals(name), "a seal counts only in its own flow");
     knownSent = Math.max(knownSent, seal.count());
+    boolean isNext = seal.serial() == serialInEffect + 1;
     if (seal.serial() > serialInEffect) {
       // Older seals are kept, or a sender that is always ahead would never see one take effect.
       if (waiting.size() == MAX_WAITING_SEALS) {
@@ -80,7 +95,11 @@ public final class Inflow {
       waiting.put(seal.serial(), seal);
       applySeals();
     }
-    acknowledge();
+    // As in TCP, every second one is acknowledged at once, so a busy sender never waits.
+    owesAck = isNext && !owesAck && isRoutine() && delay.getAsBoolean();
+    if (!owesAck) {
+      acknowledge();
+    }
   }
 
   public void receive(Forward.Probe probe) {
@@ -88,17 +107,38 @@ public final class Inflow {
     acknowledge();
   }
 
+  public void acknowledgeIfOwed() {
+    if (owesAck) {
+      acknowledge();
+    }
+  }
+
   public void acknowledge() {
+    owesAck = false;
     acknowledged = held.prefix();
     bytesSinceAck = 0;
-    wire.accept(
+    var ack =
         new Reply.Ack(
             name,
             acknowledged,
             serialInEffect,
             held.missing(knownSent),
             receiver.hasRoom(),
-            receiver.terms()));
+            receiver.terms());
+    if (!ack.missing().isEmpty()) {
+      promptThrough = serialInEffect + PROMPT_SEALS_AFTER_GAP;
+    } else if (!ack.credit() || ack.terms().length > 0) {
+      promptThrough = Math.max(promptThrough, serialInEffect + 1);
+    }
+    wire.accept(ack);
+  }
+
+  /** Whether the sender is waiting for nothing, and would only learn that all has arrived. */
+  private boolean isRoutine() {
+    return serialInEffect > promptThrough
+        && held.prefix() == knownSent
+        && receiver.hasRoom()
+        && receiver.terms().length == 0;
   }
 
   private boolean applySeals() {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -59,6 +60,32 @@ class FlowLawsTest {
     assertThat(wire).hasSize(Held.WINDOW);
   }
 
+  @Test
+  void onlyTheAcknowledgementOfARoutineSealIsDelayed() {
+    var receiver = new StormyFlow(new Random(0));
+    var acks = new ArrayList<Reply>();
+    var in = new Inflow(NAME, receiver, acks::add, () -> true);
+    LongConsumer seal = serial -> in.receive(new Forward.Seal(NAME, serial, 0, number(0)));
+    seal.accept(1);
+    seal.accept(2);
+    assertThat(acks).as("the first seal of a flow").hasSize(1);
+    in.acknowledgeIfOwed();
+    in.acknowledgeIfOwed();
+    assertThat(acks).hasSize(2);
+    seal.accept(2);
+    assertThat(acks).as("a repeat").hasSize(3);
+    seal.accept(3);
+    seal.accept(4);
+    assertThat(acks).as("every second seal").hasSize(4);
+    receiver.full = true;
+    seal.accept(5);
+    receiver.full = false;
+    seal.accept(6);
+    assertThat(acks).as("the loss and the return of credit").hasSize(6);
+    in.receive(new Forward.Seal(NAME, 7, 1, number(1)));
+    assertThat(acks).as("a gap").hasSize(7);
+  }
+
   private static Forward.Data data(int number) {
     return new Forward.Data(NAME, number, number(number));
   }
@@ -73,7 +100,12 @@ class FlowLawsTest {
     final Set<Long> taken = new HashSet<>();
     final Random random;
     final Outflow out = new Outflow(NAME, message -> wire.add(() -> deliver(message)));
-    final Inflow in = new Inflow(NAME, this, reply -> wire.add(() -> deliver(reply)));
+    final Inflow in =
+        new Inflow(
+            NAME,
+            this,
+            reply -> wire.add(() -> deliver(reply)),
+            () -> wire.add(this::acknowledgeLate));
     int sent;
     long sealedThrough;
     long now;
@@ -98,6 +130,10 @@ class FlowLawsTest {
       if (now >= out.due()) {
         out.repeat(now);
       }
+    }
+
+    void acknowledgeLate() {
+      in.acknowledgeIfOwed();
     }
 
     void seal() {

@@ -21,4 +21,9 @@ record LoopClock(Loop loop, Life life) implements Clock {
   public void after(long millis, Runnable task) {
     loop.after(millis, () -> life.enter(task));
   }
+
+  @Override
+  public Timer timer(long millis, Runnable task) {
+    return loop.timer(millis, () -> life.enter(task));
+  }
 }

@@ -29,6 +29,7 @@ final class SideThread implements Clock, Network, Executor {
                 .daemon()
                 .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    tasks.setRemoveOnCancelPolicy(true);
   }
 
   @Override
@@ -43,7 +44,13 @@ final class SideThread implements Clock, Network, Executor {
 
   @Override
   public void after(long millis, Runnable task) {
-    tasks.schedule(() -> run(task), millis, TimeUnit.MILLISECONDS);
+    timer(millis, task);
+  }
+
+  @Override
+  public Timer timer(long millis, Runnable task) {
+    var scheduled = tasks.schedule(() -> run(task), millis, TimeUnit.MILLISECONDS);
+    return () -> scheduled.cancel(false);
   }
 
   @Override

@@ -184,6 +184,12 @@ public final class Api {
     addStats(routes, genesis, supervisor, access, stats, new TallyMetrics(genesis));
   }
 
+  public static void addRecentCloses(
+      Routes routes, Supervisor<?> supervisor, Access access, Supplier<JsonNode> closes) {
+    var gate = new Gate(supervisor, access);
+    routes.add("GET", "/v1/stats/closes", gate.forAdmin(call -> call.reply(200, closes.get())));
+  }
+
   /** These answer while the node cannot serve, too. */
   private static <R> void addStats(
       Routes routes,

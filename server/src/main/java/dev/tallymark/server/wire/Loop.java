@@ -1,5 +1,6 @@
 package dev.tallymark.server.wire;
 
+import dev.tallymark.node.Clock;
 import dev.tallymark.server.Halt;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -71,7 +72,16 @@ public final class Loop implements Executor {
    * promise: a task that queues itself again that way would keep them waiting.
    */
   public void after(long millis, Runnable task) {
-    context.nettyEventLoop().schedule(() -> context.dispatch(task), millis, TimeUnit.MILLISECONDS);
+    timer(millis, task);
+  }
+
+  /** The same as {@link #after}, for a task that may be dismissed. */
+  public Clock.Timer timer(long millis, Runnable task) {
+    var scheduled =
+        context
+            .nettyEventLoop()
+            .schedule(() -> context.dispatch(task), millis, TimeUnit.MILLISECONDS);
+    return () -> scheduled.cancel(false);
   }
 
   /** Starts a server on this loop and waits until it listens, from another thread. */

@@ -3,6 +3,7 @@ package dev.tallymark.tally.twin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -112,6 +113,9 @@ final class Frontier {
 
   private long refusalsHeard;
 
+  /** The close that took effect last, until the twin has done all that it allows. */
+  private long lastClose = Time.NEVER;
+
   Frontier(
       Host host,
       LaneShard place,
@@ -194,6 +198,14 @@ final class Frontier {
 
   boolean isWrittenOff(String depot) {
     return writtenOff.contains(depot);
+  }
+
+  /** The twin has done all that the seals allow. */
+  void traceDecided() {
+    if (lastClose != Time.NEVER) {
+      host.trace().passed(CloseTrace.Step.DECIDED, place.lane(), lastClose);
+      lastClose = Time.NEVER;
+    }
   }
 
   ProgramSet programs() {
@@ -622,6 +634,10 @@ final class Frontier {
           claim.late()
               || (!claim.rows().backfilling().isEmpty()
                   && claimed.usual().marks().equals(coverage.usual().marks()));
+      if (claimed.usual().horizon() > coverage.usual().horizon()) {
+        lastClose = claimed.usual().horizon();
+        host.trace().passed(CloseTrace.Step.IN_EFFECT, place.lane(), lastClose);
+      }
       coverage = claimed;
       heard = true;
       furthest.heard(depot, coverage.usual().point());
@@ -658,6 +674,11 @@ final class Frontier {
       } else {
         receiver.moved();
       }
+    }
+
+    @Override
+    public boolean delaysAcks() {
+      return true;
     }
 
     @Override

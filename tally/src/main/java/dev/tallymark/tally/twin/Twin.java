@@ -328,6 +328,9 @@ public final class Twin {
       reorder();
     }
     state(more);
+    if (atRest && !sealsMoved) {
+      frontier.traceDecided();
+    }
     if (congested && evaluations.backlog() < MAX_BACKLOG) {
       congested = false;
       inbox.resume();
