@@ -9,7 +9,11 @@ import dev.tallymark.node.Space;
 import dev.tallymark.seal.Mark;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
   private final Rig rig = Rig.manual(0);
@@ -99,21 +103,51 @@ class RecoveryTest {
       rig.append(rig.a, scan("P", i));
       rig.close(rig.a, i);
     }
-    // A restart reads the entries after the index's last checkpoint, and these bring one.
-    byte[][] many = new byte[IndexLimits.USUAL.checkpointFacts()][];
-    Arrays.setAll(many, i -> scan("Q" + i, 20));
-    rig.append(rig.a, many);
-    // With the older entries gone from both disks, any replay would end the node.
+    // These bring the index's checkpoint, so a restart needs no entry up to theirs.
+    rig.append(rig.a, scans("Q", IndexLimits.USUAL.checkpointFacts(), 20));
+    rig.close(rig.a, 20);
+
+    // Only the entry of the fact that is retried remains, since a match is confirmed by its row.
+    restartWithout(position -> position <= 40 && position != 6);
+
+    assertThat(rig.serving().append(rig.a, scan("P", 3), scan("P", 21))).isEqualTo(acked(2));
+    assertThat(rig.a.node().log().read(42))
+        .isInstanceOfSatisfying(
+            Entry.Facts.class, facts -> assertThat(facts.rows()).containsExactly(scan("P", 21)));
+    assertThat(rig.a.starts() + rig.b.starts()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 16, 23, 40})
+  void aRestartReadsNoMoreFactsThanLieBetweenTwoCheckpoints(int batches) {
+    int batchesBetween = 8;
+    for (int batch = 0; batch < batches; batch++) {
+      rig.append(rig.a, scans("P", IndexLimits.USUAL.checkpointFacts() / batchesBetween, batch));
+    }
+
+    restartWithout(position -> position < batches - batchesBetween);
+
+    assertThat(rig.serving().append(rig.a, scan("Q", batches))).isEqualTo(acked(1));
+    assertThat(rig.a.starts() + rig.b.starts()).isEqualTo(4);
+  }
+
+  private static byte[][] scans(String prefix, int count, long at) {
+    var rows = new byte[count][];
+    Arrays.setAll(rows, i -> scan(prefix + i, at));
+    return rows;
+  }
+
+  /** With those entries gone from both disks, a read of any of them would end the node. */
+  private void restartWithout(LongPredicate erased) {
+    long length = rig.a.node().log().length();
     for (var member : rig.site) {
       var copy = member.disk().copy();
-      byte[] first = Space.LOG.key().octet(2).fixed(0).toBytes();
-      byte[] last = Space.LOG.key().octet(2).fixed(39).toBytes();
-      assertThat(copy.items().subMap(first, last)).hasSize(39);
-      copy.items().subMap(first, last).clear();
+      LongStream.range(0, length)
+          .filter(erased)
+          .mapToObj(position -> Space.LOG.key().octet(2).fixed(position).toBytes())
+          .forEach(key -> assertThat(copy.items().remove(key)).isNotNull());
       member.restore(copy);
       member.start();
     }
-    assertThat(rig.serving().append(rig.a, many[3], scan("P", 20))).isEqualTo(acked(2));
-    assertThat(rig.a.starts() + rig.b.starts()).isEqualTo(4);
   }
 }
