@@ -39,7 +39,8 @@ public final class Catalogs {
                 case Message.Have(long version) -> herald.heard(from, version);
                 case Message.Request request when !isPlausible(request, host, genesis) -> {}
                 case Message.Request request when voter != null -> voter.serve(from, request);
-                case Message.News _ when survey.awaits(from) -> follower.receive(from, message);
+                case Message.News news when survey.awaits(from) ->
+                    follower.receive(from, survey.complete(news));
                 default -> follower.receiveFromTally(from, message);
               }
             });

@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -15,6 +16,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Takes a fleet to version {@code to} from any version since {@code from}: it has the last value of
@@ -49,26 +52,31 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
 
   /** The same news with only the digest of each plan. */
   Delta forDepots() {
-    var smaller = new TreeMap<>(items);
-    smaller.replaceAll(
-        (item, value) ->
-            item.charAt(0) == PROGRAM && value.length > 0
-                ? Forms.bytes(Deployment.read(new In(value)).forDepots(), Deployment::write)
-                : value);
-    return new Delta(from, to, smaller);
+    return mapPrograms(Deployment::forDepots);
   }
 
   /** The same news, with the body of each plan that it names by digest and that fleet holds. */
   Delta withPlansFrom(Fleet known) {
-    var fuller = new TreeMap<>(items);
-    fuller.replaceAll(
+    var bodies = new PlanBodies();
+    items.keySet().stream()
+        .filter(item -> item.charAt(0) == PROGRAM)
+        .flatMap(item -> Stream.ofNullable(known.programs().get(item.substring(1))))
+        .forEach(bodies::add);
+    return withPlansFrom(bodies);
+  }
+
+  Delta withPlansFrom(PlanBodies bodies) {
+    return mapPrograms(program -> program.withBodiesFrom(bodies));
+  }
+
+  private Delta mapPrograms(UnaryOperator<Deployment> change) {
+    var changed = new TreeMap<>(items);
+    changed.replaceAll(
         (item, value) ->
-            item.charAt(0) == PROGRAM
-                    && value.length > 0
-                    && known.programs().get(item.substring(1)) instanceof Deployment held
-                ? Forms.bytes(Deployment.read(new In(value)).withPlanFrom(held), Deployment::write)
+            item.charAt(0) == PROGRAM && value.length > 0
+                ? Forms.bytes(change.apply(Deployment.read(new In(value))), Deployment::write)
                 : value);
-    return new Delta(from, to, fuller);
+    return new Delta(from, to, changed);
   }
 
   Fleet over(Fleet base) {

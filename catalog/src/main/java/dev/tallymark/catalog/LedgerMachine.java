@@ -2,6 +2,7 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import io.microraft.statemachine.StateMachine;
@@ -72,5 +73,19 @@ final class LedgerMachine implements StateMachine {
   public void installSnapshot(long index, List<Object> chunks) {
     ledger = Ledger.restore(copy.genesis(), (byte[]) chunks.getFirst());
     committed.accept(ledger.fleet());
+  }
+
+  /**
+   * Every plan that a Raft log holds. A plan is named by its digest, so it need not be committed.
+   */
+  static PlanBodies plansIn(Image image, Copy copy, RandomGenerator random) {
+    var plans = new PlanBodies();
+    var replay =
+        new LedgerMachine(copy, random, fleet -> fleet.programs().values().forEach(plans::add));
+    if (image.snapshot().index() > 0) {
+      replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));
+    }
+    image.entries().forEach(entry -> replay.runOperation(entry.index(), entry.bytes()));
+    return plans;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.SortedSet;
@@ -93,7 +94,8 @@ final class Rejoin {
     // Two old disks are a majority, and a third voter that stayed up may have been cut off.
     boolean alone = Catalogs.voters(copy.genesis()).size() == 1;
     if (alone || anotherHasStarted) {
-      survey.run(image.last().index() == 0 || alone, finish);
+      PlanBodies logged = LedgerMachine.plansIn(image, copy, host.random());
+      survey.run(image.last().index() == 0 || alone, logged, finish);
     } else {
       finish.run();
     }

@@ -2,6 +2,7 @@ package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import java.util.Collection;
@@ -32,6 +33,7 @@ final class Survey {
   private final Copy copy;
   private final Herald herald;
   private final Set<String> asked = new HashSet<>();
+  private PlanBodies plans = new PlanBodies();
 
   Survey(Host host, Copy copy, Herald herald) {
     this.host = host;
@@ -43,9 +45,17 @@ final class Survey {
    * @param blind whether no voter has a log, or there is only one. Then only the sites can say what
    *     has been committed, and half of them must. A newer copy that was claimed is waited for
    *     without end: to go on would lose confirmed changes, and could use their versions again.
+   * @param logged the plans in the Raft log. After a power cut, the depots may have heard of a
+   *     program whose plan is only there.
    */
-  void run(boolean blind, Runnable done) {
+  void run(boolean blind, PlanBodies logged, Runnable done) {
+    plans = logged;
     check(blind, 0, done);
+  }
+
+  /** The news from a node that it {@link #awaits}, with the plans that a depot does not have. */
+  Message.News complete(Message.News news) {
+    return new Message.News(news.delta().withPlansFrom(plans));
   }
 
   boolean awaits(String node) {
@@ -76,6 +86,7 @@ final class Survey {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
       asked.clear();
+      plans = new PlanBodies();
       done.run();
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Space;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Catalog.Outcome;
@@ -15,6 +16,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.StoredPlan;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +127,30 @@ class SurveyTest {
     cluster.world.run(10_000);
     assertThat(voter.node().current().programs()).containsOnlyKeys("a", "b");
     assertHasPlan(cluster, voter, "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aPlanThatOnlyTheRaftLogStillHasIsTakenFromThere(int tallies) {
+    var cluster = new Cluster(6, tallies, 3);
+    cluster.commit(add("first"));
+    cluster.world.run(2_000);
+    List<FakeDisk.Copy> before = cluster.tallies.stream().map(one -> one.disk().copy()).toList();
+    cluster.commit(addWithPlan("a"));
+    cluster.world.run(2_000);
+    // Each loses what a power cut may take: its copy of the catalog, whose sync nobody awaits.
+    for (int i = 0; i < tallies; i++) {
+      var items = new TreeMap<>(cluster.tallies.get(i).disk().items());
+      items.keySet().removeIf(Space.CATALOG::has);
+      before.get(i).items().entrySet().stream()
+          .filter(item -> Space.CATALOG.has(item.getKey()))
+          .forEach(item -> items.put(item.getKey(), item.getValue()));
+      cluster.tallies.get(i).restore(new FakeDisk.Copy(items));
+    }
+    cluster.tallies.forEach(Machine::start);
+    cluster.world.run(10_000);
+
+    cluster.tallies.forEach(tally -> assertHasPlan(cluster, tally, "a"));
   }
 
   private static Change addWithPlan(String name) {

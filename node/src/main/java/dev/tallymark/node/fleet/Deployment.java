@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -51,26 +52,19 @@ public record Deployment(
 
   /** Equal to this one, but smaller. Depots need only the outline of a plan. */
   public Deployment forDepots() {
-    return new Deployment(
-        id, name, source, since, origin, quotas, author, reign, options.withPlanDigestOnly());
+    return mapPlans(StoredPlan::digestOnly);
   }
 
   /**
-   * Equal to this one, with the body of its plan if it has only the digest and the other has more.
+   * Equal to this one, with the body of any plan that it names by digest and that is among these.
    */
-  public Deployment withPlanFrom(Deployment other) {
-    return other.planBytes() > planBytes() && other.options.plan().equals(options.plan())
-        ? new Deployment(
-            id,
-            name,
-            source,
-            since,
-            origin,
-            quotas,
-            author,
-            reign,
-            options.withPlan(other.options.plan()))
-        : this;
+  public Deployment withBodiesFrom(PlanBodies bodies) {
+    return mapPlans(bodies::complete);
+  }
+
+  private Deployment mapPlans(UnaryOperator<StoredPlan> change) {
+    return new Deployment(
+        id, name, source, since, origin, quotas, author, reign, options.mapPlans(change));
   }
 
   /** How much of its plan this copy holds. */

@@ -7,6 +7,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The part of a {@link Deployment} that can grow. It passes unchanged from the request to add a
@@ -54,14 +55,8 @@ public record ProgramOptions(
     return new ProgramOptions(Optional.of(made), lookBack, plan, priority, previous);
   }
 
-  /** As depots have it. */
-  ProgramOptions withPlanDigestOnly() {
-    return new ProgramOptions(
-        outline, lookBack, plan.map(StoredPlan::digestOnly), priority, previous);
-  }
-
-  ProgramOptions withPlan(Optional<StoredPlan> stored) {
-    return new ProgramOptions(outline, lookBack, stored, priority, previous);
+  ProgramOptions mapPlans(UnaryOperator<StoredPlan> change) {
+    return new ProgramOptions(outline, lookBack, plan.map(change), priority, previous);
   }
 
   public ProgramOptions withPriority(Lane lane) {
