@@ -30,3 +30,7 @@ and a later round would relabel answers that were right. `progress` is not store
 `models/write-off.pml` checks one shard in one round, and six variants without a rule each fail. `WriteOffUnderFaultsTest` runs the real code with several shards.
 It passed 300 seeds. On real processes (`WriteOffIT`: three depots, two shards, a busy machine) the first labeled alert came 16 ms and 297 ms after the 200, in two runs.
 The time that a round takes with full windows is not measured.
+
+**Later programs read none of the site's rows.** The chosen arrangements still hold them, but each twin drops rows at its own time, so a program that was added later
+could find them on one twin only. Keeping them for everyone would need a floor that both twins agree on, and twins agree on nothing. So such a program orders an arrangement of its own,
+which costs a backfill and a second copy of the window until the older readers have passed the site's last row.

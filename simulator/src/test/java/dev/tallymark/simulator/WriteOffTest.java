@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static dev.tallymark.simulator.ScriptedFleet.site;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Values;
@@ -116,6 +117,22 @@ class WriteOffTest {
     assertThat(labels("t1", missing))
         .containsEntry(EARLY, List.of("d001"))
         .containsEntry(LOST, List.of("d001"));
+  }
+
+  /** How long a twin keeps rows that no program needs is up to that twin, so none may read them. */
+  @Test
+  void aLaterProgramReadsNoRowOfTheSiteWhateverATwinStillHolds() {
+    destroySite(false);
+    writeOff();
+    fleet.catalog.apply(
+        new Change.AddProgram("later", ScriptedFleet.example("missing"), 30 * HOUR, true));
+    Deployment later = requireNonNull(fleet.catalog.fleet().programs().get("later"));
+    fleet.world.run(30_000);
+    fleet.close(60 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", later))
+        .containsExactlyInAnyOrder(LOST, List.of("found", "d000", 30 * HOUR));
+    expectAnswers("t0");
   }
 
   @Test

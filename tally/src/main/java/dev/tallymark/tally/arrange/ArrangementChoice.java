@@ -49,7 +49,7 @@ final class ArrangementChoice {
       Set<Long> backfilling,
       long present) {
     return all.stream()
-        .filter(one -> one.suits(read) && one.floor <= since)
+        .filter(one -> one.suits(read) && one.floor <= since && !one.mayHaveLostRowsFrom(since))
         .filter(
             one ->
                 !backfilling.contains(one.id)

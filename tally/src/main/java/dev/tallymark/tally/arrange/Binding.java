@@ -5,7 +5,6 @@ import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import org.jspecify.annotations.Nullable;
 
 /** Ties one arranged table of one program to the arrangement that it reads. */
@@ -67,8 +66,8 @@ final class Binding {
     if (successor instanceof SharedArrangement next
         && next.floor <= input.floor()
         && next.hasCaughtUpWith(current)
-        && (current.irreplaceableThrough == Time.NEVER
-            || input.floor() > current.irreplaceableThrough)
+        && !current.mayHaveLostRowsFrom(input.floor())
+        && !next.mayHaveLostRowsFrom(input.floor())
         && owner.isAtRest()) {
       bytesBefore = bytesReceived() - next.bytesReceived;
       current.readers.remove(this);

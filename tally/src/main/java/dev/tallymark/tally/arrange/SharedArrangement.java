@@ -33,7 +33,7 @@ final class SharedArrangement {
 
   long bytesReceived;
 
-  /** Rows up to this clock may be from a site that is lost, so their readers must stay here. */
+  /** Rows up to this clock may be from a site that is lost. */
   long irreplaceableThrough = Time.NEVER;
 
   /** No flow that is open has asked for rows before this clock. */
@@ -59,6 +59,15 @@ final class SharedArrangement {
   boolean suits(ArrangedRead read) {
     return spec().covers(read.spec())
         && (spec().hasSameRows(read.spec()) || read.windowMillis() <= windowMillis);
+  }
+
+  /**
+   * Whether it may have rows from that clock on that came from a site which is now written off. No
+   * other arrangement can get them, and the other twin may drop its own sooner. So a program that
+   * reads such rows stays here, and no other program begins to read them.
+   */
+  boolean mayHaveLostRowsFrom(long clock) {
+    return irreplaceableThrough != Time.NEVER && clock <= irreplaceableThrough;
   }
 
   void widenFor(ArrangedRead read) {
