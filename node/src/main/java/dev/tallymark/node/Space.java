@@ -30,7 +30,10 @@ public enum Space {
   /** What a twin's checkpoint holds, and whether a copy of one is under way. */
   COPY,
   /** The furthest point of each depot's log that a tally node has seen. */
-  FURTHEST;
+  FURTHEST,
+
+  /** A copy of a twin that is being fetched, while the node keeps its own checkpoint. */
+  STAGED;
 
   /** The first byte of a key has the space in its low bits, and the lane above them. */
   private static final int LANE_SHIFT = 6;

@@ -11,21 +11,28 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Twins and answers that are copied from a peer, and shards that move (I4, I8). */
 class CopyTest {
@@ -53,6 +60,71 @@ class CopyTest {
     assertThat(fleet.answers("t1", missing)).containsExactly(EARLY, PENDING);
     assertThat(fleet.tally("t1").node().evidence(seal)).isInstanceOf(Tally.Marks.class);
     mend.run();
+  }
+
+  /** At a large fleet, a node that starts hears nobody for some seconds. */
+  @ParameterizedTest
+  @EnumSource
+  void anEmptiedNodeThatHearsOfTheCopyLateStillTakesIt(Lane lane) {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    fleet.catalog.apply(
+        new Change.AddProgram("missing", example("missing"), 0, true)
+            .with(ProgramOptions.DEFAULT.withPriority(lane)));
+    Deployment missing = oneAnswerAndOnePending(fleet);
+    fleet.world.network().lose(CopyTest::isDataFromADepot);
+
+    Runnable mend = fleet.world.network().isolate(List.of("t1"));
+    fleet.catalog.setCutOff("t1", true);
+    fleet.wipeAndStart("t1");
+    fleet.world.run(8_000);
+    mend.run();
+    fleet.settle();
+    fleet.catalog.setCutOff("t1", false);
+    fleet.settle();
+    fleet.tally("t0").crash();
+    fleet.close(50 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t1", missing)).containsExactly(EARLY, PENDING);
+  }
+
+  @Test
+  void aCopyThatHasTakenLongOutlastsALongerSilence() {
+    var fleet = new ScriptedFleet(1, 2, 1);
+    fleet.deploy("missing", example("missing"));
+    for (int batch = 0; batch < 20; batch++) {
+      String name = batch + " is part of a long name. ".repeat(1_000);
+      fleet.scans(IntStream.range(0, 10).mapToObj(i -> name + i).toList(), "d000", 1, "arrive");
+    }
+    fleet.world.run(SAVED);
+    var firstPulls = new HashSet<Long>();
+    var pullsAreLost = new AtomicBoolean();
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              switch (noteOnTheTwin(message)) {
+                case Note.Pull pull when pull.cursor().length == 0 -> firstPulls.add(pull.name());
+                case Note.Piece _ -> pullsAreLost.set(true);
+                case null, default -> {}
+              }
+            });
+    fleet
+        .world
+        .network()
+        .lose(message -> noteOnTheTwin(message) instanceof Note.Pull && pullsAreLost.get());
+
+    fleet.wipeAndStart("t1");
+    for (long silence : List.of(0L, 5_000L, 5_000L, 9_000L)) {
+      fleet.world.run(silence);
+      pullsAreLost.set(false);
+      assertThat(fleet.world.runUntil(pullsAreLost::get, 1_000)).isTrue();
+    }
+    fleet.world.network().heal();
+    fleet.world.run(SAVED);
+
+    assertThat(firstPulls).as("the copies that began").hasSize(1);
+    assertThat(fleet.tally("t1").node().isWhole()).isTrue();
   }
 
   @Test
@@ -267,6 +339,13 @@ class CopyTest {
               first.add(message.body());
               return !Arrays.equals(first.getFirst(), message.body());
             });
+  }
+
+  private static @Nullable Note noteOnTheTwin(Envelope message) {
+    return message.topic() == Topic.COPY
+            && LaneShard.read(new In(message.body())).equals(new LaneShard(Lane.NORMAL, 0))
+        ? Moves.noteIn(message)
+        : null;
   }
 
   private static boolean isDataFromADepot(Envelope message) {

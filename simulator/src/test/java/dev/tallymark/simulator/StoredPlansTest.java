@@ -142,19 +142,28 @@ class StoredPlansTest {
         .filter(item -> Space.CATALOG.has(item.getKey()))
         .forEach(item -> withDigests.put(item.getKey(), item.getValue()));
     fleet.tally("t1").restore(new FakeDisk.Copy(withDigests));
+    Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
     fleet.tally("t1").start();
     fleet.world.run(45_000);
     assertThat(fleet.member("d000-a").node().log().start()).isZero();
     assertThat(fleet.tally("t1").node().isWhole()).isFalse();
     assertThat(answers(program)).hasSize(1);
+
+    // The other twin's checkpoint has the plan as well as the state.
+    allowCopies.run();
+    fleet.world.run(45_000);
+    assertThat(fleet.member("d000-a").node().log().start()).isPositive();
+    fleet.tally("t0").crash();
+    fleet.scan("b", "d001", 6 * HOUR, "depart");
+    assertThat(answers(program)).containsExactlyInAnyOrderElementsOf(ANSWERS);
+    assertThat(fleet.answers("t1", program)).hasSize(2);
   }
 
   @Test
-  void aProgramThatNoTwinCanRunDoesNotPinTheFactsOfAnother() {
+  void aProgramThatNoTwinCanRunPinsNoFactsEvenIfItIsAloneInItsLane() {
     fleet.propose(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     var refused = new Change.AddProgram("old", TWO_OUTPUTS + " arrived(p) :- nothing(p).", 0, true);
     fleet.propose(refused.with(ProgramOptions.DEFAULT.withOutline(OWN.outline())));
-    fleet.propose(ADD.with(OWN));
     fleet.scan("a", "d000", 1, "arrive");
     restart("t1");
     fleet.close(5 * HOUR, "d000", "d001");

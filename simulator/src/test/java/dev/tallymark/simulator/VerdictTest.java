@@ -24,7 +24,7 @@ class VerdictTest {
       ".decl seen(r: symbol)\n.output seen\nseen(r) :- scan{route: r}.";
 
   /** It fails the test if a subject that it blames is run. */
-  private record Blaming(Set<Long> subjects) implements Watchdog {
+  record Blaming(Set<Long> subjects) implements Watchdog {
     @Override
     public <T> T watch(long subject, long stateBytes, Supplier<T> step) {
       assertThat(subjects).as("the subjects that must not run").doesNotContain(subject);

@@ -56,6 +56,7 @@ final class Berth {
   private final Search search;
   private final Placement placement;
   private final TwinElection election;
+  private final TwinRepair repair;
   private final Alarm look;
 
   /** Says that the node is alive while it has no twin, or a long copy would get it replaced. */
@@ -66,7 +67,7 @@ final class Berth {
   private @Nullable Twin twin;
   private @Nullable Fetch fetch;
 
-  /** It started from nothing, and its twin has not said yet whether that was necessary. */
+  /** It started from nothing, and a copy may yet save it from reading the depots' logs again. */
   private boolean hasty;
 
   /** The checkpoint on the disk is one that this build cannot read. */
@@ -93,6 +94,7 @@ final class Berth {
     search = new Search(host, shard);
     placement = new Placement(host, shard);
     election = new TwinElection(host, shard, propose);
+    repair = new TwinRepair(host, shard, store, this::startFromStaged);
     look = new Alarm(host.clock(), this::look);
     store.dropUnusable();
   }
@@ -114,6 +116,9 @@ final class Berth {
       stop();
     } else if (twin != null) {
       twin.follow(fleet);
+      if (!twin.isSettled()) {
+        repair.stop(); // the write-off may choose this twin's state
+      }
     } else if (!before && store.holdings().isPresent()) {
       start();
     } else if (!before) {
@@ -131,14 +136,19 @@ final class Berth {
       case Note.Offer offer -> {
         placement.heard(from, offer);
         election.heard(from, offer);
+        repair.heard(from, offer);
         if (search.heard(from, offer) && placed && fetch == null) {
           consider(from, offer);
         }
       }
       case Note.Pull pull -> store.lend(pull).send(host, from, shard);
-      case Note.Piece piece -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
-      case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
+      case Note.Piece piece -> fetch().ifPresent(it -> it.receive(piece));
+      case Note.Withdrawn gone -> fetch().ifPresent(it -> it.receive(gone));
     }
+  }
+
+  private Optional<Fetch> fetch() {
+    return Optional.ofNullable(fetch).or(repair::fetch);
   }
 
   private void look() {
@@ -189,7 +199,9 @@ final class Berth {
 
   private void mend(Twin running) {
     Lacks lacks = running.lacks();
-    hasty &= !search.hasHeard(twins());
+    boolean nothingToCopy =
+        search.hasHeard(twins()) && search.offers().values().stream().noneMatch(Berth::hasPrograms);
+    hasty &= !nothingToCopy && !running.hasRebuiltItsState();
     if (lacks.any()) {
       search.restartUnlessFor(lacks.news());
       Verdict verdict = search.verdict(fleet);
@@ -206,6 +218,7 @@ final class Berth {
       search.ask(fleet.tallies());
     }
     Losses.cures(fleet, lacks.lost()).forEach(propose);
+    repair.look(running.isSettled() ? running.suspendedAlone() : List.of(), twins());
   }
 
   private void consider(String from, Note.Offer offer) {
@@ -220,7 +233,15 @@ final class Berth {
     if (twin != null && twin.lacks().any()) {
       return twin.lacks().areEasedBy(holdingsOf(offer));
     }
-    return offer.good() && (twin == null || (hasty && !twin.hasCaughtUp()));
+    if (twin == null) {
+      return offer.good();
+    }
+    // Two hasty twins may copy each other at once, so neither gives up what cannot be had again.
+    boolean hasNothingToLose =
+        irreplaceable().isEmpty()
+            || store.holdings().map(Holdings::decode).stream()
+                .allMatch(own -> own.programs().isEmpty());
+    return hasty && offer.good() && hasPrograms(offer) && hasNothingToLose;
   }
 
   private void copyFrom(String lender) {
@@ -228,6 +249,12 @@ final class Berth {
     stop();
     store.beginCopy();
     fetch = new Fetch(host, shard, lender, new Installer());
+  }
+
+  private void startFromStaged() {
+    stop();
+    store.installStaged();
+    start();
   }
 
   private void start() {
@@ -247,12 +274,7 @@ final class Berth {
    * logs. If neither can be had it is kept, since the build that wrote it may be put back.
    */
   private void replaceUnreadable() {
-    boolean lostASite = fleet.sites().values().stream().anyMatch(Site::isWrittenOff);
-    List<String> irreplaceable =
-        fleet.programs().values().stream()
-            .filter(program -> lostASite || !fleet.retention().hasAllSince(program.since()))
-            .map(Deployment::name)
-            .toList();
+    List<String> irreplaceable = irreplaceable();
     if (irreplaceable.isEmpty()) {
       store.erase();
       unreadable = false;
@@ -268,7 +290,17 @@ final class Berth {
     search.ask(fleet.tallies());
   }
 
+  /** The programs whose state the depots' logs can no longer give. */
+  private List<String> irreplaceable() {
+    boolean lostASite = fleet.sites().values().stream().anyMatch(Site::isWrittenOff);
+    return fleet.programs().values().stream()
+        .filter(program -> lostASite || !fleet.retention().hasAllSince(program.since()))
+        .map(Deployment::name)
+        .toList();
+  }
+
   private void stop() {
+    repair.stop();
     if (twin != null) {
       twin.stop();
     }
@@ -300,6 +332,10 @@ final class Berth {
 
   private List<String> twins() {
     return fleet.shards().get(shard.shard());
+  }
+
+  private static boolean hasPrograms(Note.Offer offer) {
+    return offer.summary().length > 0 && !holdingsOf(offer).programs().isEmpty();
   }
 
   private static Holdings holdingsOf(Note.Offer offer) {

@@ -60,7 +60,9 @@ final class Plans {
         && known.unusable().isPresent()
         && known.program().planBytes() < program.planBytes()) {
       // A twin's checkpoint has the plan that a salvaged catalog lacks.
-      return Planned.of(program, genesis);
+      Planned whole = Planned.of(program, genesis);
+      plans.put(program.id(), whole);
+      return whole;
     }
     return known != null
         ? known

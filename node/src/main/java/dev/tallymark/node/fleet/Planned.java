@@ -38,11 +38,6 @@ public record Planned(
     public static final String OTHER_VERSION =
         "another version of Tallymark planned it, so it must start again";
     static final String REFUSED = "this version of Tallymark refuses it";
-
-    /** Whether a program was suspended for want of a plan that its node can run. */
-    public static boolean isReason(String reason) {
-      return reason.startsWith(OTHER_VERSION) || reason.startsWith(REFUSED);
-    }
   }
 
   private static final int RECENT_KEPT = 8;

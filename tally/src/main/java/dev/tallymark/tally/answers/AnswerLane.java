@@ -53,6 +53,8 @@ public final class AnswerLane {
   /** A lane with no programs repeats its receipts only once in so many times. */
   private static final int DORMANT_CONFIRMATIONS = 10;
 
+  private static final long GONE_MILLIS = 60_000;
+
   private final Host host;
   private final Lane lane;
   private final byte[] placesKey;
@@ -206,6 +208,9 @@ public final class AnswerLane {
 
   /** Tells the twins which places are durable here, so that they can trim their outboxes. */
   void confirm() {
+    if (fleet.shards().stream().anyMatch(twins -> twins.size() > 2)) {
+      noteSuspensions();
+    }
     if (!runs.isEmpty()
         || lane.isAlwaysConnected()
         || confirmations++ % DORMANT_CONFIRMATIONS == 0) {
@@ -255,12 +260,24 @@ public final class AnswerLane {
 
   /** A program stays suspended, with its first reason, until it is resumed under another id. */
   private void noteSuspensions() {
-    for (Suspended one : suspensions.complete(fleet.shards())) {
-      if (runs.get(one.program()) instanceof ProgramRun run && run.speaksForProgram()) {
-        run.log().setSuspended(Optional.of(one.reason() + resumable(one.program())));
+    List<List<String>> twins =
+        IntStream.range(0, fleet.shards().size()).mapToObj(this::twinsThatCount).toList();
+    for (Suspended one : suspensions.complete(twins)) {
+      if (runs.get(one.program()) instanceof ProgramRun run && run.stop()) {
         whenSuspended.accept(one);
+        if (run.speaksForProgram()) {
+          run.log().setSuspended(Optional.of(one.reason() + resumable(one.program())));
+        }
       }
     }
+  }
+
+  /** A node that is handing a shard over may be dead, and nothing would replace it. */
+  private List<String> twinsThatCount(int shard) {
+    List<String> twins = fleet.shards().get(shard);
+    return twins.stream()
+        .filter(node -> twins.indexOf(node) < 2 || inbox.silentMillis(shard, node) < GONE_MILLIS)
+        .toList();
   }
 
   private String resumable(long id) {

@@ -375,9 +375,11 @@ final class AnswerLog {
     sleepers.remove(sleeper);
   }
 
-  /** A twin's thread has mostly compiled it by the time that it is needed. */
+  /**
+   * A twin's thread has mostly loaded it by now. A copy of a twin may bring a plan that was lost.
+   */
   private Planned planned() {
-    if (planned == null) {
+    if (planned == null || planned.unusable().isPresent()) {
       planned = plan.get();
     }
     return planned;

@@ -13,6 +13,7 @@ final class ProgramRun {
   private final long[] progressByShard;
   private long progress = Time.NEVER;
   private boolean previous;
+  private boolean stopped;
 
   /** The log's progress when {@link #hasCaughtUp} was last asked. */
   private long target = Time.FOR_EVER;
@@ -34,6 +35,13 @@ final class ProgramRun {
 
   boolean isPrevious() {
     return previous;
+  }
+
+  /** No twin of some shard goes on with it. Says whether that is news. */
+  boolean stop() {
+    boolean news = !stopped;
+    stopped = true;
+    return news;
   }
 
   /** Whether the program's subscribers should be told if this run stops. */

@@ -19,13 +19,19 @@ public final class Fetch {
 
   private static final long BREATH_MILLIS = 1;
   private static final long RETRY_MILLIS = 500;
-  private static final int TRIES = 12;
+
+  /** How long it waits for a piece: as long as the copy has taken so far, within these bounds. */
+  private static final long LEAST_PATIENCE_MILLIS = 6_000;
+
+  private static final long MOST_PATIENCE_MILLIS = 60_000;
 
   private final Host host;
   private final LaneShard part;
   private final String lender;
   private final Taker taker;
   private final Alarm pull;
+  private final long since;
+  private long patienceMillis = LEAST_PATIENCE_MILLIS;
   private byte[] cursor = new byte[0];
   private long name;
   private int tries;
@@ -38,8 +44,14 @@ public final class Fetch {
     this.lender = lender;
     this.taker = taker;
     name = host.random().nextLong();
+    since = host.clock().steadyMillis();
     pull = new Alarm(host.clock(), this::pull);
     pull.within(0);
+  }
+
+  /** A copy of gigabytes must not begin again because its lender has paused for some seconds. */
+  static long patienceAfter(long millis) {
+    return Math.clamp(millis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
   }
 
   public String lender() {
@@ -58,6 +70,7 @@ public final class Fetch {
     cursor = piece.next();
     name++;
     tries = 0;
+    patienceMillis = patienceAfter(host.clock().steadyMillis() - since);
     if (cursor.length == 0) {
       end(true);
     } else {
@@ -78,7 +91,7 @@ public final class Fetch {
   }
 
   private void pull() {
-    if (tries++ == TRIES) {
+    if (tries++ * RETRY_MILLIS >= patienceMillis) {
       end(false);
     } else {
       new Note.Pull(name, cursor).send(host, lender, part);

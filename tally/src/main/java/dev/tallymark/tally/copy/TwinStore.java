@@ -20,8 +20,8 @@ public final class TwinStore {
   private static final int PIECE_BYTES = 256 << 10;
   private static final int PIECE_KEYS = 4_096;
 
-  /** Longer than a borrower waits for a piece. */
-  private static final long LOAN_MILLIS = 8_000;
+  /** A loan lasts this much longer than a borrower waits for a piece. */
+  private static final long GRACE_MILLIS = 2_000;
 
   private final Host host;
   private final Disk disk;
@@ -29,7 +29,11 @@ public final class TwinStore {
   private final byte[] holdingsKey;
   private final byte[] partialKey;
   private final byte[] version1HoldingsKey;
+  private final byte[] stagedPrefix;
+  private final byte[] stagedWholeKey;
+  private long stagedPieces;
   private long loan;
+  private long lentSince;
   private long lentUntil = Long.MIN_VALUE;
 
   public TwinStore(Host host, LaneShard shard) {
@@ -39,6 +43,8 @@ public final class TwinStore {
     holdingsKey = holdingsKey(shard);
     partialKey = shard.keyIn(Space.COPY).octet(1).toBytes();
     version1HoldingsKey = shard.keyIn(Space.COPY).octet(0).toBytes();
+    stagedPrefix = shard.keyIn(Space.STAGED).toBytes();
+    stagedWholeKey = new Out().raw(stagedPrefix).octet(1).toBytes();
   }
 
   /** Starts every key of a checkpoint. */
@@ -74,14 +80,16 @@ public final class TwinStore {
 
   public Note lend(Note.Pull pull) {
     boolean first = pull.cursor().length == 0;
+    long now = host.clock().steadyMillis();
     if (first && !isLent()) {
       loan = host.random().nextLong();
+      lentSince = now;
     }
     var cursor = new In(pull.cursor());
     if (first ? holdings().isEmpty() : !isLent() || cursor.fixed() != loan) {
       return new Note.Withdrawn(pull.name());
     }
-    lentUntil = host.clock().steadyMillis() + LOAN_MILLIS;
+    lentUntil = now + Fetch.patienceAfter(now - lentSince) + GRACE_MILLIS;
     int range = first ? 0 : cursor.index();
     byte[] from = first ? prefixes.getFirst() : cursor.rest();
     List<Disk.Item> items =
@@ -113,11 +121,38 @@ public final class TwinStore {
     disk.write(new Batch().delete(partialKey));
   }
 
+  /** Keeps a piece of a copy beside the checkpoint, which stays as it is. */
+  public void stage(byte[] piece) {
+    disk.write(new Batch().put(stagedKey(stagedPieces++), piece));
+  }
+
+  /** The staged copy is whole, and takes the checkpoint's place. A restart completes that. */
+  public void installStaged() {
+    disk.write(new Batch().put(stagedWholeKey, new byte[0]));
+    beginCopy();
+    for (long number = 0; disk.get(stagedKey(number)) instanceof byte[] piece; number++) {
+      install(piece);
+    }
+    finishCopy();
+    dropStaged();
+  }
+
+  public void dropStaged() {
+    stagedPieces = 0;
+    if (disk.get(stagedKey(0)) != null) {
+      disk.write(new Batch().deletePrefix(stagedPrefix));
+    }
+  }
+
   /**
    * Erases a copy that broke off, and what version 1 of the store saved. That holds the state of
    * plans which were not stored, and which this build's planner need not make again.
    */
   public void dropUnusable() {
+    if (disk.get(stagedWholeKey) != null) {
+      installStaged();
+    }
+    dropStaged();
     if (disk.get(partialKey) != null || disk.get(version1HoldingsKey) != null) {
       erase();
     }
@@ -130,6 +165,10 @@ public final class TwinStore {
 
   private static byte[] holdingsKey(LaneShard shard) {
     return shard.keyIn(Space.COPY).octet(2).toBytes();
+  }
+
+  private byte[] stagedKey(long piece) {
+    return new Out().raw(stagedPrefix).octet(0).fixed(piece).toBytes();
   }
 
   private Batch erasure() {

@@ -167,9 +167,12 @@ final class Frontier {
     cuts = null;
   }
 
-  /** Whether the lane has no program, and so keeps no flow from any depot. */
+  /**
+   * Whether the lane has no program, and so keeps no flow from any depot. A suspended program
+   * counts, since the depots ask that lane's twins before facts expire.
+   */
   boolean isDormant() {
-    return programs.isEmpty() && !place.lane().isAlwaysConnected();
+    return programs.isEmpty() && fleet.programs().isEmpty() && !place.lane().isAlwaysConnected();
   }
 
   /** Whether an arrangement has come or gone since the flows were ordered. */
@@ -470,8 +473,11 @@ final class Frontier {
   Runnable pledge(long version) {
     var given = new HashMap<Source, Saved>();
     for (Source source : sources.values()) {
+      // A twin that runs nothing is sent no seals, and needs no part of the log.
       long least =
-          Math.min(source.coverage.least(programs.size()), rows.leastPosition(source.depot));
+          programs.isEmpty()
+              ? Long.MAX_VALUE
+              : Math.min(source.coverage.least(programs.size()), rows.leastPosition(source.depot));
       given.put(source, new Saved(version, least));
     }
     return () -> given.forEach((source, saved) -> source.saved = saved);

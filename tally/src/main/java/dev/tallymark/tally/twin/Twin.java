@@ -16,6 +16,7 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.Suspended;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -192,6 +193,10 @@ public final class Twin {
   public void follow(Fleet newer) {
     fleet = newer;
     evaluations.follow(fleet);
+    if (evaluations.all().isEmpty() && !fleet.programs().isEmpty()) {
+      // No seal comes to such a twin, but the depots wait for a checkpoint of this version.
+      checkpoints.touch();
+    }
     reorder();
     outboxes.follow(fleet);
     inbox.listenTo(outboxes.leadToShards() ? fleet.shards() : List.of());
@@ -222,13 +227,32 @@ public final class Twin {
     return lacks;
   }
 
-  public boolean hasCaughtUp() {
-    return caughtUp;
+  /**
+   * Whether it runs some program, and has worked through the log of every depot for all of them.
+   */
+  public boolean hasRebuiltItsState() {
+    return !programs.isEmpty()
+        && caughtUp
+        && frontier.isCurrent(evaluations::strains)
+        && frontier.hasHeardEveryDepot();
   }
 
   /** Whether it counts as one of its shard's two copies. */
   public boolean isGood() {
-    return savings.isGood() && !lacks.any() && !lacksPlan() && fence.isSettled();
+    return savings.isGood() && !lacks.any() && suspendedAlone().isEmpty() && fence.isSettled();
+  }
+
+  /**
+   * The programs that it has suspended, for whatever reason, while the other twin may run them and
+   * hold the only copy of their state (I8).
+   */
+  public List<Long> suspendedAlone() {
+    return fleet.isReplayable()
+        ? List.of()
+        : evaluations.suspended().stream()
+            .map(Suspended::program)
+            .filter(program -> !isSuspendedEverywhere.test(program))
+            .toList();
   }
 
   /** False while a write-off has not chosen this twin's state. */
@@ -445,16 +469,8 @@ public final class Twin {
     return frontier.hasHeardEveryDepot()
         && inbox.hasHeardEveryShard()
         && !lacks.any()
-        && !lacksPlan()
+        && suspendedAlone().isEmpty()
         && fence.isSettled();
-  }
-
-  /** Whether the other twin may hold the only copy of a program that this one cannot run (I8). */
-  private boolean lacksPlan() {
-    return !fleet.isReplayable()
-        && evaluations.suspended().stream()
-            .filter(one -> Planned.Unusable.isReason(one.reason()))
-            .anyMatch(one -> !isSuspendedEverywhere.test(one.program()));
   }
 
   private boolean take(List<Item> items) {

@@ -1,0 +1,118 @@
+package dev.tallymark.tally;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.tally.copy.Fetch;
+import dev.tallymark.tally.copy.Holdings;
+import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.Search;
+import dev.tallymark.tally.copy.TwinStore;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a twin back the programs that it alone has suspended, by copying the twin that still runs
+ * them. No fact expires until then (I8). The twin goes on with its other programs and keeps its
+ * checkpoint until the copy is whole, so a repair never makes their state less safe.
+ */
+final class TwinRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(TwinRepair.class);
+
+  /** Mostly the other twin suspends the program too, and within this time. */
+  private static final long FIRST_WAIT_MILLIS = 10_000;
+
+  /** The program may well be suspended again, so each wait is twice the last, up to this. */
+  private static final long LONGEST_WAIT_MILLIS = 3_600_000;
+
+  private final Host host;
+  private final LaneShard shard;
+  private final TwinStore store;
+  private final Search search;
+  private final Runnable whenStaged;
+  private List<Long> wanted = List.of();
+  private long waitMillis = FIRST_WAIT_MILLIS;
+  private long wantedSince;
+  private long lastCopyAt;
+  private @Nullable Fetch fetch;
+
+  /** {@code whenStaged} is to put the copy in the twin's place. */
+  TwinRepair(Host host, LaneShard shard, TwinStore store, Runnable whenStaged) {
+    this.host = host;
+    this.shard = shard;
+    this.store = store;
+    this.whenStaged = whenStaged;
+    search = new Search(host, shard);
+  }
+
+  /** To be called now and then, with the programs that the twin has suspended alone. */
+  void look(List<Long> programs, List<String> twins) {
+    if (programs.isEmpty()) {
+      stop();
+      return;
+    }
+    if (wanted.isEmpty()) {
+      wantedSince = now();
+      waitMillis = now() - lastCopyAt > LONGEST_WAIT_MILLIS ? FIRST_WAIT_MILLIS : waitMillis;
+    }
+    wanted = programs;
+    if (fetch == null && now() - wantedSince >= waitMillis) {
+      search.ask(twins);
+    }
+  }
+
+  void heard(String from, Note.Offer offer) {
+    if (search.heard(from, offer)
+        && fetch == null
+        && offer.good()
+        && wanted.stream().anyMatch(Holdings.decode(offer.summary()).programs()::contains)) {
+      LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
+      fetch = new Fetch(host, shard, from, new Stager());
+    }
+  }
+
+  Optional<Fetch> fetch() {
+    return Optional.ofNullable(fetch);
+  }
+
+  void stop() {
+    wanted = List.of();
+    if (fetch != null) {
+      fetch.stop();
+      fetch = null;
+      store.dropStaged();
+    }
+  }
+
+  private long now() {
+    return host.clock().steadyMillis();
+  }
+
+  private final class Stager implements Fetch.Taker {
+    @Override
+    public boolean take(byte[] piece) {
+      store.stage(piece);
+      return true;
+    }
+
+    @Override
+    public void ended(boolean whole) {
+      String lender = requireNonNull(fetch).lender();
+      fetch = null;
+      wanted = List.of();
+      search.restart();
+      if (whole) {
+        lastCopyAt = now();
+        waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
+        whenStaged.run();
+      } else {
+        LOG.warn("the copy of {} from {} broke off", shard, lender);
+        store.dropStaged();
+      }
+    }
+  }
+}
