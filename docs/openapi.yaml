@@ -194,6 +194,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
+        - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
@@ -333,6 +334,7 @@ paths:
       description: Takes an analyst's token.
       parameters:
         - {name: start, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
         - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
         required: true
@@ -612,12 +614,14 @@ components:
   schemas:
     Time: {type: integer, format: int64, description: Milliseconds since 1970. 9223372036854775807 is for ever.}
     TimeOrNull: {type: [integer, 'null'], format: int64}
+    LocalWork: {type: string, enum: [depots, shards]}
     Estimate:
       type: object
       required: [fits, memory_bytes, shared_bytes, depot_bytes, growth_bytes_per_day, backfill_facts, backfill_ms, depots_reporting, reads_from]
       properties:
         fits: {type: boolean}
         advice: {type: string, description: 'Only if it does not fit.'}
+        local_work: {$ref: '#/components/schemas/LocalWork'}
         memory_bytes: {type: integer, format: int64}
         shared_bytes: {type: integer, format: int64}
         depot_bytes: {type: integer, format: int64}
@@ -692,6 +696,7 @@ components:
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
+        local_work: {$ref: '#/components/schemas/LocalWork'}
         suspended: {type: string, description: 'The reason.'}
     Meters:
       type: object
@@ -723,6 +728,7 @@ components:
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
+        local_work: {$ref: '#/components/schemas/LocalWork'}
         suspended: {type: string, description: 'The reason.'}
         outputs: {type: object, additionalProperties: {$ref: '#/components/schemas/Output'}}
         rules: {type: array, items: {type: object}, description: 'As `explain --json` prints them.'}
@@ -931,6 +937,7 @@ components:
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
+        local_work: {$ref: '#/components/schemas/LocalWork'}
         suspended: {type: string, description: 'The reason.'}
         through: {$ref: '#/components/schemas/TimeOrNull'}
         answers: {type: integer, format: int64}

@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import static dev.tallymark.catalog.Cluster.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.node.Space;
@@ -156,7 +157,12 @@ class SurveyTest {
   private static Change addWithPlan(String name) {
     var options =
         new ProgramOptions(
-            Optional.empty(), Optional.empty(), Optional.of(PLAN), Lane.NORMAL, Optional.empty());
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(PLAN),
+            Lane.NORMAL,
+            Optional.empty(),
+            LocalWork.AT_DEPOTS);
     return new Change.AddProgram(name, "source of " + name, 0, true).with(options);
   }
 

@@ -72,7 +72,7 @@ final class Judge {
     judge.play(
         switch (layout) {
           case Layout.OneProcess _ -> new OneProcess(subject, plan, judge.random, judge::answer);
-          case Layout.Fleet(int shards) ->
+          case Layout.Fleet(int shards, _) ->
               new Fleet(subject, plan, shards, judge.random, judge::answer);
         });
     judge.checkModel();

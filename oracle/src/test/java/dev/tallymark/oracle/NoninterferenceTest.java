@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -27,7 +28,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Runs a depot's stage twice, on facts that differ only in their private values. The second run
@@ -65,15 +67,17 @@ class NoninterferenceTest {
           "twin", LongStream.range(0, 12).mapToObj(n -> Values.encode(List.of(n, n))).toList(),
           "known", OTHER_HOLDERS.stream().map(name -> Values.encode(List.of(name))).toList());
 
-  @Test
-  void privateValuesThatNoAllowedComparisonTellsApartLeaveTheSameBytes() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void privateValuesThatNoAllowedComparisonTellsApartLeaveTheSameBytes(LocalWork localWork)
+      throws IOException {
     var leaks = new ArrayList<String>();
     int accepted = 0;
     int sending = 0;
     for (int seed = 0; seed < PROGRAMS; seed++) {
       String program = new SnoopingPrograms(new Random(31L * seed * seed + seed)).next();
-      Optional<Plan> plan =
-          Compiler.compile(SCHEMA, new Source("snoop", program), new Layout.Fleet(2)).value();
+      var layout = new Layout.Fleet(2, localWork);
+      Optional<Plan> plan = Compiler.compile(SCHEMA, new Source("snoop", program), layout).value();
       if (plan.isEmpty()) {
         continue;
       }

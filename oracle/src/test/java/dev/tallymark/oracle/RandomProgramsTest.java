@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.oracle.random.IndirectNegations;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Random programs, facts and interleavings, held to every promise that {@link Judge} knows. */
@@ -41,6 +45,24 @@ class RandomProgramsTest {
   @Test
   void onAFleetOfOneToThreeShards() {
     Campaign.run(600, RandomCases::of, seed -> new Layout.Fleet(1 + Math.floorMod(seed, 3)));
+  }
+
+  @Test
+  void withTheDepotsOwnWorkOnTheShards() {
+    List<String> local =
+        Stream.concat(Variants.LOCAL_JOINS.stream(), Variants.LOCAL_COUNTS.stream()).toList();
+    Campaign.run(
+        400,
+        seed ->
+            seed % 4 == 0
+                ? RandomCases.around(
+                    Variants.member(
+                        local.get(Math.floorMod(seed / 4, local.size())),
+                        6,
+                        new SplittableRandom(seed)),
+                    seed)
+                : RandomCases.of(seed),
+        seed -> new Layout.Fleet(1 + Math.floorMod(seed, 3), LocalWork.ON_SHARDS));
   }
 
   @Test

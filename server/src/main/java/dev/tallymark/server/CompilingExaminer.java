@@ -3,6 +3,7 @@ package dev.tallymark.server;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Diagnostics;
 import dev.tallymark.language.Language;
@@ -23,6 +24,7 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
@@ -60,30 +62,53 @@ public final class CompilingExaminer implements Examiner {
       String caller,
       Source source,
       StartPoint startPoint,
+      Optional<LocalWork> localWork,
       FleetProfile fleet,
       BooleanSupplier abandoned,
       Consumer<Verdict> done) {
     try {
-      threads.execute(caller, () -> done.accept(verdict(source, startPoint, fleet, abandoned)));
+      threads.execute(
+          caller, () -> done.accept(verdict(source, startPoint, localWork, fleet, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }
   }
 
   private Verdict verdict(
-      Source source, StartPoint startPoint, FleetProfile fleet, BooleanSupplier abandoned) {
+      Source source,
+      StartPoint startPoint,
+      Optional<LocalWork> asked,
+      FleetProfile fleet,
+      BooleanSupplier abandoned) {
+    if (abandoned.getAsBoolean()) {
+      return new Busy();
+    }
     try {
       var guard = new CompileGuard(abandoned);
-      Verdict verdict =
-          abandoned.getAsBoolean()
-              ? new Busy()
-              : verdict(compile(genesis, source, startPoint, guard));
-      return verdict instanceof Accepted(var analysis, var compiled, _) && !fleet.depots().isEmpty()
-          ? new Accepted(analysis, compiled, estimate(source, compiled, fleet, guard))
-          : verdict;
+      Verdict first = plan(source, startPoint, asked.orElse(LocalWork.AT_DEPOTS), fleet, guard);
+      return asked.isEmpty()
+              && first instanceof Accepted atDepots
+              && atDepots.estimate().crowdsADepot(fleet)
+              && plan(source, startPoint, LocalWork.ON_SHARDS, fleet, guard)
+                  instanceof Accepted onShards
+              && onShards.estimate().isFarBetterThan(atDepots.estimate())
+          ? onShards
+          : first;
     } catch (CancellationException _) {
       return new Busy();
     }
+  }
+
+  private Verdict plan(
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
+      FleetProfile fleet,
+      Runnable poll) {
+    Verdict verdict = verdict(compile(genesis, source, startPoint, localWork, poll));
+    return verdict instanceof Accepted accepted && !fleet.depots().isEmpty()
+        ? accepted.with(estimate(source, accepted.compiled(), fleet, poll))
+        : verdict;
   }
 
   /** An estimate that fails, or takes too long, must not keep a program from running. */
@@ -116,8 +141,13 @@ public final class CompilingExaminer implements Examiner {
    */
   public static Result<Accepted> compile(
       Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
+    return compile(genesis, source, startPoint, LocalWork.AT_DEPOTS, poll);
+  }
+
+  private static Result<Accepted> compile(
+      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     try {
-      return acceptAsItsDraft(genesis, source, startPoint, poll);
+      return acceptAsItsDraft(genesis, source, startPoint, localWork, poll);
     } catch (CancellationException cancelled) {
       throw cancelled;
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -136,48 +166,60 @@ public final class CompilingExaminer implements Examiner {
    * which has none. So a program that is anywhere near the limits is judged as a draft first.
    */
   private static Result<Accepted> acceptAsItsDraft(
-      Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
+      Genesis genesis, Source source, StartPoint startPoint, LocalWork localWork, Runnable poll) {
     if (startPoint.equals(StartPoint.BEGINNING)) {
-      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, poll);
+      return acceptWithin(DRAFT_PERCENT, genesis, source, startPoint, localWork, poll);
     }
-    Result<Accepted> small = acceptWithin(SMALL_PERCENT, genesis, source, startPoint, poll);
+    Result<Accepted> small =
+        acceptWithin(SMALL_PERCENT, genesis, source, startPoint, localWork, poll);
     if (small.diagnostics().stream().noneMatch(found -> found.code().equals("too-large"))) {
       return small;
     }
     Result<Accepted> draft =
-        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, poll);
+        acceptWithin(DRAFT_PERCENT, genesis, source, StartPoint.BEGINNING, localWork, poll);
     return draft.value().isEmpty()
         ? draft
-        : acceptWithin(STARTED_PERCENT, genesis, source, startPoint, poll);
+        : acceptWithin(STARTED_PERCENT, genesis, source, startPoint, localWork, poll);
   }
 
   private static Result<Accepted> acceptWithin(
-      int percent, Genesis genesis, Source source, StartPoint startPoint, Runnable poll) {
+      int percent,
+      Genesis genesis,
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
+      Runnable poll) {
     var startup =
         new StartupCost(
             genesis, source, new CompileBudget(StartupCost.STEPS / 100 * percent, poll));
     return new CompileBudget(CompileBudget.STEPS / 100 * percent, poll)
-        .limit(source, () -> accept(genesis, source, startPoint, startup));
+        .limit(source, () -> accept(genesis, source, startPoint, localWork, startup));
   }
 
   private static Result<Accepted> accept(
-      Genesis genesis, Source source, StartPoint startPoint, StartupCost startup) {
+      Genesis genesis,
+      Source source,
+      StartPoint startPoint,
+      LocalWork localWork,
+      StartupCost startup) {
     Result<Program> checked = Language.check(genesis.schema(), source);
     List<Diagnostic> inputs = checked.value().map(CompilingExaminer::inputs).orElse(List.of());
     if (!inputs.isEmpty()) {
       return Result.refused(inputs);
     }
-    var layout = new Layout.Fleet(genesis.fleet().shards().size());
+    var layout = new Layout.Fleet(genesis.fleet().shards().size(), localWork);
     return Compiler.compileAndExplain(checked, layout, startPoint)
         .then(
             both ->
                 CompiledProgram.of(source, both.plan(), both.lookBack())
-                    .then(compiled -> accept(both, compiled, startup)));
+                    .then(compiled -> accept(both, compiled, localWork, startup)));
   }
 
   private static Result<Accepted> accept(
-      Compiler.Explained both, CompiledProgram compiled, StartupCost startup) {
-    var accepted = new Accepted((ObjectNode) Json.tree(both.explanation()), compiled);
+      Compiler.Explained both, CompiledProgram compiled, LocalWork localWork, StartupCost startup) {
+    var accepted =
+        new Accepted(
+            (ObjectNode) Json.tree(both.explanation()), compiled, localWork, Estimate.NOTHING);
     return startup.check(both.plan(), compiled.outline()).then(_ -> Result.of(accepted, List.of()));
   }
 

@@ -119,6 +119,7 @@ public final class Simulation {
         .forEach(i -> addDepot(SmallFleet.depot(shape.depots() + i), nemesis));
     addFamilies();
     addLateStarters();
+    addOffloaded();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(
@@ -194,6 +195,14 @@ public final class Simulation {
     var own = new Dice(new SplittableRandom(seed ^ 0x57A27));
     for (int i = own.percent(25) ? own.between(1, 3) : 0; i > 0; i--) {
       addProgram("s" + i, name -> workload.startingLater(name, own), own.percent(20));
+    }
+  }
+
+  /** In some runs there are programs whose local work is on the shards. */
+  private void addOffloaded() {
+    var own = new Dice(new SplittableRandom(seed ^ 0x0FF10AD));
+    for (int i = own.percent(15) ? own.between(1, 3) : 0; i > 0; i--) {
+      addProgram("o" + i, name -> workload.offloaded(name, own), own.percent(20));
     }
   }
 

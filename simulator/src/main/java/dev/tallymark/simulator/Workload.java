@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.Language;
@@ -15,6 +16,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Fact;
@@ -125,11 +127,25 @@ final class Workload {
   /** As the node that accepts it would send it on. */
   Change.AddProgram compiled(Change.AddProgram program) {
     var source = new Source(program.name(), program.source());
-    return program.with(compile(source, program.startPoint()).orElseThrow());
+    return program.with(
+        compile(source, program.startPoint(), program.options().localWork()).orElseThrow());
   }
 
-  private Result<CompiledProgram> compile(Source source, StartPoint startPoint) {
-    return CompiledProgram.compile(SCHEMA, shape.shards(), source, startPoint);
+  private Result<CompiledProgram> compile(
+      Source source, StartPoint startPoint, LocalWork localWork) {
+    return CompiledProgram.compile(
+        SCHEMA, new Layout.Fleet(shape.shards(), localWork), source, startPoint);
+  }
+
+  /** One that the depots could run alone, but which leaves its joins or counts to the shards. */
+  Change.AddProgram offloaded(String name, Dice own) {
+    List<String> shapes = own.percent(50) ? Variants.LOCAL_JOINS : Variants.LOCAL_COUNTS;
+    var source = new Source(name, Variants.member(own.among(shapes), 6, own.random()));
+    StartPoint startPoint =
+        own.percent(30) ? StartPoint.at(eventTime(own.between(0, 15))) : StartPoint.BEGINNING;
+    return new Change.AddProgram(name, source.text(), 0, true)
+        .with(ProgramOptions.DEFAULT.withLocalWork(LocalWork.ON_SHARDS))
+        .with(compile(source, startPoint, LocalWork.ON_SHARDS).orElseThrow());
   }
 
   /** One with a {@code start}, and mostly with windows that let it leave early facts unread. */
@@ -145,7 +161,8 @@ final class Workload {
               own.percent(15)
                   ? OptionalLong.of(eventTime(own.between(1, 6)))
                   : OptionalLong.empty());
-      Optional<CompiledProgram> compiled = compile(new Source(name, text), startPoint).value();
+      Optional<CompiledProgram> compiled =
+          compile(new Source(name, text), startPoint, LocalWork.AT_DEPOTS).value();
       if (compiled.isPresent() && !(shape.wallClock() && text.contains("tick("))) {
         return new Change.AddProgram(name, text, 0, true).with(compiled.get());
       }

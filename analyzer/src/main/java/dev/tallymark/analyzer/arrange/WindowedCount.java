@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Functor;
@@ -20,6 +21,7 @@ import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -27,12 +29,17 @@ import java.util.stream.Stream;
  * some other columns. One operator can make it from the arrangement, and then the engine needs no
  * set of what has been counted. It is handed one row of each group with the group's count, instead.
  *
+ * @param depotColumn present if a count waits only for the depot in this column of its rows
  * @param counted the table that receives those: the arranged table's columns, and then the count
  * @param replaced the three steps that the engine would count with
  * @param replacement the step that derives the same results from {@code counted}
  */
 public record WindowedCount(
-    Members members, Table counted, List<Step> replaced, Step.Join replacement) {
+    Members members,
+    OptionalInt depotColumn,
+    Table counted,
+    List<Step> replaced,
+    Step.Join replacement) {
 
   /** A column of the arranged table must equal a constant, or must differ from it. */
   public record Test(int column, boolean equal, Term constant) {}
@@ -150,11 +157,18 @@ public record WindowedCount(
     arguments.add(count.result());
     var body = new ArrayList<>(rule.body());
     body.set(0, new Atom(relation.name(), arguments, rule.head().span()));
-    return membersOf(rule, arranged.arranged().orElseThrow(), schema, List.of(shard))
+    ArrangementSpec spec = arranged.arranged().orElseThrow();
+    int owner = schema.streams().get(spec.stream()).indexOf(Column.Role.OWNER);
+    OptionalInt depotColumn =
+        decide.get().need().getFirst() instanceof Wait.Close(_, Wait.One _, _)
+            ? OptionalInt.of(spec.columns().indexOf(owner))
+            : OptionalInt.empty();
+    return membersOf(rule, spec, schema, List.of(shard))
         .map(
             members ->
                 new WindowedCount(
                     members,
+                    depotColumn,
                     new Table(relation, true, row, arranged.complete(), List.of()),
                     Stream.concat(Stream.of(rule), counting.stream()).toList(),
                     new Step.Join(decide.get().head(), body)));

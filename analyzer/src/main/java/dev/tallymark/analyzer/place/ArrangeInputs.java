@@ -3,6 +3,8 @@ package dev.tallymark.analyzer.place;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -51,7 +53,11 @@ final class ArrangeInputs {
   private final Namespace names;
   private final Feeds feeds;
 
-  private ArrangeInputs(List<Outline> outlines, List<Step> ambient, Namespace names) {
+  private final LocalWork localWork;
+
+  private ArrangeInputs(
+      List<Outline> outlines, List<Step> ambient, LocalWork localWork, Namespace names) {
+    this.localWork = localWork;
     this.outlines = outlines;
     this.names = names;
     depots = outlines.getFirst();
@@ -68,19 +74,19 @@ final class ArrangeInputs {
   static List<Arranged> apply(
       List<Outline> outlines,
       List<Step> ambient,
-      int shards,
+      Layout.Fleet layout,
       Set<String> excluded,
       Namespace names) {
     var arranged =
         new ArrayList<>(
-            CountOnSubjectShards.apply(outlines, feedsOf(outlines, ambient, names), shards, names));
-    var pass = new ArrangeInputs(outlines, ambient, names);
+            CountOnSubjectShards.apply(outlines, feedsOf(outlines, ambient, names), layout, names));
+    var pass = new ArrangeInputs(outlines, ambient, layout.localWork(), names);
     var taken = new HashSet<>(excluded);
     arranged.forEach(counted -> taken.add(counted.table()));
     var inputs = new ArrayList<Input>();
     for (Send send : pass.depots.sends) {
       if (send instanceof Send.ByKey byKey && !taken.contains(send.relation())) {
-        pass.input(byKey, shards).ifPresent(inputs::add);
+        pass.input(byKey, layout.shards()).ifPresent(inputs::add);
       }
     }
     pass.worthwhile(inputs).stream()
@@ -179,7 +185,7 @@ final class ArrangeInputs {
         inputs.stream()
             .filter(input -> isSearched(input) && input.selection.keepsMostGuardedRows())
             .toList();
-    if (broad.stream().allMatch(input -> input.selection.isPinned(input.key))) {
+    if (broad.stream().allMatch(input -> input.selection.isPinned(input.key, localWork))) {
       return List.of();
     }
     return inputs.stream()

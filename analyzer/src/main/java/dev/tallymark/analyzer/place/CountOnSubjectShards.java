@@ -7,6 +7,8 @@ import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
@@ -33,7 +35,8 @@ import java.util.Optional;
  * travel to the shard of their group, where they are summed. That is exact, since no parcel is on
  * two shards.
  *
- * <p>It applies where the count waits for every depot, because then no answer waits any longer.
+ * <p>It applies where the count waits for every depot, or for the one depot whose facts it counts.
+ * A shard's share waits for the same, so no answer waits any longer.
  */
 final class CountOnSubjectShards {
   /** A received table of (subject, window, other columns), and where it has the first two. */
@@ -45,17 +48,21 @@ final class CountOnSubjectShards {
   private final Namespace names;
   private final int shards;
 
-  private CountOnSubjectShards(List<Outline> outlines, int shards, Namespace names) {
+  private final LocalWork localWork;
+
+  private CountOnSubjectShards(List<Outline> outlines, Layout.Fleet layout, Namespace names) {
     this.outlines = outlines;
-    this.shards = shards;
+    shards = layout.shards();
+    localWork = layout.localWork();
     this.names = names;
     depots = outlines.getFirst();
   }
 
   /** It may put a new stage in front of the shards' others. */
-  static List<Arranged> apply(List<Outline> outlines, Feeds feeds, int shards, Namespace names) {
-    var pass = new CountOnSubjectShards(outlines, shards, names);
-    if (shards > 1 && !pass.find(feeds).isEmpty()) {
+  static List<Arranged> apply(
+      List<Outline> outlines, Feeds feeds, Layout.Fleet layout, Namespace names) {
+    var pass = new CountOnSubjectShards(outlines, layout, names);
+    if (layout.shards() > 1 && !pass.find(feeds).isEmpty()) {
       pass.insertFirstStage();
     }
     return pass.find(feeds).stream().map(pass::rewrite).toList();
@@ -78,7 +85,7 @@ final class CountOnSubjectShards {
     int subject = selection.subjectInHead();
     if (subject < 0
         || selection.hasClock()
-        || selection.isPinned(subject)
+        || selection.isPinned(subject, localWork)
         || send.key().contains(subject)) {
       return Optional.empty();
     }
@@ -119,18 +126,44 @@ final class CountOnSubjectShards {
         && Collections.frequency(atom.arguments(), subject) == 1
         && told.containsAll(Variables.of(atom))
         && count.outer().contains(window)
-        && decide.need().stream().anyMatch(wait -> coversWindow(wait, window, table));
+        && decide.need().stream().anyMatch(wait -> coversWindow(wait, atom, table));
   }
 
-  private boolean coversWindow(Wait wait, Term window, Counted table) {
+  private static Atom countedBy(Step.Decide count) {
+    return Literals.atoms(count.point().body()).getFirst();
+  }
+
+  /** Whether some count of the table is decided before every depot has closed its window. */
+  private boolean isCountedByDepot(Counted table) {
+    return readersOf(table.send.relation(), outlines.get(table.send.stage())).stream()
+        .anyMatch(step -> step instanceof Step.Decide count && !waitsForEveryDepot(count, table));
+  }
+
+  private boolean waitsForEveryDepot(Step.Decide count, Counted table) {
+    return count.need().stream()
+        .anyMatch(
+            wait ->
+                wait instanceof Wait.Close(_, Wait.Every _, _)
+                    && coversWindow(wait, countedBy(count), table));
+  }
+
+  private boolean coversWindow(Wait wait, Atom counted, Counted table) {
+    Term window = counted.arguments().get(table.window);
     Linear end = Linear.of(window).floor(table.width).plus(table.width - 1);
-    return wait instanceof Wait.Close(String stream, Wait.Every _, List<Term> through)
+    return wait instanceof Wait.Close(String stream, Wait.Owners owners, List<Term> through)
+        && (owners instanceof Wait.Every
+            || table
+                .selection
+                .ownerIn(counted.arguments())
+                .map(Wait.One::new)
+                .equals(Optional.of(owners)))
         && stream.equals(table.selection.stream().name())
         && through.stream().allMatch(time -> Order.atMost(end, Linear.of(time)));
   }
 
   /**
-   * The groups come only with the counts, so nothing but a count of the same window may use them.
+   * The groups come only with the counts, so nothing but a count of the same window may use them,
+   * and one that waits for a single depot only if they are that depot's.
    */
   private boolean findsGroups(Step step, Counted table, Outline stage) {
     if (!(step instanceof Step.Join(Atom head, List<Literal> body))
@@ -152,11 +185,22 @@ final class CountOnSubjectShards {
                 reader ->
                     counts(reader, table)
                         && reader instanceof Step.Decide decide
-                        && Literals.atoms(decide.point().body())
-                            .getFirst()
+                        && countedBy(decide)
                             .arguments()
                             .get(table.window)
-                            .equals(decide.candidate().arguments().get(window)));
+                            .equals(decide.candidate().arguments().get(window))
+                        && (waitsForEveryDepot(decide, table)
+                            || keepsDepot(atom, head, decide, table)));
+  }
+
+  /** Whether a count is of the depot from whose tuple {@code found} its group was derived. */
+  private static boolean keepsDepot(Atom found, Atom group, Step.Decide count, Counted table) {
+    Term from = table.selection.ownerIn(found.arguments()).orElseThrow();
+    Term counted = table.selection.ownerIn(countedBy(count).arguments()).orElseThrow();
+    int column = group.arguments().indexOf(from);
+    return column >= 0
+        ? count.candidate().arguments().get(column).equals(counted)
+        : from instanceof Term.Symbol && from.equals(counted);
   }
 
   private Arranged rewrite(Counted table) {
@@ -228,7 +272,11 @@ final class CountOnSubjectShards {
             .toTerm();
     columns.add(count);
     Atom shares = names.declare(relation + "/shares", columns, List.of(whole), span);
-    var need = new Wait.Close(table.selection.stream().name(), new Wait.Every(), List.of(end));
+    Wait.Owners owners =
+        isCountedByDepot(table)
+            ? new Wait.One(table.selection.ownerIn(whole.arguments()).orElseThrow())
+            : new Wait.Every();
+    var need = new Wait.Close(table.selection.stream().name(), owners, List.of(end));
     stage.steps.add(
         new Step.Decide(shares, groups, point, List.of(), List.of(need), Optional.empty()));
     return shares.relation();

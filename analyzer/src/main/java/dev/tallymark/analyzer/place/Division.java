@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Feeds;
@@ -9,30 +10,39 @@ import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A program's steps, by who runs them.
  *
  * @param ambient those that no stream feeds: every stage that reads them runs them for itself
- * @param atDepots those that one depot can decide, needs included
+ * @param atDepots those that one depot can decide, needs included, unless they are offloaded
  */
 record Division(List<Step> ambient, List<Step> atDepots, List<Step> onShards, Homes homes) {
 
-  static Division of(List<Step> steps, Namespace names) {
+  static Division of(List<Step> steps, LocalWork localWork, Namespace names) {
     var needs = new HashMap<Literal.Point, List<Wait>>();
     for (Step step : steps) {
       if (step instanceof Step.Decide decide) {
         needs.computeIfAbsent(decide.point(), _ -> new ArrayList<>()).addAll(decide.need());
       }
     }
+    Set<Step> offloaded =
+        new HashSet<>(
+            localWork == LocalWork.ON_SHARDS ? OffloadedSteps.among(steps, names) : List.of());
     Homes homes =
-        Homes.of(Steps.program(steps, names), point -> needs.getOrDefault(point, List.of()));
+        Homes.of(
+            Steps.program(steps, names),
+            point -> needs.getOrDefault(point, List.of()),
+            offloaded.stream().map(step -> step.head().relation()).collect(Collectors.toSet()));
     var division = new Division(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), homes);
     for (Step step : steps) {
       if (homes.feeds().feed(step.head().relation()) != Feeds.Feed.STREAMS) {
         division.ambient.add(step);
-      } else if (homes.local(Steps.asRule(step).body())) {
+      } else if (!offloaded.contains(step) && homes.local(Steps.asRule(step).body())) {
         division.atDepots.add(step);
       } else {
         division.onShards.add(step);

@@ -10,6 +10,7 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
@@ -110,15 +111,15 @@ final class Partitioner {
    */
   private List<Variable> narrowed(List<Variable> key, List<Atom> atoms) {
     return key.stream()
-        .filter(variable -> atoms.stream().anyMatch(atom -> isSubject(variable, atom)))
+        .filter(variable -> atoms.stream().anyMatch(atom -> isSubject(variable, atom, names)))
         .findFirst()
         .map(List::of)
         .orElse(key);
   }
 
   /** A projection keeps the name of the subject's column. */
-  private boolean isSubject(Variable variable, Atom atom) {
-    int column = atom.arguments().indexOf(variable);
+  static boolean isSubject(Term term, Atom atom, Namespace names) {
+    int column = atom.arguments().indexOf(term);
     return column >= 0
         && names.schema().streams().stream()
             .filter(stream -> StreamSelection.subjectOf(stream) >= 0)

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
@@ -28,7 +29,10 @@ public final class Placement {
   private final Namespace names;
   private final List<String> outputs;
 
-  private Placement(List<String> outputs, Namespace names) {
+  private final LocalWork localWork;
+
+  private Placement(List<String> outputs, LocalWork localWork, Namespace names) {
+    this.localWork = localWork;
     this.names = names;
     this.outputs = outputs;
   }
@@ -36,10 +40,15 @@ public final class Placement {
   /** {@code outputs} are the derived relations that hold the answers, in the plan's order. */
   public static List<Stage> stages(
       List<Step> steps, List<String> outputs, Layout layout, Namespace names) {
-    var placement = new Placement(outputs, names);
     return switch (layout) {
-      case Layout.OneProcess _ -> placement.inOneProcess(steps);
-      case Layout.Fleet(int shards) -> placement.bestInFleet(steps, shards);
+      case Layout.OneProcess _ ->
+          new Placement(outputs, LocalWork.AT_DEPOTS, names).inOneProcess(steps);
+      case Layout.Fleet(int shards, LocalWork asked) -> {
+        boolean forbidden =
+            asked == LocalWork.ON_SHARDS && OffloadedSteps.keepPrivateValues(steps, names);
+        yield new Placement(outputs, forbidden ? LocalWork.AT_DEPOTS : asked, names)
+            .bestInFleet(steps, shards);
+      }
     };
   }
 
@@ -55,12 +64,12 @@ public final class Placement {
   /** What is gathered is reduced first, unless some table would then be kept for ever. */
   private List<Stage> bestInFleet(List<Step> steps, int shards) {
     Namespace trial = names.copy();
-    List<Step> reduced = shards == 1 ? steps : ReduceBeforeGathering.apply(steps, trial);
+    List<Step> reduced = shards == 1 ? steps : ReduceBeforeGathering.apply(steps, localWork, trial);
     List<Stage> plain = inFleet(steps, shards);
     if (reduced.equals(steps)) {
       return plain;
     }
-    List<Stage> spread = new Placement(outputs, trial).inFleet(reduced, shards);
+    List<Stage> spread = new Placement(outputs, localWork, trial).inFleet(reduced, shards);
     return lasting(spread) <= lasting(plain) ? spread : plain;
   }
 
@@ -141,7 +150,7 @@ public final class Placement {
   }
 
   private Division divide(List<Step> steps) {
-    return Division.of(steps, names);
+    return Division.of(steps, localWork, names);
   }
 
   /**
@@ -155,7 +164,8 @@ public final class Placement {
     while (true) {
       List<Outline> copies = copy(outlines);
       List<Arranged> arranged =
-          ArrangeInputs.apply(copies, division.ambient(), shards, excluded, names);
+          ArrangeInputs.apply(
+              copies, division.ambient(), new Layout.Fleet(shards, localWork), excluded, names);
       Map<String, ArrangementSpec> specs =
           arranged.stream().collect(Collectors.toMap(Arranged::table, Arranged::spec));
       List<Stage> stages = build(copies, division, specs, true);

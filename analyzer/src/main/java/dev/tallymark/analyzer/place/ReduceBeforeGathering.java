@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Homes;
@@ -56,8 +57,8 @@ final class ReduceBeforeGathering {
     feeds = homes.feeds();
   }
 
-  static List<Step> apply(List<Step> steps, Namespace names) {
-    Division division = Division.of(steps, names);
+  static List<Step> apply(List<Step> steps, LocalWork localWork, Namespace names) {
+    Division division = Division.of(steps, localWork, names);
     var onShards = new HashSet<>(division.onShards());
     var pass = new ReduceBeforeGathering(steps, division.homes(), names);
     for (Step step : steps) {

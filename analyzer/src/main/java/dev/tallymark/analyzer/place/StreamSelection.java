@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.ArrangementSpec.Guard;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
@@ -99,12 +100,17 @@ record StreamSelection(
                         || startsTheClock(test)));
   }
 
-  /** Whether it is about one depot, or one value of the key. */
-  boolean isPinned(int key) {
+  /**
+   * Whether it is about one value of the key, or about one depot, and so is taken to be small. A
+   * program is offloaded because its depot is not.
+   */
+  boolean isPinned(int key, LocalWork localWork) {
     return guards().stream()
         .anyMatch(
             guard ->
-                guard.column() == streamColumn(key) || roleOf(guard.column()) == Column.Role.OWNER);
+                guard.column() == streamColumn(key)
+                    || (roleOf(guard.column()) == Column.Role.OWNER
+                        && localWork == LocalWork.AT_DEPOTS));
   }
 
   /** The depots' step that derives the arrangement's rows, into a new relation. */
@@ -168,6 +174,18 @@ record StreamSelection(
   /** The column that has the stream's subject, or -1. */
   int subjectInHead() {
     return subjectOf(stream) < 0 ? -1 : head.indexOf(fact.arguments().get(subjectOf(stream)));
+  }
+
+  /** The term that names the depot of the fact behind a tuple with these arguments, if any does. */
+  Optional<Term> ownerIn(List<Term> arguments) {
+    int owner = stream.indexOf(Column.Role.OWNER);
+    int column = head.indexOf(fact.arguments().get(owner));
+    return column >= 0
+        ? Optional.of(arguments.get(column))
+        : guards().stream()
+            .filter(guard -> guard.column() == owner)
+            .map(Guard::constant)
+            .findFirst();
   }
 
   boolean isGuarded() {

@@ -6,5 +6,9 @@ public sealed interface Layout {
   record OneProcess() implements Layout {}
 
   /** Depots, and this many shards. One shard needs no exchange, so it gets a single stage. */
-  record Fleet(int shards) implements Layout {}
+  record Fleet(int shards, LocalWork localWork) implements Layout {
+    public Fleet(int shards) {
+      this(shards, LocalWork.AT_DEPOTS);
+    }
+  }
 }

@@ -12,9 +12,11 @@ import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,14 +40,15 @@ public final class Homes {
   private final Function<Literal.Point, List<Wait>> needs;
   private final Map<String, Home> homes = new HashMap<>();
 
-  private Homes(Program program, Function<Literal.Point, List<Wait>> needs) {
+  private Homes(Program program, Function<Literal.Point, List<Wait>> needs, Set<String> offloaded) {
     this.needs = needs;
     feeds = Feeds.of(program);
     for (List<String> component : feeds.dependencies().components()) {
       Relation first = program.relation(component.getFirst());
       if (first.kind() instanceof Relation.Stream) {
         homes.put(first.name(), new Home(List.of(first.indexOf(Column.Role.OWNER)), List.of()));
-      } else if (feeds.feed(first.name()) == Feeds.Feed.STREAMS) {
+      } else if (feeds.feed(first.name()) == Feeds.Feed.STREAMS
+          && Collections.disjoint(component, offloaded)) {
         solve(component, program);
       }
     }
@@ -53,8 +56,14 @@ public final class Homes {
 
   /** {@code needs} says what each point will wait for. */
   public static Homes of(Program program, Function<Literal.Point, List<Wait>> needs) {
+    return of(program, needs, Set.of());
+  }
+
+  /** The {@code offloaded} relations do not count as local, nor does what follows from them. */
+  public static Homes of(
+      Program program, Function<Literal.Point, List<Wait>> needs, Set<String> offloaded) {
     var known = new HashMap<Literal.Point, List<Wait>>();
-    return new Homes(program, point -> known.computeIfAbsent(point, needs));
+    return new Homes(program, point -> known.computeIfAbsent(point, needs), offloaded);
   }
 
   public Feeds feeds() {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * the arrangement and the cut under which the engine has settled.
  */
 public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
+  /** To a {@link Due}, any named depots stand for the one that has closed furthest. */
+  static final Depots SOME_DEPOT = Depots.named(List.of(""));
+
   /** A sleeping program is woken this many times in a window, to let old rows go. */
   private static final int RELEASES_PER_WINDOW = 64;
 

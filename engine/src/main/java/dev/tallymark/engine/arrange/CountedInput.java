@@ -15,10 +15,12 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An arranged table whose rows are only counted. The engine is handed the totals of a window once
- * every depot has closed it and every row that came before those closes has been folded in.
+ * the depots that they wait for have closed it, and every row that came before those closes has
+ * been folded in.
  */
 final class CountedInput extends ArrangedInput {
   private final WindowedCount count;
@@ -29,8 +31,7 @@ final class CountedInput extends ArrangedInput {
   /** The rows before this position must be folded in before a total is handed over. */
   private long queued;
 
-  /** How far every depot has closed, by the furthest cut that it has been aimed at. */
-  private long closed = Time.NEVER;
+  private @Nullable Cut aim;
 
   /** The totals of all earlier rows have been handed over, so one that comes now is a repeat. */
   private long firstUncounted = Time.NEVER;
@@ -40,7 +41,7 @@ final class CountedInput extends ArrangedInput {
     this.limits = limits;
     count = read.count().orElseThrow();
     stream = read.spec().stream();
-    counter = new WindowCounter(table, count.members(), limits);
+    counter = new WindowCounter(table, count, limits);
   }
 
   @Override
@@ -66,7 +67,7 @@ final class CountedInput extends ArrangedInput {
   @Override
   void open() {
     counter.close();
-    counter = new WindowCounter(table(), count.members(), limits);
+    counter = new WindowCounter(table(), count, limits);
     firstUncounted = floor();
     queueNewRows();
   }
@@ -78,7 +79,7 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   void aimAt(Cut cut) {
-    closed = Math.max(closed, cut.through(stream));
+    aim = cut;
   }
 
   @Override
@@ -93,10 +94,10 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   boolean hasRowsDue() {
-    boolean due =
-        counter.hasRowsBefore(queued) || counter.firstEnd().stream().anyMatch(end -> end <= closed);
-    if (!due) {
-      firstUncounted = Math.max(firstUncounted, windowAfter(closed));
+    boolean due = counter.hasRowsBefore(queued) || (aim != null && counter.hasTotalUnder(aim));
+    if (!due && aim != null) {
+      firstUncounted = Math.max(firstUncounted, windowAfter(aim.through(stream)));
+      counter.forgetBefore(firstUncounted);
     }
     return due;
   }
@@ -106,17 +107,16 @@ final class CountedInput extends ArrangedInput {
     if (counter.hasRowsBefore(queued)) {
       return counter.foldSome(queued, firstUncounted, batch);
     }
-    if (counter.hasFirstMoved()) {
+    if (counter.hasNextMoved()) {
       open();
       return 0;
     }
-    long end = counter.firstEnd().orElseThrow();
-    firstUncounted = Math.max(firstUncounted, end + 1);
+
     WindowCounter.Total total = counter.takeTotal();
     var values = new Out().raw(table().row(total.position()));
     Values.writeNumber(values, total.count());
-    var need = new Need(List.of(new Need.Part(stream, end, Depots.ALL)));
-    var _ = survivors.test(new Tuple(values.toBytes(), end, need));
+    var need = new Need(List.of(new Need.Part(stream, total.end(), total.owners())));
+    var _ = survivors.test(new Tuple(values.toBytes(), total.end(), need));
     return 0;
   }
 
@@ -127,24 +127,20 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   List<Engine.Holdup> holdups(Cut cut) {
-    return cut.roster().names().stream()
-        .flatMap(
-            depot ->
-                counter.firstEndAfter(cut.through(stream, depot)).stream()
-                    .mapToObj(end -> new Engine.Holdup(depot, stream, end)))
-        .toList();
+    return counter.holdups(cut);
   }
 
   @Override
   boolean awaits(Cut cut) {
     var due = new Due(cut.streams());
-    addTo(due);
-    return due.isReachedBy(cut);
+    addStepsTo(due);
+    return due.isReachedBy(cut) || counter.awaits(cut);
   }
 
   @Override
   void addTo(Due due) {
-    counter.firstEnd().ifPresent(end -> due.awaitClose(stream, Depots.ALL, end));
+    Depots owners = count.depotColumn().isPresent() ? SOME_DEPOT : Depots.ALL;
+    counter.firstEnd().ifPresent(end -> due.awaitClose(stream, owners, end));
     addStepsTo(due);
   }
 

@@ -33,9 +33,6 @@ final class SiftedInput extends ArrangedInput {
   /** Candidates are sifted up to this fraction of their delay early, so that batches are full. */
   private static final int LOOKAHEAD_DIVISOR = 16;
 
-  /** To a {@link Due}, any named depots stand for the one that has closed furthest. */
-  private static final Depots SOME_DEPOT = Depots.named(List.of(""));
-
   /** How far rows fall due under a cut, and the depots whose own rows are all due. */
   private record DueRows(long dueThrough, List<String> ahead) {}
 

@@ -1,19 +1,28 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.analyzer.arrange.WindowedCount;
 import dev.tallymark.analyzer.arrange.WindowedCount.Members;
 import dev.tallymark.analyzer.arrange.WindowedCount.Test;
+import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Values;
-import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,29 +32,54 @@ import org.jspecify.annotations.Nullable;
  * window are still in the arrangement.
  */
 final class WindowCounter {
-  /** A group's count, and the position of one of its rows. */
-  record Total(long position, long count) {}
+  /** A group's count, the position of one of its rows, and the closes that made it final. */
+  record Total(long position, long count, long end, Depots owners) {}
 
   private static final int BYTES_PER_GROUP = 40;
 
   private static final class Window {
+    final long end;
+
     /** No row of this window lies before this position. */
     final long firstPosition;
 
-    final Long2IntOpenHashMap groups = new Long2IntOpenHashMap();
-    final LongArrayList counts = new LongArrayList();
-    final LongArrayList positions = new LongArrayList();
+    /** By the id of their depot. There is only one if the counts wait for every depot. */
+    final Int2ObjectOpenHashMap<Partition> partitions = new Int2ObjectOpenHashMap<>(1);
+
+    /** Those that still have totals to give. */
+    final Set<Partition> pending = new LinkedHashSet<>();
 
     /** The groups of each key that has too many rows here for its links to be walked. */
     final Int2ObjectOpenHashMap<LongOpenHashSet> crowdedKeys = new Int2ObjectOpenHashMap<>(0);
 
-    Window(long firstPosition) {
+    Window(long end, long firstPosition) {
+      this.end = end;
       this.firstPosition = firstPosition;
-      groups.defaultReturnValue(-1);
+    }
+  }
+
+  /** The groups of one window that the same closes make final. */
+  private static final class Partition {
+    final Window window;
+    final Depots owners;
+    final LongArrayList counts = new LongArrayList();
+    final LongArrayList positions = new LongArrayList();
+
+    /** The index of each group's count. Null once a total is out, since later rows are repeats. */
+    @Nullable Long2IntOpenHashMap groups = new Long2IntOpenHashMap(1);
+
+    Partition(Window window, Depots owners) {
+      this.window = window;
+      this.owners = owners;
     }
   }
 
   private final Arrangement rows;
+  private final int stream;
+
+  /** Negative if the counts wait for every depot. */
+  private final int depotColumn;
+
   private final long width;
   private final int mostLinks;
   private final int[] groupFields;
@@ -58,6 +92,11 @@ final class WindowCounter {
   /** By their starts. */
   private final TreeMap<Long, Window> windows = new TreeMap<>();
 
+  private final ArrayDeque<Partition> due = new ArrayDeque<>();
+
+  /** Until there is a new partition, none but those that are due is closed by this cut. */
+  private @Nullable Cut searchedUnder;
+
   private @Nullable Window recent;
   private long recentStart;
 
@@ -66,8 +105,11 @@ final class WindowCounter {
 
   private long groups;
 
-  WindowCounter(ArrangedTable table, Members members, ArrangementLimits limits) {
+  WindowCounter(ArrangedTable table, WindowedCount count, ArrangementLimits limits) {
+    Members members = count.members();
     rows = table.arrangement();
+    stream = rows.spec().stream();
+    depotColumn = count.depotColumn().stream().map(table::arrangedColumn).findFirst().orElse(-1);
     width = members.width();
     mostLinks = limits.probeSteps();
     clockField = Arrangement.fieldOf(rows.clockColumn());
@@ -121,23 +163,58 @@ final class WindowCounter {
     return skips ? 0 : last - first;
   }
 
-  /** The last time of the earliest window that has a count. */
+  /** The last time of the earliest window that has a total to give. */
   OptionalLong firstEnd() {
-    return windows.isEmpty()
-        ? OptionalLong.empty()
-        : OptionalLong.of(windows.firstKey() + width - 1);
+    for (Window window : windows.values()) {
+      if (!window.pending.isEmpty()) {
+        return OptionalLong.of(window.end);
+      }
+    }
+    return OptionalLong.empty();
   }
 
-  /** The same, of the windows that a close leaves open. */
-  OptionalLong firstEndAfter(long close) {
-    Long start =
-        close == Long.MAX_VALUE ? null : windows.higherKey(Saturating.subtract(close, width - 1));
-    return start == null ? OptionalLong.empty() : OptionalLong.of(start + width - 1);
+  /** The depots that have yet to close a window which has a total to give. */
+  List<Engine.Holdup> holdups(Cut cut) {
+    var first = new LinkedHashMap<String, Engine.Holdup>();
+    for (Window window : windows.values()) {
+      for (Partition partition : window.pending) {
+        List<String> depots =
+            cut.resolve(partition.owners) instanceof Depots.Named named
+                ? named.names()
+                : cut.roster().names();
+        depots.stream()
+            .filter(depot -> cut.through(stream, depot) < window.end)
+            .forEach(
+                depot -> first.putIfAbsent(depot, new Engine.Holdup(depot, stream, window.end)));
+      }
+    }
+    return List.copyOf(first.values());
   }
 
-  /** Whether the earliest window must be counted again, by a new counter. */
-  boolean hasFirstMoved() {
-    return hasMoved(windows.firstEntry().getValue());
+  /** Whether the cut would make some total final. */
+  boolean awaits(Cut cut) {
+    return closedBy(cut).findAny().isPresent();
+  }
+
+  /** Whether a total is final under the cut. Every row from before the cut must be folded in. */
+  boolean hasTotalUnder(Cut cut) {
+    if (due.isEmpty() && !Objects.equals(cut, searchedUnder)) {
+      searchedUnder = cut;
+      closedBy(cut).forEach(due::add);
+    }
+    return !due.isEmpty();
+  }
+
+  private Stream<Partition> closedBy(Cut cut) {
+    return windows.values().stream()
+        .takeWhile(window -> window.end <= cut.furthest(stream))
+        .flatMap(window -> window.pending.stream())
+        .filter(partition -> partition.window.end <= cut.through(stream, partition.owners));
+  }
+
+  /** Whether the window of the next total must be counted again, by a new counter. */
+  boolean hasNextMoved() {
+    return hasMoved(due.element().window);
   }
 
   /** Only {@link FutureRows} lets the rows of an open window leave their positions. */
@@ -145,16 +222,30 @@ final class WindowCounter {
     return window.firstPosition < rows.tail();
   }
 
-  /** Takes one group out of the earliest window. No more rows of that window may be folded in. */
+  /** Takes one of the totals that {@link #hasTotalUnder} has found, earliest first. */
   Total takeTotal() {
-    Map.Entry<Long, Window> first = windows.firstEntry();
-    var total = new Total(first.getValue().positions.popLong(), first.getValue().counts.popLong());
+    Partition next = due.element();
+    next.groups = null;
+    var total =
+        new Total(next.positions.popLong(), next.counts.popLong(), next.window.end, next.owners);
     groups--;
-    if (first.getValue().counts.isEmpty()) {
-      windows.remove(first.getKey());
-      recent = null;
+    if (next.counts.isEmpty()) {
+      next.counts.trim();
+      next.positions.trim();
+      next.window.pending.remove(due.remove());
     }
     return total;
+  }
+
+  /**
+   * The windows that end before this time have given all their totals, and no row will be folded
+   * in.
+   */
+  void forgetBefore(long time) {
+    while (!windows.isEmpty() && windows.firstEntry().getValue().end < time) {
+      windows.pollFirstEntry();
+      recent = null;
+    }
   }
 
   void close() {
@@ -200,14 +291,37 @@ final class WindowCounter {
   }
 
   private void count(Window window, long group, long at) {
-    int index = window.groups.putIfAbsent(group, window.counts.size());
+    Partition partition = partitionOf(window, at);
+    if (partition.groups == null) {
+      return;
+    }
+    int index = partition.groups.getOrDefault(group, -1);
     if (index < 0) {
-      window.counts.add(1);
-      window.positions.add(at);
+      partition.groups.put(group, partition.counts.size());
+      partition.counts.add(1);
+      partition.positions.add(at);
       groups++;
     } else {
-      window.counts.set(index, window.counts.getLong(index) + 1);
+      partition.counts.set(index, partition.counts.getLong(index) + 1);
     }
+  }
+
+  private Partition partitionOf(Window window, long at) {
+    int depot = depotColumn < 0 ? 0 : (int) rows.get(at, depotColumn);
+    Partition partition = window.partitions.get(depot);
+    if (partition == null) {
+      partition = new Partition(window, depotColumn < 0 ? Depots.ALL : depotAt(at));
+      window.partitions.put(depot, partition);
+      window.pending.add(partition);
+      searchedUnder = null;
+    }
+    return partition;
+  }
+
+  private Depots depotAt(long at) {
+    var name = new Out();
+    rows.write(at, new int[] {depotColumn}, name);
+    return Depots.named(List.of((String) Values.decode(name.toBytes()).getFirst()));
   }
 
   /** Whether a row has been folded into the window that was looked up last. */
@@ -222,7 +336,7 @@ final class WindowCounter {
   private Window windowOf(long clock, long at) {
     if (recent == null || clock < recentStart || clock - recentStart >= width) {
       recentStart = clock - Math.floorMod(clock, width);
-      recent = windows.computeIfAbsent(recentStart, _ -> new Window(at));
+      recent = windows.computeIfAbsent(recentStart, start -> new Window(start + width - 1, at));
     }
     return recent;
   }

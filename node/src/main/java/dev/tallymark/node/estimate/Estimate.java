@@ -8,6 +8,7 @@ import java.util.Optional;
  * @param memoryBytes what it keeps by itself on the shards, once its windows are full
  * @param sharedBytes the rows of streams that it needs there, which it shares with other programs
  * @param depotBytes what it keeps at the busiest depot
+ * @param allDepotsBytes what it keeps at all depots together
  * @param growthBytesPerDay what it adds each day to the state that it keeps for ever
  * @param backfillFacts how many stored facts the depots must read before it is live
  * @param refusal why it cannot fit and what to do, if even a cautious estimate says so
@@ -16,10 +17,32 @@ public record Estimate(
     long memoryBytes,
     long sharedBytes,
     long depotBytes,
+    long allDepotsBytes,
     long growthBytesPerDay,
     long backfillFacts,
     long backfillMillis,
     Optional<String> refusal) {
+  /** Of the room that all programs have at a depot. */
+  private static final int CROWDING_PERCENT = 2;
+
   /** For a fleet of whose traffic nothing is known. */
-  public static final Estimate NOTHING = new Estimate(0, 0, 0, 0, 0, 0, Optional.empty());
+  public static final Estimate NOTHING = new Estimate(0, 0, 0, 0, 0, 0, 0, Optional.empty());
+
+  /** Whether it would take so much of a depot's memory that the shards might do better. */
+  public boolean crowdsADepot(FleetProfile fleet) {
+    return depotBytes > fleet.depotRoomBytes() / 100 * CROWDING_PERCENT;
+  }
+
+  /**
+   * Whether this plan fits where the other does not, or shares most of what the other would keep by
+   * itself. State that only moves is no reason for more rows to leave the depots.
+   */
+  public boolean isFarBetterThan(Estimate other) {
+    return refusal.isEmpty()
+        && (other.refusal.isPresent() || 2 * unsharedBytes() < other.unsharedBytes());
+  }
+
+  private long unsharedBytes() {
+    return memoryBytes + allDepotsBytes;
+  }
 }

@@ -1,7 +1,10 @@
 package dev.tallymark.node.estimate;
 
 import static dev.tallymark.node.estimate.InputStatistics.DAY_MILLIS;
+import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.ir.Variables;
@@ -109,6 +112,21 @@ public final class Estimator {
       return;
     }
     List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
+    Map<String, Table> tables =
+        stage.tables().stream().collect(Collectors.toMap(t -> t.relation().name(), t -> t));
+    // A count that is folded from an arrangement needs a window of rows there, and none of its own.
+    Set<String> folded = new HashSet<>();
+    for (ArrangedRead read : ArrangedReads.of(genesis.schema(), stage)) {
+      if (read.count().isPresent()) {
+        read.count().get().replaced().forEach(step -> folded.add(step.head().relation()));
+        keep(
+            requireNonNull(tables.get(read.relation())),
+            place,
+            read.windowMillis() / DAY_MILLIS,
+            1,
+            false);
+      }
+    }
     Set<String> reduced = new HashSet<>();
     for (Step step : steps) {
       if (step instanceof Step.Rank
@@ -120,6 +138,7 @@ public final class Estimator {
     for (Compaction compaction : stage.compactions()) {
       (compaction instanceof Compaction.Recent ? capped : reduced).add(compaction.relation());
     }
+
     for (Table table : stage.tables()) {
       String name = table.relation().name();
       // Rows that are only passed on are kept just to know a repeat, and only where they are
@@ -127,6 +146,7 @@ public final class Estimator {
       boolean derived = !table.received() && table.relation().kind() instanceof Relation.Derived;
       if (!table.complete().isEmpty()
           && !capped.contains(name)
+          && !folded.contains(name)
           && (derived || !table.spent().isEmpty())) {
         // The engine may fold, supersede or filter some tables as their rows come.
         boolean sure =
@@ -134,8 +154,7 @@ public final class Estimator {
         keep(table, place, Math.max(days(table.complete()), days(table.spent())), 1, sure);
       }
     }
-    Map<String, Table> tables =
-        stage.tables().stream().collect(Collectors.toMap(t -> t.relation().name(), t -> t));
+
     for (Step step : steps) {
       // Candidates that come from an arrangement stay there until their need is nearly met.
       if (step instanceof Step.Decide decide
@@ -204,6 +223,7 @@ public final class Estimator {
     return new Estimate(
         Math.round(total(Place.SHARDS, likely)),
         Math.round(total(Place.ARRANGEMENT, likely)),
+        Math.round(total(Place.DEPOT, atOneDepot(likely))),
         Math.round(total(Place.DEPOT, likely)),
         Math.round(growth),
         Math.round(sum(factsToRead)),
@@ -227,14 +247,13 @@ public final class Estimator {
   /** By the state that it is sure to have a day after it has caught up. */
   private Optional<String> refusal() {
     ToDoubleFunction<Kept> least = one -> bytes(one, one.rate.least(), historyDays + 1);
-    long depotRoom =
-        fleet.depots().values().stream().mapToLong(DepotProfile::roomBytes).max().orElse(0);
+
     double share = fleet.busiestNodeShare();
     return Stream.of(
             check(Place.SHARDS, least, share, fleet.freeBytes()),
             // An arrangement that is there already is not free, and yet costs nothing more.
             check(Place.ARRANGEMENT, least, share, fleet.roomBytes()),
-            check(Place.DEPOT, least, 1, depotRoom))
+            check(Place.DEPOT, atOneDepot(least), 1, fleet.depotRoomBytes()))
         .flatMap(Optional::stream)
         .findFirst();
   }
@@ -280,10 +299,12 @@ public final class Estimator {
 
   private double bytes(Kept one, double rowsPerDay, double daysIfGrowing) {
     double days = grows(one) ? daysIfGrowing : one.days == FOR_EVER ? 1 : one.days;
-    return rowsPerDay
-        * days
-        * rowBytes(one)
-        * (one.place == Place.DEPOT ? one.rate.depotShare() : 1);
+    return rowsPerDay * days * rowBytes(one);
+  }
+
+  /** The part that the busiest depot has. */
+  private static ToDoubleFunction<Kept> atOneDepot(ToDoubleFunction<Kept> bytes) {
+    return one -> bytes.applyAsDouble(one) * one.rate.depotShare();
   }
 
   private static boolean grows(Kept one) {

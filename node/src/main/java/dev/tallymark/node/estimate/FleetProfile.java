@@ -20,4 +20,9 @@ public record FleetProfile(
   /** With no traffic, every estimate is zero and nothing is refused. */
   public static final FleetProfile UNKNOWN =
       new FleetProfile(Collections.emptySortedMap(), 1, 0, 0);
+
+  /** For the state of all programs at the depot that has most room. */
+  long depotRoomBytes() {
+    return depots.values().stream().mapToLong(DepotProfile::roomBytes).max().orElse(0);
+  }
 }

@@ -194,6 +194,11 @@ final class RuleRate {
         && widest.kind() == Kind.TIME) {
       return new Spread(Kind.TIME, Math.min(widest.distinct(), DAY_MILLIS / width));
     }
+    if (term instanceof Term.Call call
+        && call.functor() == Functor.SHARD_OF
+        && call.arguments().getLast() instanceof Term.Numeric(long shards, _)) {
+      return new Spread(Kind.CATEGORY, (double) shards);
+    }
     // What is computed from a parcel or a time may have far fewer values than they do.
     return term instanceof Term.Call && widest.kind() == Kind.IDENTITY
         ? new Spread(Kind.CATEGORY, widest.distinct())

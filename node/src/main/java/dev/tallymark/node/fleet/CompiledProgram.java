@@ -41,7 +41,12 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
 
   public static Result<CompiledProgram> compile(
       Schema schema, int shards, Source source, StartPoint startPoint) {
-    return Compiler.compile(schema, source, new Layout.Fleet(shards), startPoint)
+    return compile(schema, new Layout.Fleet(shards), source, startPoint);
+  }
+
+  public static Result<CompiledProgram> compile(
+      Schema schema, Layout.Fleet layout, Source source, StartPoint startPoint) {
+    return Compiler.compile(schema, source, layout, startPoint)
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
   }
 

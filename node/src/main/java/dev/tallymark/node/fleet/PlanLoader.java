@@ -27,13 +27,13 @@ final class PlanLoader {
   private final Deployment program;
   private final Genesis genesis;
   private final Source source;
-  private final int shards;
+  private final Layout.Fleet layout;
 
   PlanLoader(Deployment program, Genesis genesis) {
     this.program = program;
     this.genesis = genesis;
     source = new Source(program.name(), program.source());
-    shards = genesis.fleet().shards().size();
+    layout = new Layout.Fleet(genesis.fleet().shards().size(), program.options().localWork());
   }
 
   Planned load() {
@@ -59,7 +59,7 @@ final class PlanLoader {
 
   /** Only tests and benchmarks, whose nodes are all of one build, add a program as bare source. */
   private Planned compiledHere() {
-    Plan plan = Compiler.compile(genesis.schema(), source, new Layout.Fleet(shards)).orElseThrow();
+    Plan plan = Compiler.compile(genesis.schema(), source, layout).orElseThrow();
     return runnable(plan, FindExtracts.in(plan));
   }
 
@@ -69,7 +69,7 @@ final class PlanLoader {
           .limit(
               source,
               () ->
-                  CompiledProgram.compile(genesis.schema(), shards, source, program.startPoint()));
+                  CompiledProgram.compile(genesis.schema(), layout, source, program.startPoint()));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());

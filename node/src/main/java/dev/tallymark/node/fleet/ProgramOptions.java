@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -18,16 +19,23 @@ import java.util.function.UnaryOperator;
  *     with a {@code since} alone.
  * @param plan what every tally node runs
  * @param previous set by the catalog while a change of priority is under way
+ * @param localWork what the plan was made for, and what any later plan of the program is made for
  */
 public record ProgramOptions(
     Optional<Outline> outline,
     Optional<LookBack> lookBack,
     Optional<StoredPlan> plan,
     Lane priority,
-    Optional<PreviousRun> previous) {
+    Optional<PreviousRun> previous,
+    LocalWork localWork) {
   public static final ProgramOptions DEFAULT =
       new ProgramOptions(
-          Optional.empty(), Optional.empty(), Optional.empty(), Lane.NORMAL, Optional.empty());
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Lane.NORMAL,
+          Optional.empty(),
+          LocalWork.AT_DEPOTS);
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -38,6 +46,7 @@ public record ProgramOptions(
   private static final int PRIORITY_TAG = 2;
   private static final int LOOK_BACK_TAG = 3;
   private static final int PLAN_TAG = 4;
+  private static final int LOCAL_WORK_TAG = 5;
   private static final int PREVIOUS_TAG = 20;
 
   /** It ends any previous run, which had another plan. */
@@ -47,24 +56,29 @@ public record ProgramOptions(
         Optional.of(compiled.lookBack()),
         Optional.of(compiled.plan()),
         priority,
-        Optional.empty());
+        Optional.empty(),
+        localWork);
   }
 
   /** As version 1 of the store had it: with an outline, but no plan. */
   public ProgramOptions withOutline(Outline made) {
-    return new ProgramOptions(Optional.of(made), lookBack, plan, priority, previous);
+    return new ProgramOptions(Optional.of(made), lookBack, plan, priority, previous, localWork);
   }
 
   ProgramOptions mapPlans(UnaryOperator<StoredPlan> change) {
-    return new ProgramOptions(outline, lookBack, plan.map(change), priority, previous);
+    return new ProgramOptions(outline, lookBack, plan.map(change), priority, previous, localWork);
   }
 
   public ProgramOptions withPriority(Lane lane) {
-    return new ProgramOptions(outline, lookBack, plan, lane, previous);
+    return new ProgramOptions(outline, lookBack, plan, lane, previous, localWork);
+  }
+
+  public ProgramOptions withLocalWork(LocalWork where) {
+    return new ProgramOptions(outline, lookBack, plan, priority, previous, where);
   }
 
   ProgramOptions withPrevious(Optional<PreviousRun> run) {
-    return new ProgramOptions(outline, lookBack, plan, priority, run);
+    return new ProgramOptions(outline, lookBack, plan, priority, run, localWork);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -78,6 +92,7 @@ public record ProgramOptions(
         .put(PRIORITY_TAG, priority, Lane::write)
         .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
         .putIfPresent(PLAN_TAG, plan, StoredPlan::write)
+        .put(LOCAL_WORK_TAG, localWork, (where, o) -> o.octet(where.ordinal()))
         .putIfPresent(PREVIOUS_TAG, previous, PreviousRun::write)
         .write(out.octet(TAGGED));
   }
@@ -97,6 +112,9 @@ public record ProgramOptions(
         fields.get(LOOK_BACK_TAG, LookBack::read),
         fields.get(PLAN_TAG, StoredPlan::read),
         fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL),
-        fields.get(PREVIOUS_TAG, PreviousRun::read));
+        fields.get(PREVIOUS_TAG, PreviousRun::read),
+        fields
+            .get(LOCAL_WORK_TAG, in -> in.constant(LocalWork.values()))
+            .orElse(LocalWork.AT_DEPOTS));
   }
 }

@@ -74,6 +74,44 @@ public final class Variants {
           seen(p, w) :- scan{parcel: p, at: t, weight: 1}, w = bucket(t, 4).
           out(to_string(n + #), w) :- tick(4, w), n = count : { seen(_, w) }.""");
 
+  /** What one depot could decide alone, for plans that have the shards do it. */
+  public static final List<String> LOCAL_JOINS =
+      List.of(
+          "out(cat(p, d), t) :- scan{parcel: p, depot: d, at: t, weight: 1}, !{ scan{parcel: p, depot: d, at: u, weight: k}, k != 1, t < u, u <= t + # }.",
+          "out(cat(p, d), u) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: d, at: u}, t < u, u <= t + #.",
+          "out(p, w) :- scan{parcel: p, depot: \"d000\", at: t}, move{parcel: p, depot: \"d000\", at: u}, t < u, u <= t + #, w = bucket(t, 4).",
+          "out(p, t) :- move{parcel: p, depot: \"d001\", at: t}, !{ scan{parcel: p, depot: \"d001\", at: u}, t - # <= u, u < t }.",
+          """
+          .decl left(p: symbol, d: symbol, w: time)
+          left(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 4), !{ move{parcel: p, depot: d, at: u}, t < u, u <= t + # }.
+          out(cat(d, to_string(n)), w) :- left(_, d, w), n = count : { left(_, d, w) }.""");
+
+  /** Counts of one depot's distinct parcels by window, for the same plans. */
+  public static final List<String> LOCAL_COUNTS =
+      List.of(
+          """
+          .decl seen(p: symbol, d: symbol, w: time)
+          seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, #).
+          out(cat(d, "/", to_string(n)), w) :- seen(_, d, w), n = count : { seen(_, d, w) }.""",
+          """
+          .decl seen(p: symbol, d: symbol, e: symbol, w: time)
+          seen(p, d, e, w) :- move{parcel: p, depot: d, next: e, at: t}, e != "gone", w = bucket(t, #).
+          out(cat(d, e, to_string(n)), w) :- seen(_, d, e, w), n = count : { seen(_, d, e, w) }.""",
+          """
+          .decl seen(p: symbol, w: time)
+          seen(p, w) :- scan{parcel: p, depot: "d000", at: t}, w = bucket(t, #).
+          out(to_string(n), w) :- seen(_, w), n = count : { seen(_, w) }.""",
+          """
+          .decl seen(p: symbol, d: symbol, w: time)
+          seen(p, d, w) :- scan{parcel: p, depot: d, at: t, weight: 1}, w = bucket(t, #).
+          .decl volume(d: symbol, w: time, n: number)
+          volume(d, w, n) :- seen(_, d, w), n = count : { seen(_, d, w) }.
+          out(d, w) :- volume(d, w, n), n = max m : { volume(_, w, m) }.""",
+          """
+          .decl seen(p: symbol, d: symbol, w: time)
+          seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, #).
+          out(cat(d, "/", to_string(n)), w) :- seen(_, d, w), n = count : { seen(_, "d001", w) }.""");
+
   /** Recursions whose rows keep their key and the time of the first. */
   public static final List<String> LINEAGES =
       List.of(

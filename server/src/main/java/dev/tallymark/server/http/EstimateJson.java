@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.server.Json;
@@ -11,10 +10,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class EstimateJson {
   private EstimateJson() {}
 
-  static ObjectNode of(Estimate estimate, LookBack lookBack, FleetProfile fleet) {
+  static ObjectNode of(Examiner.Accepted accepted, FleetProfile fleet) {
+    Estimate estimate = accepted.estimate();
     ObjectNode json =
         Json.object()
             .put("fits", estimate.refusal().isEmpty())
+            .put("local_work", accepted.localWork().word())
             .put("memory_bytes", estimate.memoryBytes())
             .put("shared_bytes", estimate.sharedBytes())
             .put("depot_bytes", estimate.depotBytes())
@@ -22,18 +23,19 @@ final class EstimateJson {
             .put("backfill_facts", estimate.backfillFacts())
             .put("backfill_ms", estimate.backfillMillis())
             .put("depots_reporting", fleet.depots().size())
-            .set("reads_from", StartJson.of(lookBack));
+            .set("reads_from", StartJson.of(accepted.compiled().lookBack()));
     estimate.refusal().ifPresent(why -> json.put("advice", why));
     return json;
   }
 
-  static void requireFit(Estimate estimate, LookBack lookBack, FleetProfile fleet) {
+  static void requireFit(Examiner.Accepted accepted, FleetProfile fleet) {
+    Estimate estimate = accepted.estimate();
     if (estimate.refusal().isPresent()) {
       String detail = estimate.refusal().get() + " The admin can add it anyway, with `force=true`.";
       ObjectNode diagnostic =
           Json.object().put("severity", "error").put("code", "does-not-fit").put("message", detail);
       throw new Problem(422, detail)
-          .with("estimate", of(estimate, lookBack, fleet))
+          .with("estimate", of(accepted, fleet))
           .with("diagnostics", List.of(diagnostic));
     }
   }

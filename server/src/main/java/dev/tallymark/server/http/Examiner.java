@@ -1,10 +1,12 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.CompiledProgram;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -16,10 +18,11 @@ public interface Examiner {
   sealed interface Verdict {}
 
   /** {@code compiled} goes into the catalog. */
-  record Accepted(ObjectNode analysis, CompiledProgram compiled, Estimate estimate)
+  record Accepted(
+      ObjectNode analysis, CompiledProgram compiled, LocalWork localWork, Estimate estimate)
       implements Verdict {
-    public Accepted(ObjectNode analysis, CompiledProgram compiled) {
-      this(analysis, compiled, Estimate.NOTHING);
+    public Accepted with(Estimate made) {
+      return new Accepted(analysis, compiled, localWork, made);
     }
   }
 
@@ -28,11 +31,16 @@ public interface Examiner {
 
   record Busy() implements Verdict {}
 
-  /** Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned. */
+  /**
+   * Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned.
+   *
+   * @param localWork empty if the estimates are to choose
+   */
   void examine(
       String caller,
       Source source,
       StartPoint startPoint,
+      Optional<LocalWork> localWork,
       FleetProfile fleet,
       BooleanSupplier abandoned,
       Consumer<Verdict> done);

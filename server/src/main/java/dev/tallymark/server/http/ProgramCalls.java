@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -98,6 +100,7 @@ final class ProgramCalls {
     Optional<StartPoint> given = StartJson.ofQuery(exchange);
     StartPoint startPoint = given.orElseGet(this::usualStart);
     boolean forced = isForced(exchange);
+    Optional<LocalWork> localWork = localWork(exchange);
     Optional<Lane> priority =
         exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
     bodies.whole(
@@ -108,18 +111,23 @@ final class ProgramCalls {
               new Change.AddProgram(
                   name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
           // The same call again must succeed, however full the program has made the fleet.
+          Optional<Deployment> known =
+              Optional.ofNullable(programs(new Session<>(exchange, supervisor)).get(name));
           FleetProfile fleet =
-              forced || programs(new Session<>(exchange, supervisor)).containsKey(name)
+              known.isPresent()
                   ? FleetProfile.UNKNOWN
                   : profile(exchange, priority.orElse(Lane.NORMAL));
           examine(
               exchange,
               new Source(name + ".dl", change.source()),
               startPoint,
+              localWork.or(() -> known.map(program -> program.options().localWork())),
               fleet,
               accepted -> {
-                EstimateJson.requireFit(accepted.estimate(), accepted.compiled().lookBack(), fleet);
-                add(exchange, change.with(accepted.compiled()), priority, accepted.analysis());
+                if (!forced) {
+                  EstimateJson.requireFit(accepted, fleet);
+                }
+                add(exchange, change.with(accepted.compiled()), priority, accepted);
               },
               ProgramCalls::refuse);
         });
@@ -128,6 +136,7 @@ final class ProgramCalls {
   /** What a program would cost if it were added with the same query. */
   void estimate(Exchange exchange) {
     StartPoint startPoint = StartJson.ofQuery(exchange).orElseGet(this::usualStart);
+    Optional<LocalWork> localWork = localWork(exchange);
     bodies.whole(
         exchange,
         MAX_SOURCE_BYTES,
@@ -137,10 +146,9 @@ final class ProgramCalls {
               exchange,
               new Source("draft.dl", decode(bytes)),
               startPoint,
+              localWork,
               fleet,
-              it ->
-                  exchange.reply(
-                      200, EstimateJson.of(it.estimate(), it.compiled().lookBack(), fleet)),
+              it -> exchange.reply(200, EstimateJson.of(it, fleet)),
               ProgramCalls::refuse);
         });
   }
@@ -161,14 +169,33 @@ final class ProgramCalls {
     return forced;
   }
 
+  private static Optional<LocalWork> localWork(Exchange exchange) {
+    return exchange
+        .query("local_work")
+        .map(
+            word ->
+                Stream.of(LocalWork.values())
+                    .filter(where -> where.word().equals(word))
+                    .findFirst()
+                    .orElseThrow(() -> new Problem(400, "`local_work` is `depots` or `shards`.")));
+  }
+
   private static void refuse(Examiner.Refused refused) {
     throw new Problem(422, refused.text()).with("diagnostics", refused.diagnostics());
   }
 
   private void add(
-      Exchange exchange, Change.AddProgram asked, Optional<Lane> priority, ObjectNode analysis) {
+      Exchange exchange,
+      Change.AddProgram asked,
+      Optional<Lane> priority,
+      Examiner.Accepted accepted) {
+    ObjectNode analysis = accepted.analysis();
     Change.AddProgram change =
-        asked.with(asked.options().withPriority(priority.orElse(Lane.NORMAL)));
+        asked.with(
+            asked
+                .options()
+                .withPriority(priority.orElse(Lane.NORMAL))
+                .withLocalWork(accepted.localWork()));
     if (!analysis.path("guesses").isEmpty()) {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
@@ -197,10 +224,18 @@ final class ProgramCalls {
             throw new Problem(409, "The program was added, but somebody has already removed it.");
           }
           PriorityCalls.requireSame(program, priority);
+          boolean sameWork = program.options().localWork() == accepted.localWork();
+          if (!sameWork && localWork(exchange).isPresent()) {
+            throw new Problem(
+                409,
+                "`"
+                    + program.name()
+                    + "` holds this program with another `local_work`. Delete it first.");
+          }
           exchange.response().putHeader("Location", "/v1/programs/" + program.name());
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
-          if (program.startPoint().equals(change.startPoint())) {
+          if (sameWork && program.startPoint().equals(change.startPoint())) {
             exchange.reply(status, body.setAll(analysis));
           } else {
             replyWithAnalysis(exchange, program, body);
@@ -222,6 +257,7 @@ final class ProgramCalls {
         exchange,
         new Source(program.name() + ".dl", program.source()),
         program.startPoint(),
+        Optional.of(program.options().localWork()),
         FleetProfile.UNKNOWN,
         accepted -> exchange.reply(200, body.setAll(accepted.analysis())),
         refused -> {
@@ -335,6 +371,7 @@ final class ProgramCalls {
       Exchange exchange,
       Source source,
       StartPoint startPoint,
+      Optional<LocalWork> localWork,
       FleetProfile fleet,
       Consumer<Examiner.Accepted> then,
       Consumer<Examiner.Refused> otherwise) {
@@ -344,6 +381,7 @@ final class ProgramCalls {
         exchange.bearer().name(),
         source,
         startPoint,
+        localWork,
         fleet,
         abandoned::get,
         verdict ->
@@ -368,6 +406,7 @@ final class ProgramCalls {
             .put("id", program.id())
             .setAll(StartJson.of(program));
     json.put("author", program.author()).put("priority", program.priority().word());
+    json.put("local_work", program.options().localWork().word());
     session
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));

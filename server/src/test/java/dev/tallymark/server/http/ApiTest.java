@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Recount;
@@ -253,7 +254,7 @@ class ApiTest {
 
   private void serveTally() throws Exception {
     Examiner lenient =
-        (_, source, startPoint, fleet, _, done) ->
+        (_, source, startPoint, _, fleet, _, done) ->
             done.accept(
                 new Examiner.Accepted(
                     Json.object(),
@@ -261,9 +262,10 @@ class ApiTest {
                         new LookBack(startPoint, new TreeMap<>()),
                         new Outline(List.of(), Optional.empty()),
                         StoredPlan.of(new byte[0])),
+                    LocalWork.AT_DEPOTS,
                     fleet.equals(FleetProfile.UNKNOWN) || !source.text().equals("x")
                         ? Estimate.NOTHING
-                        : new Estimate(9, 0, 0, 0, 0, 0, Optional.of("Too large."))));
+                        : new Estimate(9, 0, 0, 0, 0, 0, 0, Optional.of("Too large."))));
     this.<Tally>serve(
         new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -52,6 +53,27 @@ class ArrangementsTest {
     trials(
         40,
         random -> written(Variants.COUNTS, random),
+        SharedTwinTrial::runFromCheckpointToCheckpoint);
+  }
+
+  @Test
+  void countsOfOneDepotThatAreFoldedOnTheShards() {
+    offloaded(Variants.LOCAL_COUNTS);
+  }
+
+  @Test
+  void joinsWithinOneDepotThatAreSearchedOnTheShards() {
+    offloaded(Variants.LOCAL_JOINS);
+  }
+
+  private static void offloaded(List<String> shapes) {
+    List<SharedTwinTrial.Use> uses =
+        trials(60, random -> written(shapes, random), LocalWork.ON_SHARDS, SharedTwinTrial::run);
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::forgot).hasSizeGreaterThan(uses.size() / 3);
+    trials(
+        20,
+        random -> written(shapes, random),
+        LocalWork.ON_SHARDS,
         SharedTwinTrial::runFromCheckpointToCheckpoint);
   }
 
@@ -183,6 +205,14 @@ class ArrangementsTest {
       int usual,
       Function<RandomGenerator, List<String>> draw,
       Function<SharedTwinTrial, SharedTwinTrial.Use> run) {
+    return trials(usual, draw, LocalWork.AT_DEPOTS, run);
+  }
+
+  private static List<SharedTwinTrial.Use> trials(
+      int usual,
+      Function<RandomGenerator, List<String>> draw,
+      LocalWork localWork,
+      Function<SharedTwinTrial, SharedTwinTrial.Use> run) {
     var uses = new ArrayList<SharedTwinTrial.Use>();
     for (long seed = FIRST_SEED;
         uses.size() < Integer.getInteger("arrangements.trials", usual);
@@ -201,7 +231,8 @@ class ArrangementsTest {
         continue;
       }
       try {
-        uses.add(run.apply(new SharedTwinTrial(subject, programs, 1 + random.nextInt(2), random)));
+        var layout = new Layout.Fleet(1 + random.nextInt(2), localWork);
+        uses.add(run.apply(new SharedTwinTrial(subject, programs, layout, random)));
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
       }

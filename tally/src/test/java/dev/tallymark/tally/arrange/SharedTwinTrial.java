@@ -3,6 +3,7 @@ package dev.tallymark.tally.arrange;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.ArrangementLimits;
@@ -15,9 +16,11 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.ArrangementMemory;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -96,6 +99,11 @@ final class SharedTwinTrial {
   private boolean refutesEarly;
 
   SharedTwinTrial(Case subject, List<String> programs, int shards, RandomGenerator random) {
+    this(subject, programs, new Layout.Fleet(shards), random);
+  }
+
+  SharedTwinTrial(
+      Case subject, List<String> programs, Layout.Fleet layout, RandomGenerator random) {
     this.random = random;
     schema = Language.schema(new Source("schema", subject.schema())).orElseThrow();
     var statics = new TreeMap<String, List<byte[]>>();
@@ -107,7 +115,7 @@ final class SharedTwinTrial {
             schema,
             statics,
             OptionalLong.empty(),
-            SmallFleet.fleet(subject.depots(), 0, 2, shards));
+            SmallFleet.fleet(subject.depots(), 0, 2, layout.shards()));
     logs = new DepotLogs(subject, genesis);
     depots = logs.roster.size();
     furthest = new int[depots];
@@ -115,7 +123,11 @@ final class SharedTwinTrial {
     flows = new RowFlow[depots];
     for (String text : programs) {
       long since = random.nextInt(3) == 0 ? random.nextInt(1 + subject.history().size() / 3) : 0;
-      waiting.add(Planned.of(new Deployment(waiting.size() + 1, "p", text, since), genesis));
+      long id = waiting.size() + 1;
+      var options = ProgramOptions.DEFAULT.withLocalWork(layout.localWork());
+      waiting.add(
+          Planned.of(
+              new Deployment(id, "p", text, since, id, 1, Bearer.ADMIN, 0, options), genesis));
     }
     limits =
         new ArrangementLimits(

@@ -1,0 +1,27 @@
+package dev.tallymark.analyzer.plan;
+
+/**
+ * Where a plan runs the joins, negations and distinct counts that one depot could decide alone. The
+ * answers and their needs are the same either way.
+ */
+public enum LocalWork {
+  /** Only results leave the depots, but each program keeps its own copy of the facts there. */
+  AT_DEPOTS("depots"),
+
+  /**
+   * Rows of the facts leave the depots, and all programs search one arrangement of them. A program
+   * that keeps private values still runs at the depots.
+   */
+  ON_SHARDS("shards");
+
+  private final String word;
+
+  LocalWork(String word) {
+    this.word = word;
+  }
+
+  /** As clients write it. */
+  public String word() {
+    return word;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tallymark.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.DepotProfile;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.StreamProfile;
+import dev.tallymark.server.http.Examiner;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where the work of one depot runs, in a fleet with a hub, d000, and a small depot, d001. */
+class CompilingExaminerTest {
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema",
+                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, signer: symbol private)"))
+          .orElseThrow();
+
+  private static final FleetProfile FLEET =
+      new FleetProfile(
+          new TreeMap<>(Map.of("d000", depot(70_000_000), "d001", depot(10_000))),
+          1,
+          1L << 40,
+          1L << 40);
+
+  private static final String OUT = ".decl out(p: symbol, t: time) .output out\n";
+
+  private static final String SILENT =
+      "out(p, t) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 8h }.";
+
+  private static final String SEEN_AGAIN =
+      "out(\"\", bucket(t, 1h)) :- scan{parcel: p, depot: \"d000\", at: t}, scan{parcel: p, depot: \"d000\", at: u}, t + 7h < u, u <= t + 8h.";
+
+  private static final String VOLUME =
+      """
+      .decl seen(p: symbol, d: symbol, w: time)
+      seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 1d).
+      out(cat(d, to_string(n)), w) :- seen(_, d, w), n = count : { seen(_, d, w) }.""";
+
+  private final Examiner examiner = new CompilingExaminer(SmallFleet.genesis(SCHEMA, 2, 0, 2, 2));
+
+  @ParameterizedTest
+  @ValueSource(strings = {SILENT, VOLUME})
+  void stateThatWouldCrowdTheHubIsLeftToTheShardsUnlessTheAuthorForbidsIt(String rules) {
+    Examiner.Accepted chosen = examine(rules, Optional.empty(), FLEET);
+    assertThat(chosen.localWork()).isEqualTo(LocalWork.ON_SHARDS);
+    assertThat(chosen.compiled().outline().remainder()).isEmpty();
+    assertThat(chosen.analysis().get("leaves").toString()).contains("parcel", "at");
+
+    Examiner.Accepted forbidden = examine(rules, Optional.of(LocalWork.AT_DEPOTS), FLEET);
+    assertThat(forbidden.compiled().outline().remainder()).isPresent();
+    assertThat(forbidden.analysis().get("outputs")).isEqualTo(chosen.analysis().get("outputs"));
+  }
+
+  @Test
+  void aProgramAboutOneDepotMovesOnlyIfThatDepotIsKnownToBeLarge() {
+
+    assertThat(choiceFor(SEEN_AGAIN, FLEET)).isEqualTo(LocalWork.ON_SHARDS);
+    assertThat(choiceFor(SEEN_AGAIN.replace("d000", "d001"), FLEET)).isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(choiceFor(SEEN_AGAIN, FleetProfile.UNKNOWN)).isEqualTo(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
+  void aJoinOnPrivateValuesStaysAtTheDepotsEvenIfTheShardsAreAskedFor() {
+    String rules = SEEN_AGAIN.replace("parcel: p", "parcel: p, signer: s");
+    assertThat(choiceFor(rules, FLEET)).isEqualTo(LocalWork.AT_DEPOTS);
+    assertThat(
+            examine(rules, Optional.of(LocalWork.ON_SHARDS), FLEET)
+                .compiled()
+                .outline()
+                .remainder())
+        .isPresent();
+  }
+
+  private LocalWork choiceFor(String rules, FleetProfile fleet) {
+    return examine(rules, Optional.empty(), fleet).localWork();
+  }
+
+  private Examiner.Accepted examine(String rules, Optional<LocalWork> asked, FleetProfile fleet) {
+    var verdict = new CompletableFuture<Examiner.Verdict>();
+    var source = new Source("p", OUT + rules);
+    examiner.examine("a", source, StartPoint.at(0), asked, fleet, () -> false, verdict::complete);
+    return (Examiner.Accepted) verdict.join();
+  }
+
+  private static DepotProfile depot(long scansPerDay) {
+    var scans = new StreamProfile(0, scansPerDay, scansPerDay, 24, 0, 100, List.of(100, 1, 100, 0));
+    return new DepotProfile(800 << 20, List.of(scans));
+  }
+}
