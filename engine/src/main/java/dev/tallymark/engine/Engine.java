@@ -25,6 +25,17 @@ public interface Engine {
   /** A depot that has yet to close a stream, and the earliest time that a candidate needs of it. */
   record Holdup(String depot, int stream, long needed) {}
 
+  /** Finds holdups a slice at a time. */
+  interface HoldupSearch {
+    /** Says whether it has looked at all that it will. */
+    default boolean run(long fuel) {
+      return true;
+    }
+
+    /** It may be asked before it is done, and then can miss those of later candidates. */
+    List<Holdup> holdups(Cut cut);
+  }
+
   /**
    * What an engine is made from.
    *
@@ -102,6 +113,11 @@ public interface Engine {
 
   /** Who holds the pending candidates back, as seen from a cut. */
   List<Holdup> holdups(Cut cut);
+
+  /** The same, for an owner whose thread has other work. The engine may run meanwhile. */
+  default HoldupSearch beginHoldups() {
+    return this::holdups;
+  }
 
   /** Only when nothing is left to do, and one at a time. */
   Saving beginSave();

@@ -84,18 +84,13 @@ public final class ArrangedEngine implements Engine {
   }
 
   /** So many values of a batch cost about as much as one step of the engine. */
-  private static final int VALUES_PER_FUEL = 8;
+  static final int VALUES_PER_FUEL = 8;
 
   private static final int FUEL_PER_BATCH = 4;
-  private static final int FUEL_PER_SURVIVOR = 4;
+  static final int FUEL_PER_SURVIVOR = 4;
 
   /** A wide row counts as several. */
   private static final int BYTES_PER_ROW = 64;
-
-  /** Bounds the pause when someone asks who holds the program back. */
-  private static final long ROWS_PREVIEWED = 100_000;
-
-  private static final long PREVIEW_FUEL = 1_000_000;
 
   private final Wiring wiring;
   private final List<ArrangedInput> inputs;
@@ -110,6 +105,7 @@ public final class ArrangedEngine implements Engine {
 
   private long handedSinceCut;
   private long work;
+  private long moves;
 
   /** The engine has been made or restored from the wiring's setup. */
   public ArrangedEngine(
@@ -153,6 +149,7 @@ public final class ArrangedEngine implements Engine {
   public void move(ArrangedInput input, Arrangement other) {
     Invariant.check(pending == null, "an input moves between cuts");
     input.table().bind(other);
+    moves++;
     inputs.forEach(ArrangedInput::open);
   }
 
@@ -288,27 +285,45 @@ public final class ArrangedEngine implements Engine {
     return due;
   }
 
-  /**
-   * The earliest candidates that are still in an arrangement are tried on an engine of their own.
-   */
   @Override
   public List<Holdup> holdups(Cut cut) {
-    Engine trial = Engines.create(wiring.setup, (_, _) -> {});
-    long delayed = inputs.stream().filter(input -> input.read().delay().isPresent()).count();
-    for (ArrangedInput input : inputs) {
-      input.previewCandidates(
-          batch,
-          ROWS_PREVIEWED / Math.max(1, delayed),
-          tuple -> trial.receive(input.receiver(), tuple));
-    }
-    boolean tried = trial.queuedBytes() > 0;
-    if (tried) {
-      trial.run(PREVIEW_FUEL);
-    }
+    HoldupSearch search = beginHoldups();
+    while (!search.run(Integer.MAX_VALUE)) {}
+    return search.holdups(cut);
+  }
+
+  @Override
+  public HoldupSearch beginHoldups() {
+    return new HoldupSearch() {
+      private CandidateTrial trial = new CandidateTrial(wiring.setup, inputs, batch);
+      private long movesAtStart = moves;
+
+      @Override
+      public boolean run(long fuel) {
+        return trial().run(fuel);
+      }
+
+      @Override
+      public List<Holdup> holdups(Cut cut) {
+        return holdupsWith(trial(), cut);
+      }
+
+      /** A trial holds positions, which mean nothing in another arrangement. */
+      private CandidateTrial trial() {
+        if (movesAtStart != moves) {
+          movesAtStart = moves;
+          trial = new CandidateTrial(wiring.setup, inputs, batch);
+        }
+        return trial;
+      }
+    };
+  }
+
+  private List<Holdup> holdupsWith(CandidateTrial trial, Cut cut) {
     var earliest = new LinkedHashMap<List<Object>, Holdup>();
     Stream.of(
             engine.holdups(cut).stream(),
-            tried ? trial.holdups(cut).stream() : Stream.<Holdup>empty(),
+            trial.holdups(cut).stream(),
             inputs.stream().flatMap(input -> input.holdups(cut).stream()))
         .flatMap(holdups -> holdups)
         .forEach(

@@ -12,7 +12,6 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +89,9 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
   abstract void addTo(Due due);
 
   /** Shows the earliest candidates that the engine has not been handed yet. */
-  void previewCandidates(RowBatch batch, long mostRows, Consumer<Tuple> survivors) {}
+  Optional<CandidateTrial.Preview> previewCandidates(long mostRows) {
+    return Optional.empty();
+  }
 
   /** Who holds back what it keeps from the engine, apart from candidates. */
   List<Engine.Holdup> holdups(Cut cut) {

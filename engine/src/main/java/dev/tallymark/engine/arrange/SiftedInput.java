@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -156,10 +155,13 @@ final class SiftedInput extends ArrangedInput {
   }
 
   @Override
-  void previewCandidates(RowBatch batch, long mostRows, Consumer<Tuple> survivors) {
-    if (cursor != null && delay != null) {
-      cursor.preview(batch, mostRows, position -> survivors.accept(tupleAt(position)));
+  Optional<CandidateTrial.Preview> previewCandidates(long mostRows) {
+    if (cursor == null || delay == null) {
+      return Optional.empty();
     }
+    TriggerCursor.Preview rows = cursor.new Preview(mostRows);
+    return Optional.of(
+        (batch, survivors) -> rows.showNext(batch, at -> survivors.accept(tupleAt(at))));
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,27 +136,42 @@ final class TriggerCursor {
   }
 
   /** Shows what the earliest ranges would hand over, within bounds, and leaves them queued. */
-  void preview(RowBatch batch, long mostRows, LongConsumer survivors) {
-    long untilWork = batch.work + mostRows * PREVIEW_VALUES_PER_ROW;
-    var copy = new PriorityQueue<>(ranges);
-    if (current != null) {
-      copy.add(new Range(current.start, current.end, current.from));
+  final class Preview {
+    private final PriorityQueue<Range> left = new PriorityQueue<>(ranges.comparator());
+    private long rowsLeft;
+    private long workLeft;
+
+    Preview(long mostRows) {
+      rowsLeft = mostRows;
+      workLeft = mostRows * PREVIEW_VALUES_PER_ROW;
+      Stream.concat(ranges.stream(), Stream.ofNullable(current))
+          .forEach(range -> left.add(new Range(range.start, range.end, range.from)));
     }
-    OptionalLong wasSkipped = skipped;
-    for (long left = mostRows; left > 0 && copy.poll() instanceof Range range; ) {
-      for (long at = range.start;
-          at < range.end && at >= arrangement.tail() && batch.work < untilWork; ) {
-        long end = Math.min(range.end, at + batch.limits.batchRows());
-        select(batch, at, end, range.from, Time.FOR_EVER);
-        sifter.sift(batch);
-        for (int i = 0; i < batch.rows.size; i++) {
-          survivors.accept(batch.first + batch.rows.slots[i]);
-        }
-        at = end;
+
+    /** Shows one more batch, or says that none is left. The cursor may move between calls. */
+    boolean showNext(RowBatch batch, LongConsumer survivors) {
+      if (rowsLeft <= 0 || workLeft <= 0 || !(left.poll() instanceof Range range)) {
+        return false;
       }
-      left -= range.end - range.start;
+      if (range.start < arrangement.tail()) {
+        return true;
+      }
+      long end = Math.min(range.end, range.start + batch.limits.batchRows());
+      long workBefore = batch.work;
+      OptionalLong wasSkipped = skipped;
+      select(batch, range.start, end, range.from, Time.FOR_EVER);
+      skipped = wasSkipped;
+      sifter.sift(batch);
+      for (int i = 0; i < batch.rows.size; i++) {
+        survivors.accept(batch.first + batch.rows.slots[i]);
+      }
+      rowsLeft -= end - range.start;
+      workLeft -= batch.work - workBefore;
+      if (end < range.end) {
+        left.add(new Range(end, range.end, range.from));
+      }
+      return true;
     }
-    skipped = wasSkipped;
   }
 
   void close() {

@@ -41,7 +41,7 @@ public final class StageEngine implements Engine {
   private static final int BATCH = 256;
   private static final int INPUT_BYTES = 48;
   private static final int SENT_BYTES_PER_FUEL = 64;
-  private static final int RECHECK_FUEL = 200_000;
+  private static final int RECHECK_FUEL = 50_000;
 
   /** Beyond this, and so much for each static row, fixed relations are saved with the others. */
   private static final long MAX_RECOMPUTED_WORK = 1_000_000;

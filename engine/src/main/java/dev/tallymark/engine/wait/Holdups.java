@@ -4,6 +4,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,11 +17,17 @@ import java.util.function.LongFunction;
 public final class Holdups {
   private record Closer(String depot, int stream) {}
 
+  /** Some milliseconds of work. */
+  private static final int MOST_ROWS_LOOKED_AT = 100_000;
+
   private final Cut cut;
   private final Map<Closer, Long> needed = new LinkedHashMap<>();
+  private long rowsLeft;
 
   public Holdups(Cut cut) {
     this.cut = cut;
+    // A depot asks after every close, and the first rows are enough to name that depot.
+    rowsLeft = cut.roster().size() == 1 ? 0 : MOST_ROWS_LOOKED_AT;
   }
 
   void add(Gate gate, LongFunction<OptionalLong> earliestAfter) {
@@ -39,11 +46,19 @@ public final class Holdups {
   }
 
   void addAll(Gate gate, LongArrayList times) {
-    add(gate, closed -> times.longStream().filter(time -> time > closed).min());
+    long[] sorted = times.longStream().sorted().distinct().toArray();
+    add(
+        gate,
+        closed -> {
+          int found = Arrays.binarySearch(sorted, closed);
+          int next = found >= 0 ? found + 1 : -found - 1;
+          return next < sorted.length ? OptionalLong.of(sorted[next]) : OptionalLong.empty();
+        });
   }
 
-  boolean isOfOneDepot() {
-    return cut.roster().size() == 1;
+  /** Whether one more row may be looked at. The bound holds for all the points of a stage. */
+  boolean takesRow() {
+    return rowsLeft-- > 0;
   }
 
   /** Furthest behind first. */

@@ -41,9 +41,6 @@ public final class Waiting {
 
   private static final int SWEEP_AT = 8;
 
-  /** Some milliseconds of work. */
-  private static final int MOST_ROWS_LOOKED_AT = 100_000;
-
   private final Machine machine;
   private final Store store;
   private final Scope scope;
@@ -243,17 +240,15 @@ public final class Waiting {
       holdups.add(gate, closed -> gate.heap.earliestAfter(closed, row -> !cancelled.has(row)));
     }
     if (parts.length > 1) {
-      // A depot asks after every close, and the first rows are enough to name that depot.
-      timesByGate(holdups.isOfOneDepot() ? 0 : MOST_ROWS_LOOKED_AT).forEach(holdups::addAll);
+      timesByGate(holdups).forEach(holdups::addAll);
     }
   }
 
   /** A row is in the heap of only one of its waits, so the others take a look at the rows. */
-  private Map<Gate, LongArrayList> timesByGate(int mostRows) {
+  private Map<Gate, LongArrayList> timesByGate(Holdups holdups) {
     var times = new LinkedHashMap<Gate, LongArrayList>();
-    int left = mostRows;
     for (int row = store.rows().after(Rows.NONE);
-        row != Rows.NONE && left-- > 0;
+        row != Rows.NONE && holdups.takesRow();
         row = store.rows().after(row)) {
       if (!store.isGone(row) && !cancelled.has(row)) {
         noteWaits(row, times);

@@ -22,7 +22,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** One program on one twin: an engine for each of the plan's stages after the depots'. */
 final class Evaluation implements InputOwner {
@@ -261,8 +260,8 @@ final class Evaluation implements InputOwner {
     return leash.work() - workAtRest;
   }
 
-  Stream<Engine.Holdup> holdups(Cut cut) {
-    return stages.values().stream().flatMap(stage -> stage.engine().holdups(cut).stream());
+  List<Engine.HoldupSearch> beginHoldups() {
+    return stages.values().stream().map(stage -> stage.engine().beginHoldups()).toList();
   }
 
   Engine engine(int stage) {

@@ -166,7 +166,10 @@ public final class Twin {
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
     previewer = new Previewer(host.clock(), frontier, evaluations);
-    waitingReplies = new WaitingReplies(host.clock(), program -> readings().waiting(program));
+    waitingReplies =
+        new WaitingReplies(
+            host.clock(),
+            program -> WaitingSearch.begin(genesis.schema(), frontier, evaluations, program));
     checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
@@ -275,7 +278,7 @@ public final class Twin {
   }
 
   public Readings readings() {
-    return new Readings(genesis, frontier, evaluations, caughtUp);
+    return new Readings(frontier, evaluations, caughtUp);
   }
 
   /** The program has been suspended elsewhere, so here it could only pile up what it is sent. */
@@ -302,6 +305,7 @@ public final class Twin {
     evaluations.stop();
     turn.stop();
     heartbeat.stop();
+    waitingReplies.stop();
     intake.stop();
     checkpoints.stop();
     frontier.stop();

@@ -177,6 +177,9 @@ final class SharedTwinTrial {
       maybe(30, () -> repeat(depot));
       maybe(300, arrangements::poll);
       running.values().forEach(one -> maybe(600, () -> one.chain.work(among(1, 30, 100_000))));
+      if (step % 8 == 0) {
+        running.firstEntry().getValue().chain.searchHoldups(logs.cut(head));
+      }
       maybe(400, this::tidy);
       maybe(8, this::addOrRemove);
       maybe(saving == null ? beginsASave : saves, this::saveSome);

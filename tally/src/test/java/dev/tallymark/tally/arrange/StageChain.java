@@ -25,7 +25,10 @@ final class StageChain implements InputOwner {
     Engine make(int stage, InputOwner owner, Arrangements.EngineMaker maker) throws IOException;
   }
 
+  private static final long HOLDUP_FUEL = 3;
+
   private final Planned planned;
+  private final List<Engine.HoldupSearch> searches = new ArrayList<>();
   private final Set<String> answers;
   private final List<Engine> engines = new ArrayList<>();
   private final List<Optional<Cut>> finished = new ArrayList<>();
@@ -124,7 +127,26 @@ final class StageChain implements InputOwner {
   }
 
   List<Engine.Holdup> holdups(Cut cut) {
-    return engines.stream().flatMap(engine -> engine.holdups(cut).stream()).toList();
+    var holdups = new ArrayList<Engine.Holdup>();
+    for (Engine engine : engines) {
+      Engine.HoldupSearch search = engine.beginHoldups();
+      while (!search.run(HOLDUP_FUEL)) {}
+      holdups.addAll(search.holdups(cut));
+    }
+    return holdups;
+  }
+
+  /** Starts a search for holdups or goes on with one, which must not disturb the program. */
+  void searchHoldups(Cut cut) {
+    if (searches.isEmpty()) {
+      engines.forEach(engine -> searches.add(engine.beginHoldups()));
+    }
+    searches.removeIf(
+        search -> {
+          boolean done = search.run(HOLDUP_FUEL);
+          var _ = search.holdups(cut);
+          return done;
+        });
   }
 
   @Override

@@ -1,0 +1,73 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.engine.Engine;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.tally.Tally;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Finds who holds one program's candidates back, on this twin or at the depots. */
+final class WaitingSearch implements WaitingReplies.Search {
+  private final Schema schema;
+  private final Frontier frontier;
+  private final Evaluations evaluations;
+  private final long program;
+  private final String author;
+  private final List<Engine.HoldupSearch> stages;
+  private int stagesDone;
+
+  private WaitingSearch(Schema schema, Frontier frontier, Evaluations evaluations, long program) {
+    this.schema = schema;
+    this.frontier = frontier;
+    this.evaluations = evaluations;
+    this.program = program;
+    Optional<Evaluation> running = evaluations.get(program);
+    author = running.map(one -> one.program().author()).orElse("");
+    stages = running.map(Evaluation::beginHoldups).orElse(List.of());
+  }
+
+  /** Empty if the program is newer than this twin. */
+  static Optional<WaitingReplies.Search> begin(
+      Schema schema, Frontier frontier, Evaluations evaluations, long program) {
+    return program > evaluations.version()
+        ? Optional.empty()
+        : Optional.of(new WaitingSearch(schema, frontier, evaluations, program));
+  }
+
+  @Override
+  public String author() {
+    return author;
+  }
+
+  @Override
+  public boolean run(long fuel) {
+    List<Engine.HoldupSearch> searches = searches();
+    while (stagesDone < searches.size() && searches.get(stagesDone).run(fuel)) {
+      stagesDone++;
+    }
+    return stagesDone >= searches.size();
+  }
+
+  @Override
+  public List<Tally.Waiting> depots() {
+    Cut cut = frontier.cutOf(program);
+    return Stream.concat(
+            searches().stream().flatMap(search -> search.holdups(cut).stream()),
+            frontier.remarks().holdups(program).stream())
+        .map(
+            holdup ->
+                new Tally.Waiting(
+                    holdup.depot(),
+                    schema.streams().get(holdup.stream()).name(),
+                    cut.through(holdup.stream(), holdup.depot()),
+                    holdup.needed()))
+        .toList();
+  }
+
+  /** The engines of a program that has been removed or suspended must not be touched again. */
+  private List<Engine.HoldupSearch> searches() {
+    return evaluations.get(program).isPresent() ? stages : List.of();
+  }
+}
