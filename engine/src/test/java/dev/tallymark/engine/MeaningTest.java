@@ -55,6 +55,17 @@ class MeaningTest {
   }
 
   @Test
+  void aMinusMayFollowTheColonOfAFieldWithoutASpace() {
+    var rig =
+        new Rig(".decl a(x: symbol)\n.output a\na(p):-scan{at:-1+2,parcel:p},scan{parcel:p,at:-2+4}.");
+    rig.scan("both", "d0", 1);
+    rig.scan("both", "d0", 2);
+    rig.scan("one", "d0", 1);
+    rig.finish(1);
+    assertThat(rig.answers()).containsExactly(List.of("both"));
+  }
+
+  @Test
   void aFunctorWithoutAValueDerivesNothingAndIsCounted() {
     var rig = new Rig(".decl a(x: number)\n.output a\na(6 / t) :- scan(_, _, t).");
     rig.scan("p", "d0", 0);

@@ -100,6 +100,9 @@ LBRACE : '{' ;
 RBRACE : '}' ;
 DOT : '.' ;
 COMMA : ',' ;
+COLON : ':' ;
+IF : ':-' ;
+MINUS : '-' ;
 AT : '@' ;
 WILDCARD : '_' ;
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import org.antlr.v4.runtime.ANTLRInputStream;
 import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.Token;
 
 /** The first pass: text to tree. A bad statement is reported and skipped, and reading goes on. */
@@ -30,7 +31,7 @@ public final class Parser {
     this.source = source;
     var lexer = new RulesLexer(new ANTLRInputStream(source.text()));
     lexer.removeErrorListeners();
-    tokens = new CommonTokenStream(lexer);
+    tokens = new CommonTokenStream(new ListTokenSource(FieldColons.split(lexer)));
     tokens.fill();
     Extrema.mark(tokens.getTokens());
   }
