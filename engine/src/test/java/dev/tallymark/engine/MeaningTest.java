@@ -57,7 +57,8 @@ class MeaningTest {
   @Test
   void aMinusMayFollowTheColonOfAFieldWithoutASpace() {
     var rig =
-        new Rig(".decl a(x: symbol)\n.output a\na(p):-scan{at:-1+2,parcel:p},scan{parcel:p,at:-2+4}.");
+        new Rig(
+            ".decl a(x: symbol)\n.output a\na(p):-scan{at:-1+2,parcel:p},scan{parcel:p,at:-2+4}.");
     rig.scan("both", "d0", 1);
     rig.scan("both", "d0", 2);
     rig.scan("one", "d0", 1);

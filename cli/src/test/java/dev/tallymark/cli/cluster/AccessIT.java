@@ -108,7 +108,13 @@ class AccessIT {
     cleo.call("PUT", path + "/priority", "{\"priority\": \"normal\"}").is(403);
     assertThat(cleo.call("PUT", path, program("missing")).is(200).json().get("priority").asString())
         .isEqualTo("critical");
-    cleo.call("DELETE", path, "").is(204);
+    cleo.call("DELETE", path, "").is(403);
+    admin.call("DELETE", path, "").is(204);
+  }
+
+  @Test
+  void noAnalystIsGivenTheAdminsName() throws Exception {
+    admin.call("POST", "/v1/tokens", "{\"name\": \"admin\", \"role\": \"analyst\"}").is(400);
   }
 
   @Test

@@ -20,6 +20,11 @@ public record Bearer(String name, Grant grant, long expires) {
     return grant instanceof Grant.Admin;
   }
 
+  /** The founding admin's name is no analyst's, even if an older build has issued it to one. */
+  public boolean mayChangeProgramsOf(String author) {
+    return isAdmin() || (name.equals(author) && !author.equals(ADMIN));
+  }
+
   public boolean isForEver() {
     return expires == Time.FOR_EVER;
   }

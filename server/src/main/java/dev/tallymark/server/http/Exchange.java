@@ -7,13 +7,16 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.wire.Loop;
 import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -122,16 +125,24 @@ public final class Exchange {
   }
 
   Optional<String> query(String name) {
-    List<String> values;
-    try {
-      values = request().params().getAll(name);
-    } catch (IllegalArgumentException _) {
-      throw new Problem(400, "The query is not properly percent-encoded.");
-    }
+    List<String> values = queryParameters().getAll(name);
     if (values.size() > 1) {
       throw new Problem(400, "Give `" + name + "` only once.");
     }
     return values.stream().findFirst();
+  }
+
+  Set<String> queryNames() {
+    return request().query() == null ? Set.of() : queryParameters().names();
+  }
+
+  /** The request's own parameters have those of the path among them. */
+  private MultiMap queryParameters() {
+    try {
+      return context.queryParams();
+    } catch (HttpException | IllegalArgumentException _) {
+      throw new Problem(400, "The query is not properly percent-encoded.");
+    }
   }
 
   /** Tells a client that has asked that its body is wanted. */

@@ -62,6 +62,7 @@ final class Gate {
                 throw new Problem(
                     403, "This token may not make this call, which takes " + wanted + ".");
               }
+              QueryParameters.requireKnown(exchange);
               handler.accept(exchange);
             });
   }

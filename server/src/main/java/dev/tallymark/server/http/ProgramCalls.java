@@ -345,6 +345,10 @@ final class ProgramCalls {
         session,
         program -> {
           requireAuthor(exchange, program);
+          if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+            throw new Problem(
+                403, "`" + program.name() + "` is critical, so only the admin may delete it.");
+          }
           session.<Catalog.Outcome>await(
               (machines, done) ->
                   machines.catalog().propose(new Change.RemoveProgram(program.origin()), done),
@@ -359,7 +363,7 @@ final class ProgramCalls {
   }
 
   static void requireAuthor(Exchange exchange, Deployment program) {
-    if (!exchange.bearer().isAdmin() && !exchange.bearer().name().equals(program.author())) {
+    if (!exchange.bearer().mayChangeProgramsOf(program.author())) {
       throw new Problem(
           403,
           "`%s` is %s's program. Ask them, or the admin."

@@ -111,6 +111,17 @@ final class RequestGuard extends ChannelDuplexHandler {
     } else {
       context.write(message, promise);
     }
+    if (!channel.isWritable()) {
+      guard.setUnsentBytes(channel, channel.bytesBeforeWritable());
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      guard.setUnsentBytes(channel, 0);
+    }
+    context.fireChannelWritabilityChanged();
   }
 
   private void closeIfIdleStranger() {

@@ -56,6 +56,9 @@ final class TokenCalls {
         body -> {
           long now = System.currentTimeMillis();
           var bearer = new Bearer(name(body), grant(body), expiry(body.path("expires"), now));
+          if (bearer.name().equals(Bearer.ADMIN) && !bearer.isAdmin()) {
+            throw new Problem(400, "The name `admin` is for an admin's token. Choose another.");
+          }
           String token = Tokens.fresh();
           String hash = Tokens.hash(token);
           exchange.remarks().set("token", json(hash, bearer));

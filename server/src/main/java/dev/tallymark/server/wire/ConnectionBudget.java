@@ -48,6 +48,10 @@ final class ConnectionBudget<C> {
     return entries.containsKey(connection);
   }
 
+  Optional<String> ownerOf(C connection) {
+    return Optional.ofNullable(entries.get(connection)).map(entry -> entry.owner);
+  }
+
   /** Adding one again makes it the most recently used, and forgets its held bytes. */
   void add(C connection, String owner) {
     remove(connection);

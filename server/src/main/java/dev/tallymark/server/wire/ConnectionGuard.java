@@ -32,6 +32,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   private final ConnectionBudget<Channel> strangers;
   private final ConnectionBudget<Channel> known;
+  private final UnsentBudget<Channel> unsent;
   private final Set<Channel> closing = new HashSet<>();
 
   /** A node has two ports. Together they take at most three quarters of the heap or descriptors. */
@@ -39,6 +40,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     long room = Math.min(heapBytes, maxDescriptors() * ConnectionBudget.CONNECTION_BYTES);
     strangers = new ConnectionBudget<>(room / 8, 0);
     known = new ConnectionBudget<>(room / 4, KEPT_PER_CALLER);
+    unsent = new UnsentBudget<>(heapBytes / 8);
   }
 
   /** The guard of a connection that a server of {@link Loop#threads} has accepted. */
@@ -88,6 +90,19 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return budget.holds(connection);
   }
 
+  /** Says how many bytes of replies wait for a client who is not keeping up, or 0 once it is. */
+  public synchronized void setUnsentBytes(Channel connection, long bytes) {
+    if (bytes == 0 || !connection.isActive()) {
+      unsent.remove(connection);
+      return;
+    }
+    // All strangers count as one owner.
+    unsent.set(connection, known.ownerOf(connection).orElse(""), bytes);
+    for (Optional<Channel> next = unsent.evict(); next.isPresent(); next = unsent.evict()) {
+      abort(next.get());
+    }
+  }
+
   /** Closes at once. The usual close waits until the other end has taken what is unsent. */
   public static void abort(Channel connection) {
     connection.eventLoop().execute(() -> connection.unsafe().close(connection.voidPromise()));
@@ -107,6 +122,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   private synchronized void closed(Channel connection) {
     strangers.remove(connection);
     known.remove(connection);
+    unsent.remove(connection);
     if (closing.remove(connection) && closing.isEmpty()) {
       connection.parent().config().setAutoRead(true);
     }

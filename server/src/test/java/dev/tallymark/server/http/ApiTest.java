@@ -428,6 +428,25 @@ class ApiTest {
     assertThat(head(call("GET /v1/facts/reading", ""))).contains("503");
   }
 
+  @Test
+  void subscribersThatStallAreClosedOnceTheirRepliesTakeTooMuchMemory() throws Exception {
+    serveTally();
+    for (int i = 0; i < 12; i++) {
+      assertThat(head(call("GET /v1/programs/p/answers", ""))).contains("200 OK");
+    }
+    until(() -> cancelled.get() > 0);
+  }
+
+  @Test
+  void aCallThatChangesSomethingRefusesAQueryParameterThatItDoesNotKnow() throws Exception {
+    serveTally();
+    BufferedReader slip = call("PUT /v1/programs/q?strat=5", "x");
+    assertThat(head(slip)).contains("400");
+    assertThat(slip.readLine()).contains("`strat`", "`start`");
+    assertThat(head(call("DELETE /v1/programs/p?force=true", ""))).contains("400");
+    assertThat(head(call("GET /v1/programs?fresh=1", ""))).contains("200 OK");
+  }
+
   // Keep-alives would keep the socket from timing out, were the stream never to go on.
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @Test
