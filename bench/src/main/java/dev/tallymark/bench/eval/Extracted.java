@@ -1,5 +1,6 @@
 package dev.tallymark.bench.eval;
 
+import dev.tallymark.language.core.Column;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Stage;
@@ -65,9 +66,13 @@ final class Extracted {
       List<Object> values = fact.values();
       byte[] encoded = Values.encode(values);
       int stream = schema.streamNumber(fact.stream());
+      long clock = (Long) values.get(schema.streams().get(stream).indexOf(Column.Role.CLOCK));
       for (int i = 0; i < counts.length; i++) {
-        counts[i] +=
-            project(stream, values, encoded, arrangements.get(i).spec(), rows.get(i)) ? 1 : 0;
+        RowOrder.Wanted wanted = arrangements.get(i);
+        if (clock >= wanted.since()
+            && project(stream, values, encoded, wanted.spec(), rows.get(i))) {
+          counts[i]++;
+        }
       }
       for (int column = -1; column < values.size(); column++) {
         var guard = new Guard(fact.stream(), column, column < 0 ? "" : values.get(column));

@@ -1,5 +1,8 @@
 package dev.tallymark.bench.eval;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Hot;
@@ -42,29 +45,31 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one twin's thread pays for programs once their windows are full: {@code SharingCosts
- * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot]}. {@code PROGRAMS} is {@code missing}, for
+ * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start]}. {@code PROGRAMS} is {@code missing}, for
  * copies with different bounds; {@code variants}, for it and the twenty other ways to write it, or
- * {@code variants:PATTERN} for some of them; or a pattern for the names of analysts' shapes. With
- * {@code hot}, one parcel has a tenth of the scans.
+ * {@code variants:PATTERN} for some of them; or a pattern for the names of analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}. With
+ * {@code hot}, one parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of the hours does, so that what comes before is their backfill.
  *
- * <p>There is one shard with 600 depots, which close after every 10,000 facts. The figures are for
- * the last sixth of the hours. They run from decoding messages to deriving answers. What a depot's
+ * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
+ * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours, apart from those marked "before". They run from decoding messages to deriving answers. What a depot's
  * stateful parts would send is left out, as are flows, outboxes and the disk.
  */
 public final class SharingCosts {
   private static final long FACTS_PER_CLOSE = 10_000;
   private static final long HOUR = 3_600_000;
+  private static final int SHARDS = 4;
 
   private final List<Tenant> tenants = new ArrayList<>();
   private final ExtractRouter extracts = new ExtractRouter();
   private final Arrangements arrangements;
   private long sharedNanos;
+  private long earlierSharedNanos;
+  private long earlierFacts;
 
   private SharingCosts(Schema schema) {
     Host host = new World(1).start("twin", given -> given).node();
@@ -86,29 +91,34 @@ public final class SharingCosts {
   public static void main(String[] arguments) throws IOException {
     Path northgate = Path.of(arguments[0]);
     long factsPerHour = Long.parseLong(arguments[3]) / 24;
+    List<String> flags = List.of(arguments).subList(5, arguments.length);
     Profile profile =
         Profile.of(1, 600, factsPerHour)
             .flat()
             .withLateShare(0)
-            .with(arguments.length > 5 ? Hot.PARCEL : Hot.NONE);
+            .with(flags.contains("hot") ? Hot.PARCEL : Hot.NONE);
     Genesis genesis = genesis(northgate, new Traffic(profile));
-    List<Planned> programs =
-        sources(northgate, arguments[1], profile)
-            .limit(Integer.parseInt(arguments[2]))
-            .gather(
-                Gatherers.scan(
-                    () -> new Deployment(0, "", "", 0),
-                    (last, source) ->
-                        new Deployment(last.id() + 1, source.name(), source.text(), 0)))
-            .map(program -> Planned.of(program, genesis))
-            .toList();
+    long end = Long.parseLong(arguments[4]) * HOUR;
+    var start = flags.contains("start") ? StartPoint.at(end - end / 6) : StartPoint.BEGINNING;
+    var programs = new ArrayList<Planned>();
+    sources(northgate, arguments[1], profile)
+        .limit(Integer.parseInt(arguments[2]))
+        .forEach(source -> programs.add(planned(programs.size() + 1, source, start, genesis)));
     var costs = new SharingCosts(genesis.schema());
     for (Planned planned : programs) {
       costs.tenants.add(
           new Tenant(planned.program().name(), planned, costs.arrangements, costs.extracts));
     }
     costs.play(
-        profile, genesis, new Extracted(genesis, programs), Long.parseLong(arguments[4]) * HOUR);
+        profile, genesis, new Extracted(genesis, programs), end);
+  }
+
+  private static Planned planned(long id, Source source, StartPoint start, Genesis genesis) {
+    var compiled = CompiledProgram.compile(genesis.schema(), SHARDS, source, start).orElseThrow();
+    long since = compiled.lookBack().earliest();
+    ProgramOptions options = ProgramOptions.DEFAULT.withCompiled(compiled);
+    return Planned.of(
+        new Deployment(id, source.name(), source.text(), since, id, 1, "", 0, options), genesis);
   }
 
   static long cpuNanos() {
@@ -123,9 +133,11 @@ public final class SharingCosts {
     long facts = 0;
     for (long time = step; time <= end; time += step) {
       if (time - step < measuredFrom) {
+        earlierSharedNanos += sharedNanos;
+        earlierFacts += facts;
         sharedNanos = 0;
         facts = 0;
-        tenants.forEach(tenant -> tenant.handed = tenant.nanos = tenant.answers = 0);
+        tenants.forEach(Tenant::startMeasuring);
       }
       var uploaded = new ArrayList<Fact>();
       traffic.until(time, upload -> uploaded.addAll(upload.facts()));
@@ -159,13 +171,16 @@ public final class SharingCosts {
 
   private void report(long facts) {
     tenants.stream().collect(Collectors.groupingBy(tenant -> tenant.shape)).values().stream()
-        .sorted(Comparator.comparingLong(like -> -sum(like, tenant -> tenant.nanos) / like.size()))
+        .sorted(Comparator.comparingLong(like -> -sum(like, tenant -> tenant.nanos)))
         .forEach(
             like ->
                 System.out.printf(
-                    "%5d %-28s each: %7.1f ns a fact, %9d KiB, %6.2f%% of facts handed over, %8d answers%n",
+                    "%5d %-26s %6d ns a fact before, %6d since, %6d MiB. Each: %7.1f ns a fact, %9d KiB, %6.2f%% of facts handed over, %8d answers%n",
                     like.size(),
                     like.getFirst().shape,
+                    sum(like, tenant -> tenant.earlierNanos) / earlierFacts,
+                    sum(like, tenant -> tenant.nanos) / facts,
+                    sum(like, Tenant::bytes) >> 20,
                     (double) sum(like, tenant -> tenant.nanos) / facts / like.size(),
                     sum(like, Tenant::bytes) / like.size() >> 10,
                     100.0 * sum(like, tenant -> tenant.handed) / facts / like.size(),
@@ -180,7 +195,8 @@ public final class SharingCosts {
         sharedNanos / facts,
         (double) each[each.length / 2] / facts);
     System.out.printf(
-        "In all %d ns a fact, %d MiB, %d answers%n",
+        "In all %d ns a fact before, %d since, %d MiB, %d answers%n",
+        (earlierSharedNanos + sum(tenants, tenant -> tenant.earlierNanos)) / earlierFacts,
         (sharedNanos + sum(tenants, tenant -> tenant.nanos)) / facts,
         (census.bytes() + sum(tenants, Tenant::bytes)) >> 20,
         sum(tenants, tenant -> tenant.answers));
@@ -202,9 +218,17 @@ public final class SharingCosts {
               .filter(program -> program.name().matches(names))
               .map(program -> new Source(program.name(), program.source())));
     }
-    return Stream.generate(new Programs(profile)::next)
-        .filter(program -> program.shape().name().matches(which))
-        .map(program -> new Source(program.shape().name(), program.source()));
+    var examples = new ArrayList<Source>();
+    try (Stream<Path> files = Files.list(northgate.resolve("programs"))) {
+      for (Path file : files.sorted().toList()) {
+        examples.add(new Source("northgate_" + file.getFileName(), Files.readString(file)));
+      }
+    }
+    return Stream.concat(
+            examples.stream(),
+            Stream.generate(new Programs(profile)::next)
+                .map(program -> new Source(program.shape().name(), program.source())))
+        .filter(source -> source.name().matches(which));
   }
 
   /** Takes every write, and keeps nothing. */
@@ -239,7 +263,7 @@ public final class SharingCosts {
         Language.schema(schema).orElseThrow(),
         statics,
         OptionalLong.empty(),
-        SmallFleet.fleet(traffic.geography().depots(), 0, 2, 1));
+        SmallFleet.fleet(traffic.geography().depots(), 0, 2 * SHARDS, SHARDS));
   }
 
   private static long sum(List<Tenant> some, ToLongFunction<Tenant> figure) {

@@ -22,6 +22,7 @@ final class Tenant implements InputOwner {
   long handed;
   long answers;
   long nanos;
+  long earlierNanos;
   private final Planned planned;
   private final List<Engine> engines = new ArrayList<>();
 
@@ -49,6 +50,13 @@ final class Tenant implements InputOwner {
       while (!engine.run(SLICE)) {}
     }
     nanos += SharingCosts.cpuNanos() - start;
+  }
+
+  void startMeasuring() {
+    earlierNanos += nanos;
+    nanos = 0;
+    handed = 0;
+    answers = 0;
   }
 
   /** Without its share of the arrangements. */
