@@ -26,11 +26,14 @@ final class ArrangementChoice {
    */
   private static final Comparator<SharedArrangement> PREFERENCE =
       Comparator.comparingInt((SharedArrangement one) -> one.spec().guards().size())
-          .thenComparing(one -> !one.keepsForEver)
+          .thenComparing(one -> !one.keepsForEver())
           .thenComparingLong(one -> -one.id);
 
-  /** A backfill is worth waiting for if it has at most this many times as far to go. */
-  private static final long LONGEST_DETOUR = 3;
+  /**
+   * A backfill may be shared with one that has up to this many times as far to go. Those that stay
+   * apart differ by more, so together they add little to the longest.
+   */
+  private static final long LONGEST_DETOUR = 8;
 
   /** What to order when nothing suits a reader. */
   record Proposal(ArrangementSpec spec, long since) {}
@@ -53,8 +56,7 @@ final class ArrangementChoice {
         .filter(
             one ->
                 !backfilling.contains(one.id)
-                    || !one.backfill.hasBegun()
-                    || isWorthWaitingFor(one, since, present))
+                    || isNearEnough(one.backfill.reached(), since, present))
         .min(
             Comparator.comparing((SharedArrangement one) -> backfilling.contains(one.id))
                 .thenComparing(PREFERENCE));
@@ -69,7 +71,8 @@ final class ArrangementChoice {
       ArrangedRead read,
       List<ArrangementSpec> siblings,
       long since,
-      long earliestKept) {
+      long earliestKept,
+      long present) {
     ArrangementSpec spec = read.spec();
     for (ArrangementSpec sibling : siblings) {
       spec = spec.hasSameRows(sibling) ? spec.withColumnsOf(sibling) : spec;
@@ -80,7 +83,7 @@ final class ArrangementChoice {
         for (Binding reader : elder.readers) {
           spec = spec.withColumnsOf(reader.input.read().spec());
         }
-        if (isWithinReach(elder.floor, since, elder.windowMillis)) {
+        if (isNearEnough(elder.oldestClock(), since, present)) {
           from = Math.min(from, Math.max(elder.floor, earliestKept));
         }
       }
@@ -91,8 +94,7 @@ final class ArrangementChoice {
   static Optional<SharedArrangement> successor(Collection<SharedArrangement> all, Binding reader) {
     return all.stream()
         .filter(one -> one.suits(reader.input.read()))
-        // A reader whose floor never rises would pin the rows of one that it can never move to.
-        .filter(one -> !reader.keepsForEver() || one.floor <= reader.input.floor())
+        .filter(reader::mayReach)
         .min(PREFERENCE)
         .filter(best -> PREFERENCE.compare(best, reader.current) < 0);
   }
@@ -104,15 +106,14 @@ final class ArrangementChoice {
             reader ->
                 reader.successor instanceof SharedArrangement next
                     && next.floor <= reader.input.floor()
-                    && isWorthWaitingFor(next, arrangement.backfill.limit(), present));
+                    && isNearEnough(next.backfill.reached(), arrangement.backfill.limit(), present));
   }
 
-  /** Whether a backfill will reach the present not much later than one from the given time. */
-  private static boolean isWorthWaitingFor(SharedArrangement one, long from, long present) {
-    long reached = one.backfill.limit();
-    return reached >= from
-        || Saturating.subtract(present, reached) / LONGEST_DETOUR
-            <= Saturating.subtract(present, from);
+  /** Whether a backfill from one time reaches the present not much later than from the other. */
+  static boolean isNearEnough(long longer, long wanted, long present) {
+    return longer >= wanted
+        || Saturating.subtract(present, longer) / LONGEST_DETOUR
+            <= Saturating.subtract(present, wanted);
   }
 
   /**
@@ -132,10 +133,5 @@ final class ArrangementChoice {
     return byAuthor.values().stream()
         .max(Comparator.comparingLong(readers -> readers.stream().mapToLong(charge).sum()))
         .flatMap(readers -> readers.stream().max(Comparator.comparingLong(charge)));
-  }
-
-  /** False of a time that lies far back, as that of a backfill over a long history does. */
-  private static boolean isWithinReach(long earlier, long later, long windowMillis) {
-    return Saturating.add(earlier, Saturating.add(windowMillis, windowMillis)) >= later;
   }
 }

@@ -274,21 +274,19 @@ public final class Arrangements {
                       .flatMap(table -> table.arranged().stream())
                       .toList();
               var proposal =
-                  ArrangementChoice.propose(store.all(), read, siblings, since, earliestKept);
+                  ArrangementChoice.propose(store.all(), read, siblings, since, earliestKept, intake.present());
               SharedArrangement created = store.create(proposal.spec(), proposal.since());
+              created.orderedMillis = host.clock().steadyMillis();
               intake.added(created);
               return created;
             });
   }
 
   private void chooseSuccessors() {
-    for (SharedArrangement one : store.all()) {
-      one.windowMillis = 0;
-      one.keepsForEver = one.readers.stream().anyMatch(Binding::keepsForEver);
-    }
+    store.all().forEach(one -> one.windowMillis = 0);
     var index = new CoverIndex(store.all());
     for (Binding reader : bindings().toList()) {
-      index.covering(reader.input.read().spec()).forEach(one -> one.widenFor(reader.input.read()));
+      index.covering(reader.input.read().spec()).stream().filter(reader::mayReach).forEach(one -> one.widenFor(reader.input.read()));
     }
     for (Binding reader : bindings().toList()) {
       List<SharedArrangement> covering = index.covering(reader.input.read().spec());

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.seal.Time;
 import dev.tallymark.engine.query.Saturating;
 
 /**
@@ -30,10 +31,11 @@ final class BackfillWindow {
   }
 
   /**
-   * Until then nothing tells where the depots' logs begin, and the limit may lie far before that.
+   * How far it has come. Before its first step nothing tells where the depots' logs begin, and the
+   * limit may lie far before that. It is then given the benefit of the doubt.
    */
-  boolean hasBegun() {
-    return begun;
+  long reached() {
+    return begun ? limit : Time.FOR_EVER;
   }
 
   long leadMillis() {
@@ -57,5 +59,16 @@ final class BackfillWindow {
     rowsInStep = 0;
     begun = true;
     limit = Math.max(limit, Saturating.add(slowestClose, leadMillis));
+  }
+
+  /** Moves no further than the other, whose steps are then sized for the rows of both. */
+  void keepUpWith(BackfillWindow rear) {
+    if (rear.limit >= limit) {
+      limit = rear.limit;
+      leadMillis = rear.leadMillis;
+      begun |= rear.begun;
+      rear.rowsInStep += rowsInStep;
+      rowsInStep = 0;
+    }
   }
 }

@@ -50,8 +50,11 @@ final class Binding {
     current.readers.add(this);
   }
 
-  boolean keepsForEver() {
-    return input.read().windowMillis() == Lag.UNBOUNDED;
+  /** A reader whose floor never rises can never move to one that begins later. */
+  boolean mayReach(SharedArrangement other) {
+    return input.read().windowMillis() != Lag.UNBOUNDED
+        || other.equals(current)
+        || other.floor <= input.floor();
   }
 
   long bytesReceived() {

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import java.util.Objects;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -207,16 +208,23 @@ public final class RowIntake {
 
   /** Reconsiders how far the depots may go with each arrangement. */
   public RowPace pace(Collection<String> depots, Predicate<String> isHeard) {
-    var limits = new TreeMap<Long, Long>();
     long present = present();
-    for (long id : frontier.backfilling()) {
-      if (store.get(id) instanceof SharedArrangement one) {
-        if (!ArrangementChoice.isSuperseded(one, present) && !outrunsReaders(one)) {
-          frontier.slowestBackfill(id, isHeard).ifPresent(one.backfill::follow);
-        }
-        limits.put(id, one.backfill.limit());
+    List<SharedArrangement> behind =
+        frontier.backfilling().stream().sorted().map(store::get).filter(Objects::nonNull).toList();
+    var moving = new ArrayList<BackfillPacing.Backfill>();
+    for (SharedArrangement one : behind) {
+      if (!ArrangementChoice.isSuperseded(one, present) && !outrunsReaders(one)) {
+        frontier
+            .slowestBackfill(one.id, isHeard)
+            .ifPresent(
+                close ->
+                    moving.add(
+                        new BackfillPacing.Backfill(one.backfill, one.orderedMillis, close)));
       }
     }
+    BackfillPacing.advance(moving, present);
+    var limits = new TreeMap<Long, Long>();
+    behind.forEach(one -> limits.put(one.id, one.backfill.limit()));
     return new RowPace(limits, stops(depots));
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.arrange;
 
+import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
@@ -28,8 +29,8 @@ final class SharedArrangement {
   /** The longest window among the readers that have no more guards than it has. */
   long windowMillis;
 
-  /** Whether it has a reader whose rows are never spent. */
-  boolean keepsForEver;
+  /** By the steady clock. */
+  long orderedMillis;
 
   long bytesReceived;
 
@@ -50,6 +51,15 @@ final class SharedArrangement {
 
   ArrangementSpec spec() {
     return rows.spec();
+  }
+
+  boolean keepsForEver() {
+    return windowMillis == Lag.UNBOUNDED;
+  }
+
+  /** Where its history begins. The floor may lie far before the depots' first facts. */
+  long oldestClock() {
+    return Math.max(floor, rows.leastClock());
   }
 
   /**
