@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Evaluates one stage of a plan, incrementally. Facts, tuples and cuts go in, in any order and any
@@ -129,6 +130,12 @@ public interface Engine {
 
   /** The fuel that its runs have used. */
   long work();
+
+  /** About how many tuples it holds of a relation. */
+  long size(String relation);
+
+  /** Shows one column of each of them, in the form of {@link Values}. Not during a run. */
+  void forEachValue(String relation, int column, Consumer<byte[]> reader);
 
   /** About how much memory the state takes. */
   long stateBytes();

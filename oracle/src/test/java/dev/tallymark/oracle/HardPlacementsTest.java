@@ -3,12 +3,15 @@ package dev.tallymark.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.Variants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -53,6 +56,16 @@ class HardPlacementsTest {
                               : RandomCases.around(program, seed)))
           .as(named.getName())
           .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void aRecursionIsFollowedOnlyFromSurvivorsAndEveryPromiseIsKept() {
+    for (String shape : Variants.ON_DEMAND) {
+      String program = Variants.member(shape, 20, new SplittableRandom(0));
+      Plan plan = Judge.compile(RandomCases.around(program, 0), new Layout.Fleet(2)).orElseThrow();
+      assertThat(PlanText.of(plan)).contains("inside/asked");
+      judge(seed -> RandomCases.lengthyAround(program, seed));
     }
   }
 

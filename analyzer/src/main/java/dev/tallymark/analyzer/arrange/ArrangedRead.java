@@ -19,6 +19,7 @@ import java.util.Set;
  *
  * @param retention a row is of no more use once all of these are met
  * @param triggers one for each atom of a join that reads the table, or one that passes every row
+ * @param keySources empty, unless a row matters only if one of these has its key
  * @param delay present if the rows are candidates that may be left unread for a time
  * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables alone
  * @param count present if its rows are only counted, and then it needs no triggers
@@ -28,12 +29,16 @@ public record ArrangedRead(
     ArrangementSpec spec,
     List<Lag> retention,
     List<Trigger> triggers,
+    List<KeySource> keySources,
     Optional<Delay> delay,
     boolean onlyAnswers,
     Optional<WindowedCount> count) {
 
   /** A row passes if it matches the atom, and satisfies the filters and every lookup. */
   public record Trigger(Atom atom, List<Comparison> filters, List<Lookup> lookups) {}
+
+  /** A column of a table that the engine keeps, and joins with the arranged table by its key. */
+  public record KeySource(String relation, int column) {}
 
   /**
    * A search among the rows of an arranged table that have the trigger's key.

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
+import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
 import dev.tallymark.analyzer.bound.Linear;
@@ -104,9 +105,28 @@ public final class ArrangedReads {
         uses.size() > MAX_TRIGGERS
             ? List.of(new Trigger(everyRow, List.of(), List.of()))
             : uses.stream().map(use -> trigger(use.join, use.atom)).toList(),
+        keySources(uses),
         uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
         uses.stream().allMatch(use -> givesOnlyAnswers(use.join)),
         WindowedCount.of(table, stage, schema));
+  }
+
+  private List<KeySource> keySources(List<Use> uses) {
+    List<KeySource> sources = uses.stream().flatMap(use -> keySource(use).stream()).toList();
+    return sources.size() == uses.size() ? sources.stream().distinct().toList() : List.of();
+  }
+
+  /** With a second arranged atom, a derivation might be completed by a row and not by a search. */
+  private Optional<KeySource> keySource(Use use) {
+    List<Atom> atoms = atomsOf(use.join.body());
+    Term key = use.atom.arguments().get(spec(use.atom).keyIndex());
+    if (atoms.stream().filter(this::isArranged).count() > 1) {
+      return Optional.empty();
+    }
+    return atoms.stream()
+        .filter(atom -> !isArranged(atom) && !isFixed(atom) && atom.arguments().contains(key))
+        .findFirst()
+        .map(atom -> new KeySource(atom.relation(), atom.arguments().indexOf(key)));
   }
 
   private boolean givesOnlyAnswers(Step.Join join) {

@@ -40,6 +40,10 @@ final class ArrangeInputs {
     ArrangementSpec spec() {
       return selection.spec(key);
     }
+
+    boolean isGathered() {
+      return send.key().isEmpty();
+    }
   }
 
   /**
@@ -86,12 +90,19 @@ final class ArrangeInputs {
     var inputs = new ArrayList<Input>();
     for (Send send : pass.depots.sends) {
       if (send instanceof Send.ByKey byKey && !taken.contains(send.relation())) {
-        pass.input(byKey, layout.shards()).ifPresent(inputs::add);
+        pass.input(byKey).ifPresent(inputs::add);
       }
     }
-    pass.worthwhile(inputs).stream()
-        .limit(Math.max(0, MAX_TABLES - arranged.size()))
-        .forEach(input -> arranged.add(pass.arrange(input)));
+    List<Input> chosen =
+        pass.worthwhile(inputs).stream().limit(Math.max(0, MAX_TABLES - arranged.size())).toList();
+    Optional<Integer> home =
+        chosen.stream()
+            .filter(input -> layout.shards() > 1 && input.isGathered())
+            .findFirst()
+            .map(input -> ChooseHome.of(input.spec(), layout.shards()));
+    chosen.forEach(
+        input -> arranged.add(pass.arrange(input, home.filter(_ -> input.isGathered()))));
+    home.ifPresent(shard -> ChooseHome.moveTo(shard, outlines));
     if (!arranged.isEmpty()) {
       pass.dropUnusedAtDepots();
     }
@@ -108,9 +119,9 @@ final class ArrangeInputs {
                         .anyMatch(other -> other.relation().equals(send.relation())));
   }
 
-  private Optional<Input> input(Send.ByKey send, int shards) {
+  private Optional<Input> input(Send.ByKey send) {
     String relation = send.relation();
-    if (!comesOnlyFromDepots(send, outlines) || (shards > 1 && send.key().size() != 1)) {
+    if (!comesOnlyFromDepots(send, outlines) || send.key().size() > 1) {
       return Optional.empty();
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
@@ -119,7 +130,7 @@ final class ArrangeInputs {
         .flatMap(
             selection ->
                 selection.possibleKeys().stream()
-                    .filter(key -> shards == 1 || send.key().contains(key))
+                    .filter(key -> send.key().isEmpty() || send.key().contains(key))
                     .filter(key -> isAlwaysKnown(send, key))
                     .findFirst()
                     .map(key -> new Input(send, selection, key)));
@@ -226,8 +237,8 @@ final class ArrangeInputs {
                     && searched.stream().anyMatch(other -> searches(step, other.send.relation())));
   }
 
-  private Arranged arrange(Input input) {
-    ArrangementSpec spec = input.spec();
+  private Arranged arrange(Input input, Optional<Integer> home) {
+    ArrangementSpec spec = home.map(input.spec()::gatheredAt).orElse(input.spec());
     String relation = input.send.relation();
     Step.Join rows =
         input.selection.rows(
@@ -235,7 +246,8 @@ final class ArrangeInputs {
     String table = rows.head().relation();
     depots.steps.add(rows);
     depots.sends.remove(input.send);
-    depots.sends.add(new Send.ByKey(table, input.send.stage(), List.of(spec.keyIndex()), 0));
+    List<Integer> key = home.isPresent() ? List.of() : List.of(spec.keyIndex());
+    depots.sends.add(new Send.ByKey(table, input.send.stage(), key, 0));
 
     Outline stage = outlines.get(input.send.stage());
     stage.received.remove(relation);

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.rewrite.Steps;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +22,15 @@ final class ChooseHome {
         .forEach(
             step ->
                 hash.update(Printer.print(Steps.asRule(step)).getBytes(StandardCharsets.UTF_8)));
-    int home = (int) (hash.getValue() % shards);
+    moveTo((int) (hash.getValue() % shards), outlines);
+  }
+
+  /** Programs that gather one stream by one key meet on one shard, to share its arrangement. */
+  static int of(ArrangementSpec gathered, int shards) {
+    return (gathered.stream() + gathered.key()) % shards;
+  }
+
+  static void moveTo(int home, List<Outline> outlines) {
     for (Outline outline : outlines) {
       List<Send> sends = List.copyOf(outline.sends);
       outline.sends.clear();

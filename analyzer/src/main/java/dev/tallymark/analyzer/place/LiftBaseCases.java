@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ final class LiftBaseCases {
       List<Literal.Atom> atoms = Steps.atoms(step);
       if (recursive.contains(relation)
           && atoms.stream().noneMatch(atom -> feeds.recurses(relation, atom))
+          && !joinsSurvivorsWithLinks(step, division)
           && feeds.feed(atoms).compareTo(Feeds.Feed.TICKS) >= 0) {
         String base = names.declareLike(relation + "/base", relation);
         steps.add(Steps.withHead(step, Steps.renamed(step.head(), base)));
@@ -40,5 +42,24 @@ final class LiftBaseCases {
       }
     }
     return steps;
+  }
+
+  /** Survivors are few, and the links go where the recursion is anyway. */
+  private static boolean joinsSurvivorsWithLinks(Step base, Division division) {
+    Set<String> links = new HashSet<>();
+    Set<String> survivors = new HashSet<>();
+    String relation = base.head().relation();
+    for (Step step : division.onShards()) {
+      if (step instanceof Step.Decide) {
+        survivors.add(step.head().relation());
+      } else if (step.head().relation().equals(relation) && Steps.inputs(step).contains(relation)) {
+        links.addAll(Steps.inputs(step));
+      }
+    }
+    List<String> inputs = Steps.inputs(base);
+    return base instanceof Step.Join
+        && inputs.stream().anyMatch(survivors::contains)
+        && inputs.stream().anyMatch(links::contains)
+        && inputs.stream().allMatch(input -> survivors.contains(input) || links.contains(input));
   }
 }

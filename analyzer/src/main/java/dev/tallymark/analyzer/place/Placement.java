@@ -11,6 +11,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.privacy.PrivateColumns;
+import dev.tallymark.analyzer.rewrite.DropUnused;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
@@ -69,7 +70,9 @@ public final class Placement {
     if (reduced.equals(steps)) {
       return plain;
     }
-    List<Stage> spread = new Placement(outputs, localWork, trial).inFleet(reduced, shards);
+    List<Stage> spread =
+        new Placement(outputs, localWork, trial)
+            .inFleet(DropUnused.apply(reduced, outputs), shards);
     return lasting(spread) <= lasting(plain) ? spread : plain;
   }
 

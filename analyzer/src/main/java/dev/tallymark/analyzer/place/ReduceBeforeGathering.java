@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Homes;
 import dev.tallymark.analyzer.rewrite.Namespace;
@@ -29,6 +30,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In {@code !{ inside(p, c, l), scan{parcel: c, at: u}, l < u }} only the scans of containers
  * matter. They are picked out where they lie by parcel, and only they go on to the one shard, with
- * the survivors of the rule's earlier points.
+ * the survivors of the rule's earlier points. If it can, it follows the containers of those
+ * survivors alone: see {@link RecursionOnDemand}.
  */
 final class ReduceBeforeGathering {
   private final Namespace names;
@@ -99,20 +102,99 @@ final class ReduceBeforeGathering {
             && !sharesASymbol(broad, point.outer())
             && sharesASymbol(link, point.outer())
             && sharesASymbol(broad, Variables.of(link))
-            && reducer(decide, broad, link).orElse(null) instanceof Atom reducer) {
-          var body = new ArrayList<>(point.body());
-          body.set(body.indexOf(broad), semiJoin(decide, broad, reducer));
-          return new Step.Decide(
-              decide.head(),
-              decide.candidate(),
-              Points.with(point, body),
-              decide.then(),
-              decide.need(),
-              decide.order());
+            && onDemand(decide, broad, link).or(() -> forAll(decide, broad, link)).orElse(null)
+                instanceof Step reduced) {
+          return reduced;
         }
       }
     }
     return decide;
+  }
+
+  /**
+   * The recursion runs twice, before the semi-join and after it, since its tuples can be far more
+   * than its links. What a candidate asks for is sure to be there only once that candidate's own
+   * need is met here too. That delays no answer, provided that it has waited for as much already.
+   */
+  private Optional<Step> onDemand(Step.Decide decide, Atom broad, Atom link) {
+    if (!(decide.point() instanceof Literal.Negation)
+        || !feeds.dependencies().components().contains(List.of(link.relation()))
+        || !feeds.dependencies().recursive(List.of(link.relation()))) {
+      return Optional.empty();
+    }
+    Atom candidate = decide.candidate();
+    List<Wait> arrived = needs().settle(List.of(candidate), Variables.of(candidate));
+    if (!definitions(candidate.relation()).stream()
+        .allMatch(earlier -> needOf((Step.Decide) earlier, candidate).containsAll(arrived))) {
+      return Optional.empty();
+    }
+    var tests = new ArrayList<>(decide.point().body());
+    tests.addAll(impliedLimits(decide, link, candidate));
+    return RecursionOnDemand.of(definitions(link.relation()), link, candidate, tests)
+        .map(
+            recursion -> {
+              Atom asked = recursion.addCopy(steps, names);
+              Atom ends = declareEnds(decide, broad, link);
+              steps.add(new Step.Join(ends, List.of(asked)));
+              var body = new ArrayList<>(decide.point().body());
+              body.set(body.indexOf(broad), semiJoin(decide, broad, ends));
+              body.set(body.indexOf(link), recursion.addCopy(steps, names));
+              var need = new LinkedHashSet<>(decide.need());
+              need.addAll(arrived);
+              return with(decide, body, List.copyOf(need));
+            });
+  }
+
+  /** The closes that a survivor of this step has waited for, in the terms of a later use. */
+  private static List<Wait> needOf(Step.Decide earlier, Atom survivor) {
+    List<Term> head = earlier.head().arguments();
+    var later =
+        Substitution.by(
+            v ->
+                head.contains(v)
+                    ? survivor.arguments().get(head.indexOf(v))
+                    : new Variable(v.name() + "'", v.type()));
+    var waits = new ArrayList<Wait>();
+    for (Wait wait : earlier.need()) {
+      if (wait instanceof Wait.Close(String stream, Wait.Every every, List<Term> through)) {
+        waits.add(new Wait.Close(stream, every, later.terms(through)));
+      }
+    }
+    return waits;
+  }
+
+  private Optional<Step> forAll(Step.Decide decide, Atom broad, Atom link) {
+    return reducer(decide, broad, link)
+        .map(
+            reducer -> {
+              var body = new ArrayList<>(decide.point().body());
+              body.set(body.indexOf(broad), semiJoin(decide, broad, reducer));
+              return with(decide, body, decide.need());
+            });
+  }
+
+  private static Step with(Step.Decide decide, List<Literal> body, List<Wait> need) {
+    Point point = Points.with(decide.point(), body);
+    return new Step.Decide(
+        decide.head(), decide.candidate(), point, decide.then(), need, decide.order());
+  }
+
+  /** A relation for the values by which the link meets the broad atom. */
+  private Atom declareEnds(Step.Decide decide, Atom broad, Atom link) {
+    return names.declare(
+        link.relation() + "/ends", meeting(decide, broad, link), List.of(link), link.span());
+  }
+
+  private static Set<Variable> meeting(Step.Decide decide, Atom broad, Atom link) {
+    Set<Variable> meeting = Variables.of(broad);
+    for (Literal literal : decide.point().body()) {
+      if (literal instanceof Comparison
+          && !Collections.disjoint(Variables.of(literal), Variables.of(broad))) {
+        meeting.addAll(Variables.of(literal));
+      }
+    }
+    meeting.retainAll(Variables.of(link));
+    return meeting;
   }
 
   private static boolean sharesASymbol(Atom atom, Collection<Variable> variables) {
@@ -128,16 +210,7 @@ final class ReduceBeforeGathering {
     if (homes.local(link.relation())) {
       return Optional.of(link);
     }
-    Set<Variable> meeting = Variables.of(broad);
-    meeting.addAll(
-        Variables.of(
-            decide.point().body().stream()
-                .filter(
-                    l ->
-                        l instanceof Comparison
-                            && !Collections.disjoint(Variables.of(l), Variables.of(broad)))
-                .toList()));
-    meeting.retainAll(Variables.of(link));
+    Set<Variable> meeting = meeting(decide, broad, link);
     var rules = new LinkedHashMap<String, Step.Join>();
     for (Step step : definitions(link.relation())) {
       if (!(step instanceof Step.Join(var head, var body))) {
@@ -155,7 +228,7 @@ final class ReduceBeforeGathering {
       var rule = new Step.Join(new Atom("", values, head.span()), List.copyOf(base));
       rules.putIfAbsent(shape(rule), rule);
     }
-    Atom reducer = names.declare(link.relation() + "/ends", meeting, List.of(link), link.span());
+    Atom reducer = declareEnds(decide, broad, link);
     rules
         .values()
         .forEach(
@@ -195,19 +268,15 @@ final class ReduceBeforeGathering {
     return head;
   }
 
-  /** How long after a row of the reducer its partners can come, going by the whole point. */
-  private List<Literal> impliedLimits(Step.Decide decide, Atom broad, Atom reducer) {
-    if (needs == null) {
-      var needLiterals = new NeedLiterals(names);
-      needs = Needs.of(names.program(all.stream().map(needLiterals::timing).toList()));
-    }
+  /** How late the times of one atom can be for a tuple of another, going by the whole point. */
+  private List<Literal> impliedLimits(Step.Decide decide, Atom limited, Atom known) {
     var body = new ArrayList<>(decide.point().body());
     body.add(decide.candidate());
-    ValueRanges ranges = needs.ranges().within(body);
+    ValueRanges ranges = needs().ranges().within(body);
     var limits = new ArrayList<Literal>();
-    for (Variable time : Variables.of(broad)) {
+    for (Variable time : Variables.of(limited)) {
       if (time.type() == Type.TIME) {
-        needs.upperBounds(body, Variables.of(reducer), time).stream()
+        needs().upperBounds(body, Variables.of(known), time).stream()
             .filter(limit -> neverOverflows(limit, ranges))
             .forEach(
                 limit ->
@@ -215,6 +284,14 @@ final class ReduceBeforeGathering {
       }
     }
     return limits;
+  }
+
+  private Needs needs() {
+    if (needs == null) {
+      var needLiterals = new NeedLiterals(names);
+      needs = Needs.of(names.program(all.stream().map(needLiterals::timing).toList()));
+    }
+    return needs;
   }
 
   private static boolean neverOverflows(Term term, ValueRanges ranges) {

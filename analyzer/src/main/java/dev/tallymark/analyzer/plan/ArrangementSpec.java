@@ -8,16 +8,23 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
  * Says which rows and columns of a stream an arrangement holds. Each row goes to the shard that its
- * key hashes to. All column numbers are positions in the stream.
+ * key hashes to, unless all are gathered. All column numbers are positions in the stream.
  *
  * @param columns in ascending order. They include the key, the clock and every guarded column.
  * @param guards the values that a fact must have to be included, in ascending order of column
+ * @param home the one shard that gets every row, for rules that search by keys of any shard
  */
-public record ArrangementSpec(int stream, int key, List<Integer> columns, List<Guard> guards) {
+public record ArrangementSpec(
+    int stream, int key, List<Integer> columns, List<Guard> guards, OptionalInt home) {
+  public ArrangementSpec(int stream, int key, List<Integer> columns, List<Guard> guards) {
+    this(stream, key, columns, guards, OptionalInt.empty());
+  }
+
   /** A column that must equal a constant. */
   public record Guard(int column, Term constant) {
     /** A {@code String} or a {@code Long}. */
@@ -32,19 +39,27 @@ public record ArrangementSpec(int stream, int key, List<Integer> columns, List<G
   public boolean covers(ArrangementSpec other) {
     return stream == other.stream
         && key == other.key
+        && home.equals(other.home)
         && columns.containsAll(other.columns)
         && other.guards.containsAll(guards);
   }
 
   /** Whether the two select the same facts by the same key, whatever their columns. */
   public boolean hasSameRows(ArrangementSpec other) {
-    return stream == other.stream && key == other.key && guards.equals(other.guards);
+    return stream == other.stream
+        && key == other.key
+        && home.equals(other.home)
+        && guards.equals(other.guards);
   }
 
   public ArrangementSpec withColumnsOf(ArrangementSpec other) {
     List<Integer> union =
         Stream.concat(columns.stream(), other.columns.stream()).distinct().sorted().toList();
-    return new ArrangementSpec(stream, key, union, guards);
+    return new ArrangementSpec(stream, key, union, guards, home);
+  }
+
+  public ArrangementSpec gatheredAt(int shard) {
+    return new ArrangementSpec(stream, key, columns, guards, OptionalInt.of(shard));
   }
 
   /** The position of the key in a row. */
@@ -78,12 +93,17 @@ public record ArrangementSpec(int stream, int key, List<Integer> columns, List<G
 
   public void write(Out out) {
     out.natural(stream).natural(key).list(columns, (column, o) -> o.natural(column));
-    out.list(guards, ArrangementSpec::writeGuard);
+    out.list(guards, ArrangementSpec::writeGuard).flag(home.isPresent());
+    home.ifPresent(out::natural);
   }
 
   public static ArrangementSpec read(In in) {
     return new ArrangementSpec(
-        in.index(), in.index(), in.list(In::index), in.list(ArrangementSpec::readGuard));
+        in.index(),
+        in.index(),
+        in.list(In::index),
+        in.list(ArrangementSpec::readGuard),
+        in.flag() ? OptionalInt.of(in.index()) : OptionalInt.empty());
   }
 
   private static void writeGuard(Guard guard, Out out) {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Analyzed;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.language.core.Rule;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -77,7 +79,24 @@ class PlacementTest {
   void recursionWithoutSuchAColumnIsGathered() {
     assertThat(Plans.sends(example("missing_unless_contained"), 0))
         .filteredOn(send -> send.endsWith("by []"))
-        .containsExactly("packed/item,container,at(item, container, at) to 2 by []");
+        .isNotEmpty()
+        .allMatch(send -> send.matches("packed/arranged.*\\(item, container, at\\).*"));
+  }
+
+  @Test
+  void programsThatGatherOneStreamByOneKeyShareItsArrangement() {
+    Stream<ArrangementSpec> gathered =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(
+                item ->
+                    plan(
+                        """
+                        r(c) :- packed{item: "%s", container: c}.
+                        r(o) :- r(c), packed{item: c, container: o}."""
+                            .formatted(item)))
+            .flatMap(plan -> plan.stages().get(1).tables().stream())
+            .flatMap(table -> table.arranged().stream());
+    assertThat(gathered.distinct()).singleElement().matches(spec -> spec.home().isPresent());
   }
 
   @Test
@@ -89,7 +108,10 @@ class PlacementTest {
         .allMatch(send -> send.endsWith("by [parcel]"));
     assertThat(Plans.sends(plan, 1))
         .containsExactlyInAnyOrder(
-            "missing/passed(parcel, at) to 2 by []", "scan/linked(parcel, at) to 2 by []");
+            "missing/passed(parcel, at) to 2 by []", "missing/passed(parcel, at) to 4 by []");
+    assertThat(Plans.sends(plan, 2))
+        .containsExactly("inside/ends(container, linked) to 3 by [container]");
+    assertThat(Plans.sends(plan, 3)).containsExactly("scan/linked(parcel, at) to 4 by []");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.tallymark.bench.eval;
 
-import dev.tallymark.language.core.Column;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Stage;
@@ -11,6 +10,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;

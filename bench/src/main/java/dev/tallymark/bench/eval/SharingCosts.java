@@ -1,8 +1,6 @@
 package dev.tallymark.bench.eval;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.node.fleet.ProgramOptions;
-import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Hot;
@@ -21,9 +19,11 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
@@ -50,14 +50,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one twin's thread pays for programs once their windows are full: {@code SharingCosts
- * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start]}. {@code PROGRAMS} is {@code missing}, for
- * copies with different bounds; {@code variants}, for it and the twenty other ways to write it, or
- * {@code variants:PATTERN} for some of them; or a pattern for the names of analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}. With
- * {@code hot}, one parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of the hours does, so that what comes before is their backfill.
+ * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start]}. {@code PROGRAMS} is {@code
+ * missing}, for copies with different bounds; {@code variants}, for it and the twenty other ways to
+ * write it, or {@code variants:PATTERN} for some of them; or a pattern for the names of analysts'
+ * shapes, and of Northgate's programs, such as {@code northgate_reached.dl}. With {@code hot}, one
+ * parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of the
+ * hours does, so that what comes before is their backfill.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
- * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours, apart from those marked "before". They run from decoding messages to deriving answers. What a depot's
- * stateful parts would send is left out, as are flows, outboxes and the disk.
+ * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours,
+ * apart from those marked "before". They run from decoding messages to deriving answers. What a
+ * depot's stateful parts would send is left out, as are flows, outboxes and the disk.
  */
 public final class SharingCosts {
   private static final long FACTS_PER_CLOSE = 10_000;
@@ -109,8 +112,7 @@ public final class SharingCosts {
       costs.tenants.add(
           new Tenant(planned.program().name(), planned, costs.arrangements, costs.extracts));
     }
-    costs.play(
-        profile, genesis, new Extracted(genesis, programs), end);
+    costs.play(profile, genesis, new Extracted(genesis, programs), end);
   }
 
   private static Planned planned(long id, Source source, StartPoint start, Genesis genesis) {

@@ -68,11 +68,15 @@ final class RowProjection {
   private final int shard;
   private final int shards;
 
+  /** The shard that gets every row, or -1. */
+  private final int home;
+
   RowProjection(Schema schema, ArrangementSpec spec, long since, int shard, int shards) {
     Invariant.check(spec.isAllowedBy(schema), "no arrangement has a private column");
     this.since = since;
     this.shard = shard;
     this.shards = shards;
+    home = spec.home().orElse(-1);
     stream = spec.stream();
     key = List.of(spec.key());
     clock = schema.streams().get(stream).indexOf(Column.Role.CLOCK);
@@ -94,7 +98,7 @@ final class RowProjection {
 
   /** Writes the fact's row, if the arrangement has one for it on this shard, and says so. */
   boolean project(LocatedFact fact, Out out) {
-    if (fact.shardBy(key, shards) != shard) {
+    if ((home >= 0 ? home : fact.shardBy(key, shards)) != shard) {
       return false;
     }
     fact.locate();

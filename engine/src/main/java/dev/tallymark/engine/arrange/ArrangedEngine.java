@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -127,7 +128,13 @@ public final class ArrangedEngine implements Engine {
                             requireNonNull(wiring.tables.get(read.relation())),
                             batch.limits)
                         : new SiftedInput(
-                            wiring.setup.schema(), read, wiring.tables, history, wallMillis))
+                            wiring.setup.schema(),
+                            read,
+                            wiring.tables,
+                            engine,
+                            batch.limits,
+                            history,
+                            wallMillis))
             .toList();
     settle();
     inputs.forEach(ArrangedInput::open);
@@ -366,6 +373,16 @@ public final class ArrangedEngine implements Engine {
   @Override
   public Optional<Cut> settled() {
     return engine.settled();
+  }
+
+  @Override
+  public long size(String relation) {
+    return engine.size(relation);
+  }
+
+  @Override
+  public void forEachValue(String relation, int column, Consumer<byte[]> reader) {
+    engine.forEachValue(relation, column, reader);
   }
 
   @Override

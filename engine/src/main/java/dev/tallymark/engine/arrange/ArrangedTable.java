@@ -5,6 +5,9 @@ import dev.tallymark.engine.RowSource;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ final class ArrangedTable implements RowSource {
   private final int clockColumn;
   private final long since;
   private final Out out = new Out();
+  private final List<Consumer<byte[]>> searchListeners = new ArrayList<>(0);
   private Arrangement arrangement;
   private int[] columns = {};
 
@@ -38,6 +42,11 @@ final class ArrangedTable implements RowSource {
 
   Arrangement arrangement() {
     return arrangement;
+  }
+
+  /** Those that are told the key of each search. */
+  List<Consumer<byte[]>> searchListeners() {
+    return searchListeners;
   }
 
   long since() {
@@ -90,6 +99,7 @@ final class ArrangedTable implements RowSource {
 
     @Override
     public void start(byte[] key, long earliest, long latest) {
+      searchListeners.forEach(listener -> listener.accept(key));
       int id = arrangement.findKey(key);
       index = arrangement.indexOf(id);
       position = index == null ? arrangement.lastRowOf(id) : Arrangement.NONE;

@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ public final class Arrangement {
   private final long[] row;
   private final int[] likelyIds = new int[LOOKUP_BATCH];
   private final long[] hashes = new long[LOOKUP_BATCH];
+  private final long[] appended = new long[LOOKUP_BATCH];
+  private final List<KeyWatch> watches = new ArrayList<>();
 
   // A ring, indexed by the number of a segment.
   private @Nullable Segment[] segments = new Segment[1];
@@ -114,7 +117,11 @@ public final class Arrangement {
       }
       prefetched = sum;
       for (int i = 0; i < count; i++) {
+        appended[i] = head;
         latest = Math.max(latest, appendRow(encoded, hashes[i]));
+      }
+      for (KeyWatch watch : watches) {
+        watch.hear(hashes, appended, count);
       }
     }
     return latest;
@@ -216,7 +223,7 @@ public final class Arrangement {
   }
 
   /** No row that was ever here had an earlier clock. */
-  long leastClock() {
+  public long leastClock() {
     return leastClock;
   }
 
@@ -243,8 +250,17 @@ public final class Arrangement {
     return distance == 0 ? NONE : position - distance;
   }
 
+  /** Those that are told of each row that is appended. */
+  List<KeyWatch> watches() {
+    return watches;
+  }
+
+  long hashOf(byte[] key) {
+    return keys.hash(key, 0, key.length);
+  }
+
   int findKey(byte[] encoded) {
-    return keys.find(keys.hash(encoded, 0, encoded.length), encoded, 0, encoded.length);
+    return keys.find(hashOf(encoded), encoded, 0, encoded.length);
   }
 
   /** The id here of the key that another arrangement has under that id. */

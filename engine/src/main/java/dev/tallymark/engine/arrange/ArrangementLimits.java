@@ -10,6 +10,7 @@ package dev.tallymark.engine.arrange;
  * @param probeSteps how many rows of a key they look at, before they leave the key to the engine
  * @param rowsPerPartialCut a program that is far behind decides after this many rows, at the latest
  * @param pieceBytes rows are written to disk in pieces of about this size
+ * @param watchedKeys while the engine holds no more tuples, only rows with their keys are sifted
  */
 public record ArrangementLimits(
     int segmentBits,
@@ -17,7 +18,8 @@ public record ArrangementLimits(
     int batchRows,
     int probeSteps,
     int rowsPerPartialCut,
-    int pieceBytes) {
+    int pieceBytes,
+    int watchedKeys) {
   public static final ArrangementLimits DEFAULT =
-      new ArrangementLimits(15, 128, 256, 32, 4_096, 256 << 10);
+      new ArrangementLimits(15, 128, 256, 32, 4_096, 256 << 10, 1 << 19);
 }

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
 import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.engine.Due;
+import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Schema;
@@ -39,11 +40,14 @@ final class SiftedInput extends ArrangedInput {
   private final ArrangedRead read;
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable table;
+  private final Engine engine;
+  private final int watchedKeys;
   private final HistorySkip history;
   private final LongSupplier wallMillis;
   private final @Nullable Delay delay;
   private @Nullable TriggerCursor cursor;
   private @Nullable TriggerCursor aheadCursor;
+  private @Nullable JoinedKeys joinedKeys;
   private DueRows dueRows;
 
   /** The time of day affects only how early rows are sifted. */
@@ -51,9 +55,13 @@ final class SiftedInput extends ArrangedInput {
       Schema schema,
       ArrangedRead read,
       Map<String, ArrangedTable> tables,
+      Engine engine,
+      ArrangementLimits limits,
       HistorySkip history,
       LongSupplier wallMillis) {
     super(schema, read, Optional.ofNullable(tables.get(read.relation())).orElseThrow());
+    this.engine = engine;
+    watchedKeys = limits.watchedKeys();
     this.history = history;
     this.schema = schema;
     this.read = read;
@@ -75,7 +83,13 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   public boolean hasNewRows() {
-    return cursor != null && cursor.hasNewRows();
+    return cursor != null
+        && (joinedKeys == null ? cursor.hasNewRows() : joinedKeys.hasNewRows(cursor));
+  }
+
+  @Override
+  long bytes() {
+    return joinedKeys == null ? 0 : joinedKeys.bytes();
   }
 
   @Override
@@ -92,7 +106,15 @@ final class SiftedInput extends ArrangedInput {
   void open() {
     close();
     if (!read.triggers().isEmpty()) {
-      cursor = new TriggerCursor(table.arrangement(), newSifter(), pastHistory(firstUnsifted()));
+      cursor = new TriggerCursor(table.arrangement(), newSifter());
+      if (!read.keySources().isEmpty()) {
+        joinedKeys = new JoinedKeys(table, read.keySources(), engine, watchedKeys);
+      }
+      if (joinedKeys != null && joinedKeys.isEmpty()) {
+        cursor.skipNewRows();
+      } else {
+        cursor.queueNewRows(pastHistory(firstUnsifted()));
+      }
       openAheadCursor();
     }
   }
@@ -102,6 +124,10 @@ final class SiftedInput extends ArrangedInput {
     if (cursor != null) {
       cursor.close();
       cursor = null;
+    }
+    if (joinedKeys != null) {
+      joinedKeys.close();
+      joinedKeys = null;
     }
     closeAheadCursor();
   }
@@ -117,7 +143,9 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   void queueNewRows() {
-    if (cursor != null) {
+    if (cursor != null && joinedKeys != null) {
+      joinedKeys.queueNewRows(cursor, firstIncomplete());
+    } else if (cursor != null) {
       cursor.queueNewRows(pastHistory(firstIncomplete()));
     }
     if (aheadCursor != null) {
@@ -213,7 +241,8 @@ final class SiftedInput extends ArrangedInput {
     if (delay != null && !dueRows.ahead.isEmpty()) {
       Sifter sifter = newSifter();
       sifter.restrict(delay.depotColumn().orElseThrow(), dueRows.ahead);
-      aheadCursor = new TriggerCursor(table.arrangement(), sifter, firstUnsifted());
+      aheadCursor = new TriggerCursor(table.arrangement(), sifter);
+      aheadCursor.queueNewRows(firstUnsifted());
     }
   }
 

@@ -55,12 +55,10 @@ final class TriggerCursor {
   private long limit;
   private OptionalLong skipped = OptionalLong.empty();
 
-  /** Of the rows that are there already, those with a clock before {@code from} count as done. */
-  TriggerCursor(Arrangement arrangement, Sifter sifter, long from) {
+  TriggerCursor(Arrangement arrangement, Sifter sifter) {
     this.arrangement = arrangement;
     this.sifter = sifter;
     clock = new BatchExpression.OwnColumn(arrangement, arrangement.clockColumn());
-    queueNewRows(from);
   }
 
   boolean hasNewRows() {
@@ -84,6 +82,23 @@ final class TriggerCursor {
       }
       queued = segment.isPacked() ? arrangement.segmentEnd(queued) : end;
     }
+    purge();
+  }
+
+  /** Takes note of one of the rows that have come, unless its clock is before {@code from}. */
+  void queueRow(long row, long from) {
+    if (row >= arrangement.tail() && arrangement.get(row, arrangement.clockColumn()) >= from) {
+      ranges.add(new Range(row, row + 1, arrangement.get(row, arrangement.clockColumn())));
+    }
+  }
+
+  /** The rows that have come, and have not been queued, count as done. */
+  void skipNewRows() {
+    queued = arrangement.head();
+    purge();
+  }
+
+  private void purge() {
     // The range of a future row that has been moved would otherwise wait until its time came.
     if (ranges.size() > 2 * rangesAfterPurge) {
       ranges.removeIf(range -> range.start < arrangement.tail());

@@ -30,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -467,6 +468,16 @@ public final class StageEngine implements Engine {
   @Override
   public long work() {
     return machine.spent();
+  }
+
+  @Override
+  public long size(String relation) {
+    return circuit.store(relation).rows().size();
+  }
+
+  @Override
+  public void forEachValue(String relation, int column, Consumer<byte[]> reader) {
+    codec.encodeColumn(circuit.store(relation), column, reader);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Turns the form of {@link Values} into words and back. */
 public final class Codec {
@@ -52,16 +53,31 @@ public final class Codec {
 
   public byte[] encode(Store store, int row) {
     out.clear();
-    List<Type> types = store.types();
-    for (int column = 0; column < types.size(); column++) {
-      long word = store.rows().get(row, column);
-      if (types.get(column) == Type.SYMBOL) {
-        symbols.write(word, out);
-      } else {
-        Values.writeNumber(out, word);
-      }
+    for (int column = 0; column < store.types().size(); column++) {
+      write(store, row, column);
     }
     return out.toBytes();
+  }
+
+  /** Encodes one column of each row. */
+  public void encodeColumn(Store store, int column, Consumer<byte[]> reader) {
+    Rows rows = store.rows();
+    for (int row = rows.after(Rows.NONE); row != Rows.NONE; row = rows.after(row)) {
+      if (!store.isGone(row)) {
+        out.clear();
+        write(store, row, column);
+        reader.accept(out.toBytes());
+      }
+    }
+  }
+
+  private void write(Store store, int row, int column) {
+    long word = store.rows().get(row, column);
+    if (store.types().get(column) == Type.SYMBOL) {
+      symbols.write(word, out);
+    } else {
+      Values.writeNumber(out, word);
+    }
   }
 
   public static boolean[] symbolic(List<Type> types) {

@@ -47,7 +47,7 @@ class ArrangementTest {
   @Test
   void aSearchFindsExactlyTheRowsOfItsKeyAndTimesWhileRowsComeAndGoAndSpill() {
     var random = new SplittableRandom(1);
-    var rows = new Arrangement(SCHEMA, SPEC, values, new ArrangementLimits(6, 20, 8, 8, 8, 8));
+    var rows = new Arrangement(SCHEMA, SPEC, values, new ArrangementLimits(6, 20, 8, 8, 8, 8, 8));
     RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
     var model = new ArrayList<List<Object>>();
     long[] extremes = {Long.MIN_VALUE, Long.MAX_VALUE, 0, 7};

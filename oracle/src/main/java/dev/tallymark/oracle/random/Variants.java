@@ -127,6 +127,22 @@ public final class Variants {
           inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 12.
           out(cat(p, c), l) :- move{parcel: p, at: t}, inside(p, c, f, l), t - 3 <= f, t <= f + #.""");
 
+  /** Recursions that only the survivors of an earlier negation ask about. */
+  public static final List<String> ON_DEMAND =
+      List.of(
+          """
+          .decl inside(p: symbol, c: symbol, f: time, l: time)
+          inside(p, c, t, t) :- pack{item: p, container: c, at: t}.
+          inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 6.
+          out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u, weight: 1}, t < u, u <= t + 8 + # },
+                       !{ inside(p, c, f, l), t <= f, scan{parcel: c, at: u}, l < u, u <= t + 8 }.""",
+          """
+          .decl inside(p: symbol, c: symbol, f: time, l: time)
+          inside(p, c, t, t) :- pack{item: p, container: c, at: t}.
+          inside(p, o, t, u) :- inside(p, c, t, l), pack{item: c, container: o, at: u}, l <= u, u <= t + 12.
+          out(p, t) :- move{parcel: p, at: t}, !{ move{parcel: p, at: u}, t < u, u <= t + # },
+                       !{ inside(p, c, f, l), t - 9 <= f, scan{parcel: c, at: u}, l <= u, u <= t + 2 }.""");
+
   /** Tables that an engine compacts for itself, beside others that it searches in place. */
   public static final List<String> COMPACTED =
       List.of(

@@ -106,7 +106,8 @@ final class ArrangementChoice {
             reader ->
                 reader.successor instanceof SharedArrangement next
                     && next.floor <= reader.input.floor()
-                    && isNearEnough(next.backfill.reached(), arrangement.backfill.limit(), present));
+                    && isNearEnough(
+                        next.backfill.reached(), arrangement.backfill.limit(), present));
   }
 
   /** Whether a backfill from one time reaches the present not much later than from the other. */

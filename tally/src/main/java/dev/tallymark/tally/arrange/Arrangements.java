@@ -274,7 +274,8 @@ public final class Arrangements {
                       .flatMap(table -> table.arranged().stream())
                       .toList();
               var proposal =
-                  ArrangementChoice.propose(store.all(), read, siblings, since, earliestKept, intake.present());
+                  ArrangementChoice.propose(
+                      store.all(), read, siblings, since, earliestKept, intake.present());
               SharedArrangement created = store.create(proposal.spec(), proposal.since());
               created.orderedMillis = host.clock().steadyMillis();
               intake.added(created);
@@ -286,7 +287,9 @@ public final class Arrangements {
     store.all().forEach(one -> one.windowMillis = 0);
     var index = new CoverIndex(store.all());
     for (Binding reader : bindings().toList()) {
-      index.covering(reader.input.read().spec()).stream().filter(reader::mayReach).forEach(one -> one.widenFor(reader.input.read()));
+      index.covering(reader.input.read().spec()).stream()
+          .filter(reader::mayReach)
+          .forEach(one -> one.widenFor(reader.input.read()));
     }
     for (Binding reader : bindings().toList()) {
       List<SharedArrangement> covering = index.covering(reader.input.read().spec());

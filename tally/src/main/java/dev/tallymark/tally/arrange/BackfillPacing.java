@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Raises the limits of the arrangements that are being backfilled. Those that a burst of deploys has
- * ordered wait for the rearmost of them, and then move as one. So a depot reads its log once for
- * all, and a program that joins two streams can skip the history of both.
+ * Raises the limits of the arrangements that are being backfilled. Those that a burst of deploys
+ * has ordered wait for the rearmost of them, and then move as one. So a depot reads its log once
+ * for all, and a program that joins two streams can skip the history of both.
  */
 final class BackfillPacing {
   /** One that can move, and the earliest close among the depots that it is waiting for. */
@@ -24,7 +24,8 @@ final class BackfillPacing {
     left.sort(Comparator.comparingLong(one -> one.window.limit()));
     while (!left.isEmpty()) {
       Backfill rear = left.removeFirst();
-      List<Backfill> companions = left.stream().filter(one -> waitsFor(rear, one, present)).toList();
+      List<Backfill> companions =
+          left.stream().filter(one -> waitsFor(rear, one, present)).toList();
       left.removeAll(companions);
       rear.window.follow(
           companions.stream()
@@ -38,6 +39,7 @@ final class BackfillPacing {
   private static boolean waitsFor(Backfill rear, Backfill ahead, long present) {
     return ahead.window.limit() == rear.window.limit()
         || (rear.orderedMillis - ahead.orderedMillis <= BURST_MILLIS
-            && ArrangementChoice.isNearEnough(rear.window.reached(), ahead.window.limit(), present));
+            && ArrangementChoice.isNearEnough(
+                rear.window.reached(), ahead.window.limit(), present));
   }
 }

@@ -1,7 +1,7 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.seal.Time;
 import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.seal.Time;
 
 /**
  * Keeps the depots that backfill one arrangement level in event time. Rows leave an arrangement in

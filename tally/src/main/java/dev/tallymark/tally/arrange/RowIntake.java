@@ -1,6 +1,5 @@
 package dev.tallymark.tally.arrange;
 
-import java.util.Objects;
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.FutureRows;

@@ -90,6 +90,16 @@ class ArrangementsTest {
   }
 
   @Test
+  void recursionsThatSurvivorsAskAbout() {
+    List<SharedTwinTrial.Use> uses =
+        trials(
+            30,
+            random -> written(Variants.ON_DEMAND, random),
+            SharedTwinTrial::runWithEarlyRefutations);
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
   void statesThatAreCompactedBesideArrangements() {
     List<SharedTwinTrial.Use> uses = trials(60, random -> written(Variants.COMPACTED, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 3);

@@ -1,0 +1,92 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
+import dev.tallymark.engine.Engine;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the new rows to sift, for a table that is only joined with tables of the engine.
+ *
+ * <p>A new tuple of those searches the arrangement for its key, and finds the rows that are there.
+ * So a later row matters only if its key has been searched. When too many have been, the keys are
+ * read anew from the engine's tables. While those are too large for that, every row is sifted.
+ */
+final class JoinedKeys {
+  /** The smallest watch has room for this fraction of the limit. */
+  private static final int SMALLEST_DIVISOR = 256;
+
+  /** A watch starts with at most this fraction of its room taken, so that few are made. */
+  private static final int ROOM_PER_KEY = 3;
+
+  private final ArrangedTable table;
+  private final Arrangement arrangement;
+  private final List<KeySource> sources;
+  private final Engine engine;
+  private final int mostKeys;
+  private final Consumer<byte[]> onSearch = this::add;
+  private @Nullable KeyWatch watch;
+
+  JoinedKeys(ArrangedTable table, List<KeySource> sources, Engine engine, int mostKeys) {
+    this.table = table;
+    this.sources = sources;
+    this.engine = engine;
+    this.mostKeys = mostKeys;
+    arrangement = table.arrangement();
+    table.searchListeners().add(onSearch);
+    watchHeldKeys();
+  }
+
+  /** Whether the engine holds no tuple that a row could meet. */
+  boolean isEmpty() {
+    return watch != null && watch.isEmpty();
+  }
+
+  boolean hasNewRows(TriggerCursor cursor) {
+    return watch != null && !watch.hasOverflowed() ? watch.hasRows() : cursor.hasNewRows();
+  }
+
+  /** Rows with a clock before {@code from} are repeats. */
+  void queueNewRows(TriggerCursor cursor, long from) {
+    if (watch != null && !watch.hasOverflowed()) {
+      watch.takeRows(position -> cursor.queueRow(position, from));
+      cursor.skipNewRows();
+    } else {
+      cursor.queueNewRows(from);
+      watchHeldKeys();
+    }
+  }
+
+  long bytes() {
+    return watch == null ? 0 : watch.bytes();
+  }
+
+  void close() {
+    table.searchListeners().remove(onSearch);
+    stopWatching();
+  }
+
+  private void add(byte[] key) {
+    if (watch != null) {
+      watch.add(arrangement.hashOf(key));
+    }
+  }
+
+  private void watchHeldKeys() {
+    stopWatching();
+    long held = sources.stream().mapToLong(source -> engine.size(source.relation())).sum();
+    if (held <= mostKeys) {
+      watch = new KeyWatch(ROOM_PER_KEY * (int) Math.max(held, 1 + mostKeys / SMALLEST_DIVISOR));
+      arrangement.watches().add(watch);
+      sources.forEach(source -> engine.forEachValue(source.relation(), source.column(), onSearch));
+    }
+  }
+
+  private void stopWatching() {
+    if (watch != null) {
+      arrangement.watches().remove(watch);
+      watch = null;
+    }
+  }
+}
