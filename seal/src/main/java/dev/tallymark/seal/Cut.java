@@ -28,31 +28,51 @@ public final class Cut {
   private final long horizon;
   private final long ticksKnown;
 
+  /** 0 until it is first asked for. */
+  private int hash;
+
   /** {@code horizon} is the greatest finite close that any depot has ever made. */
   public Cut(Roster roster, int streams, long horizon, Closes closes) {
+    this(roster, horizon, rowsOf(roster, streams, closes));
+  }
+
+  /** Takes over a row of closes for each stream. Streams may share a row. */
+  public Cut(Roster roster, long horizon, long[][] rows) {
     this.roster = roster;
     this.horizon = horizon;
-    through = new long[streams][];
-    slowest = new long[streams];
-    furthest = new long[streams];
-    long[] row = new long[roster.size()];
+    through = rows;
+    slowest = new long[rows.length];
+    furthest = new long[rows.length];
     boolean allClosed = true;
-    for (int stream = 0; stream < streams; stream++) {
+    for (int stream = 0; stream < rows.length; stream++) {
+      // Depots mostly close all their streams together, and an idle engine keeps its last cut.
+      if (stream > 0 && Arrays.equals(rows[stream], rows[stream - 1])) {
+        rows[stream] = rows[stream - 1];
+        slowest[stream] = slowest[stream - 1];
+        furthest[stream] = furthest[stream - 1];
+        continue;
+      }
       long least = Time.FOR_EVER;
       long most = Time.NEVER;
-      for (int depot = 0; depot < roster.size(); depot++) {
-        row[depot] = closes.through(stream, depot);
-        least = Math.min(least, row[depot]);
-        most = Math.max(most, row[depot]);
+      for (long time : rows[stream]) {
+        least = Math.min(least, time);
+        most = Math.max(most, time);
       }
-      // Depots mostly close all their streams together, and an idle engine keeps its last cut.
-      boolean asBefore = stream > 0 && Arrays.equals(row, through[stream - 1]);
-      through[stream] = asBefore ? through[stream - 1] : row.clone();
       allClosed &= least == Time.FOR_EVER;
       slowest[stream] = least;
       furthest[stream] = most;
     }
     ticksKnown = allClosed ? Time.FOR_EVER : horizon;
+  }
+
+  private static long[][] rowsOf(Roster roster, int streams, Closes closes) {
+    long[][] rows = new long[streams][roster.size()];
+    for (int stream = 0; stream < streams; stream++) {
+      for (int depot = 0; depot < roster.size(); depot++) {
+        rows[stream][depot] = closes.through(stream, depot);
+      }
+    }
+    return rows;
   }
 
   /** Every depot has closed every stream through one time. */
@@ -176,11 +196,18 @@ public final class Cut {
     Roster both = roster.and(other.roster);
     Cut left = on(both);
     Cut right = other.on(both);
-    return new Cut(
-        both,
-        streams(),
-        Math.min(horizon, other.horizon),
-        (s, d) -> Math.min(left.through[s][d], right.through[s][d]));
+    long[][] rows = new long[streams()][];
+    for (int stream = 0; stream < rows.length; stream++) {
+      if (left.isAsBefore(stream) && right.isAsBefore(stream)) {
+        rows[stream] = rows[stream - 1];
+        continue;
+      }
+      rows[stream] = new long[both.size()];
+      for (int depot = 0; depot < both.size(); depot++) {
+        rows[stream][depot] = Math.min(left.through[stream][depot], right.through[stream][depot]);
+      }
+    }
+    return new Cut(both, Math.min(horizon, other.horizon), rows);
   }
 
   private boolean isAsBefore(int stream) {
@@ -274,7 +301,15 @@ public final class Cut {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(slowest);
+    if (hash == 0) {
+      // The cuts of programs that backfill differ at a few depots, and mostly not at the slowest.
+      int sum = 1;
+      for (int stream = 0; stream < streams(); stream++) {
+        sum = isAsBefore(stream) ? sum : 31 * sum + Arrays.hashCode(through[stream]);
+      }
+      hash = sum;
+    }
+    return hash;
   }
 
   @Override

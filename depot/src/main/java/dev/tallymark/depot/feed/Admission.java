@@ -27,7 +27,8 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
     }
     Reach usual = order.have().usual();
     Reach first = Sealer.reach(log, start);
-    var have = new Coverage(usual.position() < start ? first : usual, new TreeMap<>());
+    Reach usualNow = usual.position() < start ? first : usual;
+    var exceptions = new TreeMap<Long, Reach>();
     var expired = new ArrayList<Long>();
     RowFeed.expired(log, order.rows()).forEach(id -> expired.add(RowOrder.asReader(id)));
     var unknown = new ArrayList<Long>();
@@ -47,10 +48,11 @@ record Admission(Coverage have, List<Long> expired, List<Long> unknown, boolean 
           expired.add(id);
         }
       }
-      if (!reach.equals(have.usual())) {
-        have.exceptions().put(id, reach);
+      if (!reach.equals(usualNow)) {
+        exceptions.put(id, reach);
       }
     }
-    return new Admission(have, expired, unknown, servable && expired.isEmpty());
+    return new Admission(
+        new Coverage(usualNow, exceptions), expired, unknown, servable && expired.isEmpty());
   }
 }

@@ -91,9 +91,12 @@ final class LogReader implements Outlink.Cursor {
     }
     if (!Arrays.equals(terms, flow.terms())) {
       terms = flow.terms();
-      pace = Pace.decode(terms);
+      Pace newer = Pace.decode(terms);
+      if (!newer.stops().equals(pace.stops())) {
+        pack.stir();
+      }
+      pace = newer;
       rows.follow(pace.rows());
-      pack.stir();
     }
     if (starts != parts.starts()) {
       starts = parts.starts();
@@ -307,12 +310,13 @@ final class LogReader implements Outlink.Cursor {
     sealer.strayPassed(!(entry instanceof Entry.Facts));
   }
 
-  /** Moves it past the entries before its since, and says whether there were any. */
+  /** Moves it past the entries before its since, and says whether it has moved. */
   private boolean place(Stray stray, Program program) {
     stray.placed = true;
     fuel.spend(Fuel.A_SEARCH);
     long first = Math.min(program.first(), dispatcher.passed());
-    if (first <= stray.position) {
+    // Programs that will need a backfill stay together, so that a seal can name them as one.
+    if (first <= stray.position || (isBackfill(first) && first < pack.position())) {
       return false;
     }
     stray.position = first;

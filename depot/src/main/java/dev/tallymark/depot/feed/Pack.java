@@ -1,12 +1,14 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.Invariant;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,32 +42,37 @@ final class Pack {
     }
   }
 
-  /** In rising order. */
-  private final List<Long> programs;
+  private final ProgramSet programs;
 
-  private final Map<Long, Stray> strays = new HashMap<>();
+  private final Long2ObjectMap<Stray> strays = new Long2ObjectOpenHashMap<>();
   private final TreeMap<Long, List<Stray>> straysAt = new TreeMap<>();
 
   /** The positions where no stray can move, and which are not worth a visit. */
   private final Set<Long> stuck = new HashSet<>();
 
   private long position;
+  private long revision;
 
   Pack(Order order) {
-    programs = order.programs();
+    programs = ProgramSet.of(order.programs());
     position = order.have().usual().position();
-    order
-        .have()
-        .exceptions()
-        .forEach(
-            (program, reach) -> {
-              if (isOrdered(program)) {
-                place(new Stray(program, reach.position(), false));
-              }
-            });
+    Coverage.Cursor have = order.have().cursor();
+    for (long program : order.have().listed().intersection(programs)) {
+      place(new Stray(program, have.of(program).position(), false));
+    }
   }
 
-  List<Long> programs() {
+  /** Rises whenever a stray comes, goes, moves or is placed. */
+  long revision() {
+    return revision;
+  }
+
+  /** Null for a member. */
+  @Nullable Stray stray(long program) {
+    return strays.get(program);
+  }
+
+  ProgramSet programs() {
     return programs;
   }
 
@@ -87,7 +94,7 @@ final class Pack {
   }
 
   boolean isOrdered(long program) {
-    return programs.contains(program);
+    return programs.has(program);
   }
 
   boolean has(long program) {
@@ -95,7 +102,7 @@ final class Pack {
   }
 
   Stream<Long> members() {
-    return programs.stream().filter(program -> !strays.containsKey(program));
+    return programs.stream().filter(program -> stray(program) == null);
   }
 
   /** Not to be changed. */
@@ -117,6 +124,7 @@ final class Pack {
         stray -> {
           if (fit.test(stray)) {
             strays.remove(stray.program);
+            revision++;
           }
         });
   }
@@ -132,7 +140,9 @@ final class Pack {
   void visit(long at, Consumer<Stray> each) {
     if (straysAt.remove(at) instanceof List<Stray> here) {
       for (Stray stray : here) {
+        boolean placed = stray.placed;
         each.accept(stray);
+        revision += stray.position != at || stray.placed != placed ? 1 : 0;
         if (strays.containsKey(stray.program)) {
           file(stray);
         }
@@ -157,6 +167,7 @@ final class Pack {
 
   private void place(Stray stray) {
     strays.put(stray.program, stray);
+    revision++;
     file(stray);
   }
 

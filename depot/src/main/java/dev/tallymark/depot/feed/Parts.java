@@ -119,6 +119,10 @@ final class Parts {
     return starts;
   }
 
+  int runningCount() {
+    return running.size();
+  }
+
   Extracts extracts() {
     return extracts;
   }

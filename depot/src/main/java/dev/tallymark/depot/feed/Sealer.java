@@ -2,13 +2,13 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
-import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +18,11 @@ final class Sealer {
   /** Without closes, a seal still tells the twin how much it need not ask for again. */
   private static final long POSITION_SEAL_MILLIS = 2_000;
 
-  /**
-   * A seal costs both ends by the stray, so one that no live answer waits for is spaced by this.
-   */
+  /** Regrouping visits every stray, so it is spaced by this unless a live answer waits. */
   private static final int PROGRAMS_A_MILLI = 8;
+
+  /** The remarks on so many stateful parts are cheap enough to be made anew for every seal. */
+  private static final int FEW_PARTS = 16;
 
   /** What the depot's own candidates wait for mostly rides on the seals of closes. */
   private static final long HOLDING_MILLIS_A_PART = 100;
@@ -36,6 +37,11 @@ final class Sealer {
   private final Pack pack;
   private final RowFeed rows;
   private final LongConsumer again;
+  private final PackSummary summary;
+  private final ClaimCodec codec = new ClaimCodec();
+  private List<DepotClaim.Holding> holding = List.of();
+  private List<DepotClaim.Undefined> undefined = List.of();
+  private long remarksDue = Long.MIN_VALUE;
   private @Nullable DepotClaim sealed;
   private long sealedAt;
   private boolean moved;
@@ -51,6 +57,7 @@ final class Sealer {
     this.parts = parts;
     this.pack = pack;
     this.again = again;
+    summary = new PackSummary(log, parts, pack);
   }
 
   void packPassed(Entry entry, boolean old) {
@@ -81,16 +88,9 @@ final class Sealer {
       return;
     }
     pressing = false;
-    // Until a new program has been moved to its first entry, nobody can tell how far behind it is.
-    List<Long> backfilling =
-        straysBefore(recent)
-            .filter(stray -> stray.placed)
-            .map(stray -> stray.program)
-            .filter(id -> parts.running(id) != null)
-            .sorted()
-            .toList();
+    ProgramSet backfilling = summary.backfilling(recent);
     boolean late = pack.size() > 0 && pack.position() < recent;
-    lookDue = now + (pack.strayCount() + backfilling.size()) / PROGRAMS_A_MILLI;
+    lookDue = now + pack.strayCount() / PROGRAMS_A_MILLI;
     boolean current =
         (sealed != null && sealed.current())
             || (!rows.isBefore(log.length()) && awaitedBefore(log.length()).findAny().isEmpty());
@@ -106,16 +106,19 @@ final class Sealer {
         || !rows.backfilling(recent).equals(sealed.rows().backfilling())
         || !suspended.equals(sealed.suspended())
         || holdsOtherwise(sealed, now)) {
+      if (parts.dispatcher().begun().size() <= FEW_PARTS || now >= remarksDue) {
+        remark(now);
+      }
       sealed =
           new DepotClaim(
-              coverage(),
+              summary.coverage(),
               log.length(),
               current,
               late,
               backfilling,
-              holding(),
+              holding,
               suspended,
-              undefined(),
+              undefined,
               rows.claim(pack.position(), recent));
       if (passedPromise) {
         parts.traceSeal(log.prefix(pack.position()).horizon());
@@ -124,7 +127,7 @@ final class Sealer {
       moved = false;
       passedPromise = false;
       strayPassedPromise = false;
-      flow.seal(sealed.encode(), now);
+      flow.seal(codec.encode(sealed, flow.nextSerial(), flow.acknowledgedSerial()), now);
     }
   }
 
@@ -143,27 +146,26 @@ final class Sealer {
     if (changesSeen == parts.dispatcher().changes()) {
       return false;
     }
-    long others = Math.max(0, parts.dispatcher().begun().size() - 1);
-    long due = sealedAt + Math.min(others * HOLDING_MILLIS_A_PART, MAX_HOLDING_MILLIS);
-    if (now < due) {
-      again.accept(due - now);
+    if (now < remarksDue) {
+      again.accept(remarksDue - now);
       return false;
     }
-    return !holding().equals(last.holding());
+    remark(now);
+    return !holding.equals(last.holding());
   }
 
-  private List<DepotClaim.Holding> holding() {
+  /** Notes what only people will read. It visits every stateful part. */
+  private void remark(long now) {
+    long others = Math.max(0, parts.dispatcher().begun().size() - 1);
+    remarksDue = now + Math.min(others * HOLDING_MILLIS_A_PART, MAX_HOLDING_MILLIS);
     changesSeen = parts.dispatcher().changes();
-    return parts.dispatcher().holding().stream()
-        .filter(one -> pack.isOrdered(one.program()))
-        .toList();
-  }
-
-  private List<DepotClaim.Undefined> undefined() {
-    return parts.undefinedResults().entrySet().stream()
-        .filter(count -> pack.isOrdered(count.getKey()))
-        .map(count -> new DepotClaim.Undefined(count.getKey(), count.getValue()))
-        .toList();
+    holding =
+        parts.dispatcher().holding().stream().filter(one -> pack.isOrdered(one.program())).toList();
+    undefined =
+        parts.undefinedResults().entrySet().stream()
+            .filter(count -> pack.isOrdered(count.getKey()))
+            .map(count -> new DepotClaim.Undefined(count.getKey(), count.getValue()))
+            .toList();
   }
 
   private Stream<Pack.Stray> straysBefore(long position) {
@@ -174,23 +176,6 @@ final class Sealer {
     Stream<Long> strays = straysBefore(position).map(stray -> stray.program);
     return (pack.position() < position ? Stream.concat(pack.members(), strays) : strays)
         .filter(id -> parts.running(id) instanceof Program program && program.isAwaited());
-  }
-
-  private Coverage coverage() {
-    var coverage = new Coverage(reach(pack.position()), new TreeMap<>());
-    pack.strays()
-        .forEach(
-            (position, group) -> {
-              if (position != pack.position()) {
-                Reach reach = reach(position);
-                group.forEach(stray -> coverage.exceptions().put(stray.program, reach));
-              }
-            });
-    return coverage;
-  }
-
-  private Reach reach(long position) {
-    return reach(log, position);
   }
 
   static Reach reach(CommittedLog log, long position) {

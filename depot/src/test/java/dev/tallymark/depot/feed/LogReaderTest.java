@@ -23,6 +23,7 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Pace;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Reigns;
 import dev.tallymark.node.link.Squeeze;
@@ -119,7 +120,7 @@ class LogReaderTest {
     fill(Pace.FREE);
     wire.clear();
     var have = Coverage.nothing();
-    have.exceptions().put(3L, Sealer.reach(new Ticking(), 2 * (CLOSES - 50)));
+    have = have.with(ProgramSet.of(List.of(3L)), Sealer.reach(new Ticking(), 2 * (CLOSES - 50)));
     reader =
         new BackfillReader(
             new Ticking(),

@@ -1,7 +1,6 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Out;
 import java.util.List;
 
 /**
@@ -53,7 +52,7 @@ public record DepotClaim(
   /** Refuses a claim that does not fit a schema of so many streams. */
   public DepotClaim ofStreams(int streams) {
     boolean fits = coverage.usual().fits(streams) && rows.fits(streams);
-    for (Reach reach : coverage.exceptions().values()) {
+    for (Reach reach : coverage.places()) {
       fits &= reach.fits(streams);
     }
     for (Holding one : holding) {
@@ -65,42 +64,13 @@ public record DepotClaim(
     return this;
   }
 
+  /** With all its lists, as the first seal of a flow has it. */
   public byte[] encode() {
-    var out = new Out();
-    coverage.write(out);
-    out.natural(backfilling.isEmpty() && !late && rows.backfilling().isEmpty() ? 0 : length);
-    out.flag(current)
-        .flag(late)
-        .list(backfilling, (program, o) -> o.natural(program))
-        .natural(holding.size());
-    // Many programs wait for the end of the same window.
-    long previous = 0;
-    for (Holding one : holding) {
-      out.natural(one.program).natural(one.stream).signed(one.needed - previous);
-      previous = one.needed;
-    }
-    out.list(suspended, Suspended::write)
-        .list(undefined, (u, o) -> o.natural(u.program).natural(u.count));
-    rows.write(out);
-    return out.toBytes();
+    return new ClaimCodec().encode(this, 1, 0);
   }
 
-  private static List<Holding> readHolding(In in) {
-    long[] needed = {0};
-    return in.list(_ -> new Holding(in.natural(), in.index(), needed[0] += in.signed()));
-  }
-
+  /** For a claim that has all its lists. */
   public static DepotClaim decode(byte[] bytes) {
-    var in = new In(bytes);
-    return new DepotClaim(
-        Coverage.read(in),
-        in.natural(),
-        in.flag(),
-        in.flag(),
-        in.list(In::natural),
-        readHolding(in),
-        in.list(Suspended::read),
-        in.list(_ -> new Undefined(in.natural(), in.natural())),
-        RowClaim.read(in));
+    return new ClaimCodec().decode(bytes);
   }
 }

@@ -48,10 +48,19 @@ public final class LinkText {
                   + seal.count()
                   + " messages: "
                   + (route.from() == Route.DEPOT
-                      ? DepotClaim.decode(seal.claim())
+                      ? describeClaim(seal.claim())
                       : printable(seal.claim()));
           default -> message;
         };
+  }
+
+  private static String describeClaim(byte[] claim) {
+    try {
+      return DepotClaim.decode(claim).toString();
+    } catch (In.Malformed _) {
+      // It leaves out lists that earlier seals have carried.
+      return printable(claim);
+    }
   }
 
   private static String describe(Reply reply) {

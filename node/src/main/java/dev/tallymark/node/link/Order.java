@@ -6,7 +6,6 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -46,17 +45,11 @@ public record Order(
         && !own.stream().allMatch(span -> reigns.agreeWith(span, programs.getFirst()));
   }
 
-  /** Where its programs are, each place once. It looks only at the exceptions. */
+  /** Where its programs are. */
   public Stream<Reach> reaches() {
-    List<Reach> unusual =
-        have.exceptions().entrySet().stream()
-            .filter(one -> programs.contains(one.getKey()))
-            .map(Map.Entry::getValue)
-            .toList();
-    return Stream.concat(
-            unusual.stream(),
-            unusual.size() < programs.size() ? Stream.of(have.usual()) : Stream.empty())
-        .distinct();
+    ProgramSet ordered = ProgramSet.of(programs);
+    Coverage own = have.retain(ordered);
+    return own.listed().size() < ordered.size() ? own.reaches() : own.places().stream();
   }
 
   public byte[] encode() {

@@ -5,9 +5,10 @@ import dev.tallymark.seal.Out;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.RandomAccess;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of some programs, in rising order. Thousands of messages name the same ones, so it is
@@ -20,30 +21,23 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
   public static final int MOST = 1 << 16;
 
   private final long[] ids;
-  private final byte[] runs;
+
+  /** Null until it is first written. Any thread that makes it makes the same. */
+  private volatile byte @Nullable [] runs;
 
   private ProgramSet(long[] ids) {
     this.ids = ids;
-    var out = new Out();
-    long previous = 0;
-    for (int from = 0, to = 0; from < ids.length; from = to) {
-      do {
-        to++;
-      } while (to < ids.length && ids[to] == ids[to - 1] + 1);
-      // The lowest bit says that a length follows.
-      out.natural((ids[from] - previous) << 1 | (to - from > 1 ? 1 : 0));
-      if (to - from > 1) {
-        out.natural(to - from);
-      }
-      previous = ids[to - 1];
-    }
-    runs = out.toBytes();
   }
 
   public static ProgramSet of(Collection<Long> programs) {
     return programs instanceof ProgramSet set
         ? set
         : new ProgramSet(programs.stream().mapToLong(id -> id).sorted().distinct().toArray());
+  }
+
+  /** The first {@code count} of these ids, which rise. */
+  static ProgramSet ofSorted(long[] ids, int count) {
+    return count == 0 ? NONE : new ProgramSet(Arrays.copyOf(ids, count));
   }
 
   public static ProgramSet read(In in) {
@@ -53,7 +47,7 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
   /** Gives back {@code likely} itself, undecoded, if that is what was written. */
   public static ProgramSet read(In in, ProgramSet likely) {
     byte[] runs = in.bytes();
-    if (Arrays.equals(runs, likely.runs)) {
+    if (Arrays.equals(runs, likely.runs())) {
       return likely;
     }
     LongStream.Builder ids = LongStream.builder();
@@ -63,6 +57,9 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
       long head = rest.natural();
       int length = (head & 1) == 0 ? 1 : rest.index();
       count += length;
+      if (count > length && head >>> 1 == 0) {
+        throw new In.Malformed("a program is listed twice");
+      }
       if (count > MOST) {
         throw new In.Malformed("too many programs");
       }
@@ -76,18 +73,105 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
   }
 
   public Out write(Out out) {
-    return out.bytes(runs);
+    return out.bytes(runs());
+  }
+
+  public long id(int index) {
+    return ids[index];
+  }
+
+  /** The program's index, which is negative if it is not here. */
+  public int search(long program) {
+    return Arrays.binarySearch(ids, program);
   }
 
   public boolean has(long program) {
-    return Arrays.binarySearch(ids, program) >= 0;
+    return search(program) >= 0;
+  }
+
+  /** Those that pass the test, which is given them in rising order. */
+  public ProgramSet filter(LongPredicate test) {
+    long[] kept = new long[ids.length];
+    int count = 0;
+    for (long id : ids) {
+      if (test.test(id)) {
+        kept[count++] = id;
+      }
+    }
+    return count == ids.length ? this : ofSorted(kept, count);
   }
 
   /** Those that the other lacks. */
-  public List<Long> without(ProgramSet other) {
-    return equals(other)
-        ? List.of()
-        : Arrays.stream(ids).filter(id -> !other.has(id)).boxed().toList();
+  public ProgramSet without(ProgramSet other) {
+    Cursor theirs = other.cursor();
+    return equals(other) ? NONE : filter(id -> !theirs.has(id));
+  }
+
+  public ProgramSet intersection(ProgramSet other) {
+    return size() <= other.size() ? filter(other.cursor()::has) : other.intersection(this);
+  }
+
+  public ProgramSet union(ProgramSet other) {
+    long[] added = other.without(this).ids;
+    if (added.length == 0 || isEmpty()) {
+      return added.length == 0 ? this : other;
+    }
+    long[] all = new long[ids.length + added.length];
+    for (int own = 0, theirs = 0; own + theirs < all.length; ) {
+      all[own + theirs] =
+          theirs == added.length || (own < ids.length && ids[own] < added[theirs])
+              ? ids[own++]
+              : added[theirs++];
+    }
+    return new ProgramSet(all);
+  }
+
+  public Cursor cursor() {
+    return new Cursor(ids);
+  }
+
+  /** Looks programs up in rising order, which is far quicker than a search for each. */
+  public static final class Cursor {
+    private final long[] ids;
+    private int index;
+
+    private Cursor(long[] ids) {
+      this.ids = ids;
+    }
+
+    public boolean has(long program) {
+      while (index < ids.length && ids[index] < program) {
+        index++;
+      }
+      return index < ids.length && ids[index] == program;
+    }
+
+    /** Of the program that it has just found. */
+    public int index() {
+      return index;
+    }
+  }
+
+  private byte[] runs() {
+    if (runs instanceof byte[] known) {
+      return known;
+    }
+    var out = new Out();
+    long previous = 0;
+    for (int from = 0, to = 0; from < ids.length; from = to) {
+      do {
+        to++;
+      } while (to < ids.length && ids[to] == ids[to - 1] + 1);
+      // The lowest bit says that a length follows.
+      out.natural((ids[from] - previous) << 1 | (to - from > 1 ? 1 : 0));
+      if (to - from > 1) {
+        out.natural(to - from);
+      }
+      previous = ids[to - 1];
+    }
+    byte[] made = out.toBytes();
+    runs = made;
+    return made;
   }
 
   @Override
@@ -107,7 +191,7 @@ public final class ProgramSet extends AbstractList<Long> implements RandomAccess
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof ProgramSet set ? Arrays.equals(runs, set.runs) : super.equals(other);
+    return other instanceof ProgramSet set ? Arrays.equals(ids, set.ids) : super.equals(other);
   }
 
   @Override

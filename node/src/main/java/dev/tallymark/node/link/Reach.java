@@ -23,6 +23,10 @@ public record Reach(
     return marks.isEmpty() ? Mark.NONE : marks.get(stream);
   }
 
+  public boolean isAfter(Reach other) {
+    return position > other.position;
+  }
+
   public LogPoint point() {
     return new LogPoint(position, digest);
   }

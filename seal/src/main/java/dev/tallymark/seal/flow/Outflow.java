@@ -44,6 +44,7 @@ public final class Outflow {
 
   private Forward.@Nullable Seal unacknowledgedSeal;
   private long serial;
+  private long acknowledgedSerial;
   private long sealedAt;
 
   private long askedAt;
@@ -83,6 +84,15 @@ public final class Outflow {
     transmit(now);
   }
 
+  public long nextSerial() {
+    return serial + 1;
+  }
+
+  /** The serial of the newest seal that is known to have taken effect, or 0. */
+  public long acknowledgedSerial() {
+    return acknowledgedSerial;
+  }
+
   /** States that everything given to {@link #send} so far makes the claim true. */
   public void seal(byte[] claim, long now) {
     unacknowledgedSeal = new Forward.Seal(name, ++serial, count, claim);
@@ -96,6 +106,7 @@ public final class Outflow {
     Invariant.check(
         ack.held() <= count && ack.serial() <= serial, "only what was sent is acknowledged");
     unanswered = 0;
+    acknowledgedSerial = Math.max(acknowledgedSerial, ack.serial());
     credit = ack.credit();
     terms = ack.terms();
     if (unacknowledgedSeal != null && ack.serial() == serial) {

@@ -3,6 +3,7 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.seal.In;
@@ -58,7 +59,7 @@ final class RowFrontier {
   /** A new arrangement has nothing of any log. */
   void add(long arrangement) {
     for (Source source : sources.values()) {
-      source.coverage.exceptions().put(arrangement, Reach.START);
+      source.coverage = source.coverage.with(ProgramSet.of(List.of(arrangement)), Reach.START);
       if (!source.fenced) {
         source.backfilling.add(arrangement);
       }
@@ -72,7 +73,7 @@ final class RowFrontier {
 
   void retain(Collection<Long> arrangements) {
     for (Source source : sources.values()) {
-      source.coverage.exceptions().keySet().retainAll(arrangements);
+      source.coverage = source.coverage.retain(ProgramSet.of(arrangements));
       source.backfilling.retainAll(arrangements);
     }
   }
@@ -92,9 +93,10 @@ final class RowFrontier {
   void sealed(String depot, DepotClaim whole, Collection<Long> arrangements, long nowMillis) {
     Source source = source(depot);
     RowClaim claim = whole.rows();
-    var newer = new Coverage(whole.coverage().usual(), new TreeMap<>(claim.elsewhere()));
-    newer.exceptions().keySet().retainAll(arrangements);
-    newer.exceptions().putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
+    var elsewhere = new TreeMap<>(claim.elsewhere());
+    elsewhere.keySet().retainAll(arrangements);
+    elsewhere.putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
+    var newer = new Coverage(whole.coverage().usual(), elsewhere);
     Invariant.check(
         newer.follows(source.coverage, arrangements.size()),
         "an arrangement's seals never go back");

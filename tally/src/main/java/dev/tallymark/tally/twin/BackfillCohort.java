@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -80,6 +79,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
   /** Each hands some tuples out, or applies a seal, and says how many tuples that was. */
   private final Deque<IntSupplier> steps = new ArrayDeque<>();
 
+  private ProgramSet ids;
   private long surveyedVersion = -1;
   private long stateBytes;
 
@@ -87,6 +87,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
     this.context = context;
     this.number = number;
     this.kind = kind;
+    ids = ProgramSet.of(programs);
     for (long program : programs) {
       Meters meters = context.evaluations.meters(program);
       members.put(program, new Outset(meters.work(), meters.tuples()));
@@ -101,6 +102,10 @@ final class BackfillCohort implements BackfillFlow.Owner {
     return kind;
   }
 
+  ProgramSet members() {
+    return ids;
+  }
+
   boolean has(long program) {
     return members.containsKey(program);
   }
@@ -110,21 +115,18 @@ final class BackfillCohort implements BackfillFlow.Owner {
   }
 
   /** Has the depot make a pass for these members, unless it is making one for them already. */
-  void fetch(String depot, List<Long> programs) {
-    var wanted = new TreeSet<>(programs);
+  void fetch(String depot, ProgramSet programs) {
+    ProgramSet wanted = programs;
     if (flows.get(depot) instanceof BackfillFlow flow) {
-      if (flow.programs().containsAll(programs)) {
+      if (programs.without(flow.programs()).isEmpty()) {
         return;
       }
-      flow.programs().stream().filter(this::has).forEach(wanted::add);
-      flow.publish(this::has);
+      wanted = programs.union(flow.programs().intersection(ids));
+      flow.publish(ids);
       flow.stop();
     }
     var route = new Route(context.place.lane(), Route.DEPOT, context.place.shard(), number);
-    flows.put(
-        depot,
-        new BackfillFlow(
-            context.host, route, context.frontier, this, depot, ProgramSet.of(wanted)));
+    flows.put(depot, new BackfillFlow(context.host, route, context.frontier, this, depot, wanted));
   }
 
   void receive(String from, Forward message) {
@@ -147,17 +149,20 @@ final class BackfillCohort implements BackfillFlow.Owner {
   /**
    * Publishes the progress and ends the passes that are over.
    *
+   * @param passEnded is told of each depot whose pass has ended
    * @return the members that it has dropped for being too slow
    */
-  List<Long> review() {
+  List<Long> review(Consumer<String> passEnded) {
     members.keySet().removeIf(program -> context.evaluations.get(program).isEmpty());
+    ids = ids.filter(this::has);
     for (String depot : List.copyOf(flows.keySet())) {
       BackfillFlow flow = requireNonNull(flows.get(depot));
-      flow.publish(this::has);
+      flow.publish(ids);
       if (flow.isOver() || flow.programs().stream().noneMatch(this::has)) {
         flow.stop();
         context.frontier.reopen(depot);
         flows.remove(depot);
+        passEnded.accept(depot);
       }
     }
     stateBytes =
@@ -170,6 +175,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       return List.of();
     }
     heavy.forEach(members::remove);
+    ids = ids.filter(this::has);
     surveyedVersion = -1;
     return heavy;
   }
@@ -179,7 +185,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       while (!steps.isEmpty()) {
         var _ = steps.remove().getAsInt();
       }
-      flow.publish(this::has);
+      flow.publish(ids);
       flow.stop();
     }
   }

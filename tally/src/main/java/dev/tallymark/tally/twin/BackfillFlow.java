@@ -12,7 +12,6 @@ import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     this.programs = programs;
     heardAt = clock.steadyMillis();
     queue = new FlowQueue(heardAt);
-    Coverage coverage = frontier.coverage(depot);
+    Coverage.Cursor coverage = frontier.coverage(depot).cursor();
     horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
     link = new Inlink(host, route, this);
   }
@@ -79,10 +78,10 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   }
 
   /** Tells the frontier how far these of its programs have come. */
-  void publish(LongPredicate members) {
+  void publish(ProgramSet members) {
     if (unpublished instanceof Coverage claimed) {
       unpublished = null;
-      frontier.backfilled(depot, programs.stream().filter(members::test).toList(), claimed);
+      frontier.backfilled(depot, programs.intersection(members), claimed);
     }
   }
 

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,6 +74,9 @@ final class BackfillScheduler {
   /** The depots whose live flows have left programs behind that no cohort is fetching. */
   private final Set<String> reporting = new TreeSet<>();
 
+  /** By depot, the programs that it had left behind when they were last given to cohorts. */
+  private final Map<String, ProgramSet> assigned = new HashMap<>();
+
   private long lastNumber;
 
   BackfillScheduler(BackfillCohort.Context context, Alarm turn) {
@@ -84,8 +87,10 @@ final class BackfillScheduler {
 
   /** A seal of the depot's live flow has named programs that are far behind. */
   void reported(String depot) {
-    reporting.add(depot);
-    look.within(waiting.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
+    if (!context.frontier().stranded(depot).equals(assigned.get(depot))) {
+      reporting.add(depot);
+      look.within(waiting.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
+    }
   }
 
   void receive(long number, String from, Forward message) {
@@ -128,7 +133,7 @@ final class BackfillScheduler {
 
   private void look() {
     for (BackfillCohort cohort : List.copyOf(cohorts)) {
-      List<Long> heavy = cohort.review();
+      List<Long> heavy = cohort.review(assigned::remove);
       dropped.addAll(heavy);
       if (!heavy.isEmpty()) {
         reporting.addAll(context.frontier().roster().names());
@@ -155,28 +160,32 @@ final class BackfillScheduler {
     }
   }
 
-  /** Says whether every program that the depot has left behind is now being fetched from it. */
+  /** Says whether every program that the depot has left behind is in a cohort or waits for one. */
   private boolean assign(String depot) {
-    var wanted = new LinkedHashMap<BackfillCohort, List<Long>>();
-    boolean all = true;
-    for (long program : context.frontier().stranded(depot)) {
-      if (byProgram.get(program) instanceof BackfillCohort cohort) {
-        wanted.computeIfAbsent(cohort, _ -> new ArrayList<>()).add(program);
-      } else {
-        all = false;
-        if (!waiting.contains(program) && !context.budgets().isHeld(program)) {
-          gather(program, kindOf(depot, program));
-        }
+    assigned.put(depot, context.frontier().stranded(depot));
+    ProgramSet others = context.frontier().stranded(depot);
+    for (BackfillCohort cohort : cohorts) {
+      ProgramSet members = others.intersection(cohort.members());
+      if (!members.isEmpty()) {
+        cohort.fetch(depot, members);
+        others = others.without(members);
       }
     }
-    wanted.forEach((cohort, programs) -> cohort.fetch(depot, programs));
-    return all;
+    for (long program : others) {
+      if (!waiting.contains(program) && context.budgets().isHeld(program)) {
+        assigned.remove(depot);
+      } else if (!waiting.contains(program)) {
+        gather(program, kindOf(depot, program));
+      }
+    }
+    return assigned.containsKey(depot);
   }
 
   private Kind kindOf(String depot, long program) {
     Coverage coverage = context.frontier().coverage(depot);
-    long horizon = coverage.of(program).horizon();
-    long lag = horizon == Time.NEVER ? Long.MAX_VALUE : coverage.usual().horizon() - horizon;
+    long since = context.evaluations().get(program).map(one -> one.program().since()).orElse(Time.NEVER);
+    long from = Math.max(since, coverage.of(program).horizon());
+    long lag = from == Time.NEVER ? Long.MAX_VALUE : coverage.usual().horizon() - from;
     return Kind.behindBy(lag, dropped.remove(program));
   }
 
@@ -201,6 +210,7 @@ final class BackfillScheduler {
     var cohort = new BackfillCohort(context, ++lastNumber, kind, programs);
     cohorts.add(cohort);
     programs.forEach(program -> byProgram.put(program, cohort));
+    reporting.addAll(context.frontier().roster().names());
     reporting.removeIf(this::assign);
   }
 

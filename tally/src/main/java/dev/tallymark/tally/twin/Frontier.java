@@ -8,6 +8,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
@@ -24,7 +25,6 @@ import dev.tallymark.node.link.Saved;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
@@ -100,6 +100,8 @@ final class Frontier {
   private final FurthestPoints furthest;
   private final SwitchedOffDepots switchedOff;
 
+  private final DepotCuts programCuts;
+  private final DepotCuts rowCuts;
   private ProgramSet programs = ProgramSet.NONE;
   private Reigns reigns = Reigns.NONE;
   private Fleet fleet;
@@ -132,6 +134,8 @@ final class Frontier {
     historyMoved = new Alarm(host.clock(), receiver::moved);
     furthest = new FurthestPoints(host);
     streams = genesis.schema().streams().size();
+    programCuts = new DepotCuts(streams);
+    rowCuts = new DepotCuts(streams);
     fleet = genesis.fleet();
   }
 
@@ -144,7 +148,7 @@ final class Frontier {
     reigns = meant;
     if (!running.equals(programs) || mustReorderRows()) {
       rowsOrdered = rows.generation();
-      List<Long> added = running.without(programs);
+      ProgramSet added = running.without(programs);
       programs = running;
       remarks.retain(running::contains);
       sources.values().forEach(source -> source.reorder(added));
@@ -187,7 +191,7 @@ final class Frontier {
       rows.fence(depot);
     }
     source.fenced = true;
-    source.lag = new DepotLag();
+    source.progress.abandon();
     source.link().stop();
     byNode.values().removeIf(source::equals);
     refusals.remove(depot);
@@ -224,7 +228,7 @@ final class Frontier {
 
   /** These programs have lost what they had. */
   void rewind(List<Long> afresh) {
-    sources.values().forEach(source -> source.reorder(afresh));
+    sources.values().forEach(source -> source.reorder(ProgramSet.of(afresh)));
     cuts = null;
   }
 
@@ -251,39 +255,34 @@ final class Frontier {
     return DepotClaim.decode(claim).ofStreams(streams);
   }
 
-  /** Not to be changed. */
   Coverage coverage(String depot) {
-    return source(depot).coverage;
+    return source(depot).coverage();
   }
 
   /** How to open a flow from the depot for some of the programs. */
   Order order(String depot, ProgramSet some) {
-    Coverage all = coverage(depot);
-    var have = new Coverage(all.usual(), new TreeMap<>());
-    List<Long> running = some.stream().filter(programs::has).toList();
-    running.forEach(program -> have.exceptions().put(program, all.of(program)));
+    ProgramSet running = some.intersection(programs);
+    Coverage have = coverage(depot).retain(running);
     return new Order(running, reigns, have, furthest.of(depot), RowOrder.NONE);
   }
 
-  List<Long> stranded(String depot) {
-    return source(depot).lag.stranded();
+  ProgramSet stranded(String depot) {
+    return source(depot).progress.stranded();
   }
 
   /** The latest close taken from the depot, if its flow is far behind its log. */
   OptionalLong horizonIfLate(String depot) {
     Source source = source(depot);
-    return source.lag.isLate()
-        ? OptionalLong.of(source.coverage.usual().horizon())
+    return source.progress.isLate()
+        ? OptionalLong.of(source.coverage().usual().horizon())
         : OptionalLong.empty();
   }
 
   /** The programs have been given all that a backfill's seal claims for them. */
-  void backfilled(String depot, List<Long> some, Coverage claimed) {
+  void backfilled(String depot, ProgramSet some, Coverage claimed) {
     Source source = source(depot);
-    some.stream()
-        .filter(programs::has)
-        .forEach(program -> source.lag.backfilled(program, claimed.of(program), source.coverage));
-    source.covered(claimed, false);
+    source.progress.backfilled(some.intersection(programs), claimed, host.clock().steadyMillis());
+    source.covered(claimed, true);
   }
 
   /** Tells the depot that it has credit again. */
@@ -295,18 +294,21 @@ final class Frontier {
 
   /** Has the depot's live flow go on from where the programs are now. */
   void reopen(String depot) {
-    source(depot).reorder(List.of());
+    source(depot).reorder(ProgramSet.NONE);
   }
 
   /** The cuts under which the twin has all that the depots derive for each program. */
   Mostly<Cut> cuts() {
     if (cuts == null || cutsAreOld) {
-      cuts = DepotCuts.of(sources.values().stream().map(Source::forCuts).toList(), this::cut);
+      var lost = new BitSet();
+      writtenOff.forEach(depot -> lost.set(roster().indexOf(depot)));
+      cuts =
+          programCuts.of(roster(), sources.values().stream().map(Source::forCuts).toList(), lost);
       if (!rows.isEmpty()) {
         cuts =
             rows.restrict(
                 cuts,
-                DepotCuts.of(sources.keySet().stream().map(rows::coverage).toList(), this::cut));
+                rowCuts.of(roster(), sources.keySet().stream().map(rows::coverage).toList(), lost));
       }
       cuts = switchedOff.raise(cuts);
       cutsAreOld = false;
@@ -331,8 +333,8 @@ final class Frontier {
     if (!(sources.get(depot) instanceof Source source)) {
       return Mark.NONE;
     }
-    Mark newest = source.coverage.usual().mark(stream);
-    for (Reach reach : source.coverage.exceptions().values()) {
+    Mark newest = source.coverage().usual().mark(stream);
+    for (Reach reach : source.coverage().places()) {
       newest = reach.mark(stream).through() > newest.through() ? reach.mark(stream) : newest;
     }
     Mark ahead =
@@ -346,10 +348,7 @@ final class Frontier {
 
   /** The depots whose news the twin has had from this one. */
   List<String> joinedVia(String depot) {
-    Coverage coverage = coverage(depot);
-    Stream<String> sealed =
-        Stream.concat(Stream.of(coverage.usual()), coverage.exceptions().values().stream())
-            .flatMap(reach -> reach.joined().stream());
+    Stream<String> sealed = coverage(depot).reaches().flatMap(reach -> reach.joined().stream());
     return Stream.concat(
             sealed, switchedOff.logOf(depot).stream().flatMap(log -> log.joined().stream()))
         .distinct()
@@ -375,7 +374,7 @@ final class Frontier {
                         || source.fenced
                         || source.link().silentMillis() > PATIENCE_MILLIS
                         || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
-                        || source.lag.isExcused(programs, source.coverage, excused));
+                        || source.progress.isExcused(programs, excused));
   }
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
@@ -387,7 +386,7 @@ final class Frontier {
             .map(
                 source ->
                     rows.backfillOf(program, source.depot, now)
-                        .orElseGet(() -> source.lag.meters(program, source.coverage, now)))
+                        .orElseGet(() -> source.progress.meters(program, now)))
             .reduce(Meters.Backfill.NONE, Meters.Backfill::plus);
     return new Meters(0, 0, 0, 0, undefined, backfill);
   }
@@ -422,7 +421,7 @@ final class Frontier {
     for (Source source : sources.values()) {
       long end = switchedOff.logOf(source.depot).map(log -> log.end().position()).orElse(0L);
       if (end > Math.max(source.hurriedFor, source.saved.position())
-          && source.coverage.least(programs.size()) >= end) {
+          && source.coverage().least(programs.size()) >= end) {
         source.hurriedFor = end;
         any = true;
       }
@@ -438,9 +437,9 @@ final class Frontier {
             source ->
                 source.stillness.describe(
                     source.depot,
-                    source.coverage,
+                    source.coverage(),
                     programs.size(),
-                    source.lag.count(source.coverage, programs.size()),
+                    source.progress.countBehind(programs.size()),
                     source.link().silentMillis(),
                     now))
         .toList();
@@ -450,7 +449,7 @@ final class Frontier {
   long slowest(long program) {
     return sources.values().stream()
         .filter(source -> !isWrittenOff(source.depot))
-        .mapToLong(source -> source.coverage.of(program).horizon())
+        .mapToLong(source -> source.coverage().of(program).horizon())
         .min()
         .orElse(Time.FOR_EVER);
   }
@@ -463,7 +462,7 @@ final class Frontier {
 
   void write(Out out) {
     programs.write(out);
-    out.list(sources.values(), (source, o) -> source.coverage.write(o.text(source.depot)));
+    out.list(sources.values(), (source, o) -> source.coverage().write(o.text(source.depot)));
   }
 
   /**
@@ -477,7 +476,7 @@ final class Frontier {
       long least =
           programs.isEmpty()
               ? Long.MAX_VALUE
-              : Math.min(source.coverage.least(programs.size()), rows.leastPosition(source.depot));
+              : Math.min(source.coverage().least(programs.size()), rows.leastPosition(source.depot));
       given.put(source, new Saved(version, least));
     }
     return () -> given.forEach((source, saved) -> source.saved = saved);
@@ -487,7 +486,7 @@ final class Frontier {
   void restore(In in) {
     programs = ProgramSet.read(in);
     for (int left = in.index(); left > 0; left--) {
-      enrol(in.text()).coverage = Coverage.read(in);
+      enrol(in.text()).progress.restore(Coverage.read(in));
     }
   }
 
@@ -520,24 +519,12 @@ final class Frontier {
         });
   }
 
-  private Cut cut(List<Reach> reaches) {
-    long horizon = reaches.stream().mapToLong(Reach::horizon).max().orElseThrow();
-    var lost = new BitSet();
-    writtenOff.forEach(depot -> lost.set(roster().indexOf(depot)));
-    return new Cut(
-        roster(),
-        streams,
-        horizon,
-        (stream, depot) ->
-            lost.get(depot) ? Time.FOR_EVER : reaches.get(depot).mark(stream).through());
-  }
-
   private final class Source implements Inlink.Receiver {
     final String depot;
     final Stillness stillness = new Stillness(streams, host.clock().steadyMillis());
-    DepotLag lag = new DepotLag();
+    final DepotProgress progress = new DepotProgress();
     boolean fenced;
-    Coverage coverage = Coverage.nothing();
+    private ClaimCodec codec = new ClaimCodec();
     Saved saved = Saved.NOTHING;
     boolean current;
     boolean heard;
@@ -549,6 +536,10 @@ final class Frontier {
 
     Source(String depot) {
       this.depot = depot;
+    }
+
+    Coverage coverage() {
+      return progress.coverage();
     }
 
     Inlink link() {
@@ -571,26 +562,24 @@ final class Frontier {
       return switchedOff
           .logOf(depot)
           .filter(log -> log.through() > host.clock().wallMillis())
-          .filter(log -> coverage.usual().position() >= log.end().position())
+          .filter(log -> coverage().usual().position() >= log.end().position())
           .isPresent();
     }
 
     /** Every later program is an exception at a depot that is written off, to no purpose. */
     Coverage forCuts() {
-      return isWrittenOff(depot) ? new Coverage(coverage.usual(), new TreeMap<>()) : coverage;
+      return isWrittenOff(depot) ? Coverage.level(coverage().usual()) : coverage();
     }
 
     boolean hasLeft() {
       return IntStream.range(0, streams)
-          .allMatch(stream -> coverage.usual().mark(stream).through() == Time.FOR_EVER);
+          .allMatch(stream -> coverage().usual().mark(stream).through() == Time.FOR_EVER);
     }
 
-    void reorder(List<Long> added) {
+    void reorder(ProgramSet added) {
       refusals.remove(depot);
-      coverage.exceptions().keySet().retainAll(programs);
-      added.forEach(program -> coverage.exceptions().put(program, Reach.START));
+      progress.follow(programs, added);
       current &= added.isEmpty();
-      lag.reopened();
       if (link != null) {
         link.reopen();
       }
@@ -598,7 +587,10 @@ final class Frontier {
 
     @Override
     public byte[] have() {
-      return new Order(programs, reigns, coverage, furthest.of(depot), rows.order(depot)).encode();
+      progress.opened();
+      codec = new ClaimCodec();
+      return new Order(programs, reigns, coverage(), furthest.of(depot), rows.order(depot))
+          .encode();
     }
 
     @Override
@@ -633,18 +625,24 @@ final class Frontier {
 
     @Override
     public void sealed(byte[] bytes) {
-      DepotClaim claim = decode(bytes);
-      Coverage claimed = lag.claimed(claim, host.clock().steadyMillis());
-      Invariant.check(claimed.follows(coverage, programs.size()), "a depot's seals never go back");
+      DepotClaim claim;
+      try {
+        claim = codec.decode(bytes).ofStreams(streams);
+      } catch (In.Malformed e) {
+        // Later seals of this flow may rely on its lists.
+        link().reopen();
+        throw e;
+      }
       boolean onlyHistory =
           claim.late()
               || (!claim.rows().backfilling().isEmpty()
-                  && claimed.usual().marks().equals(coverage.usual().marks()));
-      if (claimed.usual().horizon() > coverage.usual().horizon()) {
-        lastClose = claimed.usual().horizon();
+                  && claim.coverage().usual().marks().equals(coverage().usual().marks()));
+      if (claim.coverage().usual().horizon() > coverage().usual().horizon()) {
+        lastClose = claim.coverage().usual().horizon();
         host.trace().passed(CloseTrace.Step.IN_EFFECT, place.lane(), lastClose);
       }
-      coverage = claimed;
+      progress.claimed(claim, programs.size(), host.clock().steadyMillis());
+      Coverage coverage = coverage();
       heard = true;
       furthest.heard(depot, coverage.usual().point());
       refusals.remove(depot);
@@ -657,7 +655,7 @@ final class Frontier {
         // The acknowledgement of this seal must carry terms, or the depot would not ask again.
         paceRows();
       }
-      if (!lag.stranded().isEmpty()) {
+      if (!progress.stranded().isEmpty()) {
         receiver.stranded(depot);
       }
       covered(coverage, onlyHistory);
@@ -669,8 +667,7 @@ final class Frontier {
     void covered(Coverage coverage, boolean onlyHistory) {
       // The news of a depot takes effect with the closes above it, catalog or no catalog (I7).
       int known = sources.size();
-      coverage.usual().joined().forEach(Frontier.this::enrol);
-      coverage.exceptions().values().forEach(reach -> reach.joined().forEach(Frontier.this::enrol));
+      coverage.reaches().forEach(reach -> reach.joined().forEach(Frontier.this::enrol));
       if (sources.size() > known) {
         follow(fleet, programs, reigns);
       }

@@ -31,7 +31,7 @@ final class Stillness {
   TwinView.Depot describe(
       String depot, Coverage coverage, int programs, int backfilling, long silentMillis, long now) {
     Reach newest = coverage.usual();
-    for (Reach reach : coverage.exceptions().values()) {
+    for (Reach reach : coverage.places()) {
       newest = reach.position() > newest.position() ? reach : newest;
     }
     var closes = new ArrayList<TwinView.Close>();

@@ -1,0 +1,141 @@
+package dev.tallymark.tally.twin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reach;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.tally.Meters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far each program has come in one depot's log. The live flow and the backfills all say what is
+ * true, so the furthest place holds. A seal that regroups no programs costs nothing for each (I6).
+ */
+final class DepotProgress {
+  /** Where some programs were when they were first seen to move, far behind the end of the log. */
+  private record Outset(ProgramSet programs, long position, long at) {}
+
+  private Coverage coverage = Coverage.nothing();
+
+  /** What the live flow last claimed, or else what it was opened with. */
+  private Coverage claimed = coverage;
+
+  /** The programs that the live flow has left far behind the end of the log. */
+  private ProgramSet behind = ProgramSet.NONE;
+
+  private ProgramSet stranded = ProgramSet.NONE;
+  private final List<Outset> outsets = new ArrayList<>();
+
+  /** Null unless the programs at the usual place are far behind too. */
+  private @Nullable Outset late;
+
+  private long length;
+
+  Coverage coverage() {
+    return coverage;
+  }
+
+  void restore(Coverage saved) {
+    coverage = saved;
+    claimed = saved;
+  }
+
+  /** The twin now runs these programs, and has nothing of the log for those that are fresh. */
+  void follow(ProgramSet programs, ProgramSet fresh) {
+    coverage = coverage.retain(programs).with(fresh, Reach.START);
+  }
+
+  /** The live flow is being opened, with every program where it now is. */
+  void opened() {
+    claimed = coverage;
+    stranded = ProgramSet.NONE;
+  }
+
+  /** Takes a seal of the live flow, which was ordered for so many programs. */
+  void claimed(DepotClaim claim, int programs, long now) {
+    Coverage newer = claim.coverage();
+    Invariant.check(newer.follows(claimed, programs), "a depot's seals never go back");
+    boolean onlyUsualMoved =
+        newer.grouping().equals(claimed.grouping()) && newer.places().equals(claimed.places());
+    // If a backfill has taken some program beyond the usual place, that place may now overtake it.
+    coverage =
+        onlyUsualMoved && coverage.listed().size() == newer.listed().size()
+            ? coverage.withUsual(newer.usual())
+            : newer.advance(coverage.listed(), coverage);
+    claimed = newer;
+
+    long usual = newer.usual().position();
+    length = claim.length();
+    late = claim.late() ? requireNonNullElse(late, new Outset(ProgramSet.NONE, usual, now)) : null;
+    if (stranded.size() != behind.size() || !claim.backfilling().equals(behind)) {
+      behind = ProgramSet.of(claim.backfilling());
+      outsets.removeIf(outset -> outset.programs.intersection(behind).isEmpty());
+      // One that is ahead of the usual place will be picked up from there.
+      Coverage.Cursor places = newer.cursor();
+      stranded = behind.filter(program -> places.of(program).position() < usual);
+    }
+  }
+
+  /** Takes a seal of a backfill of these programs. */
+  void backfilled(ProgramSet programs, Coverage reached, long now) {
+    if (outsets.stream().noneMatch(outset -> outset.programs.equals(programs))) {
+      outsets.add(new Outset(programs, reached.usual().position(), now));
+    }
+    coverage = coverage.advance(programs, reached);
+  }
+
+  /** The depot will send nothing more, so nothing is on its way. */
+  void abandon() {
+    behind = ProgramSet.NONE;
+    stranded = ProgramSet.NONE;
+    late = null;
+  }
+
+  /** The programs that only a backfill can move. */
+  ProgramSet stranded() {
+    return stranded;
+  }
+
+  boolean isLate() {
+    return late != null;
+  }
+
+  /** How many of so many programs are far behind. */
+  int countBehind(int programs) {
+    return behind.size() + (isLate() ? programs - coverage.listed().size() : 0);
+  }
+
+  /** Whether some programs are far behind, and all of those are excused. */
+  boolean isExcused(ProgramSet programs, LongPredicate excused) {
+    ProgramSet all = isLate() ? behind.union(programs.without(coverage.listed())) : behind;
+    return !all.isEmpty() && all.stream().allMatch(excused::test);
+  }
+
+  Meters.Backfill meters(long program, long now) {
+    Reach reach = coverage.of(program);
+    return outsetOf(program, now) instanceof Outset outset
+        ? new Meters.Backfill(
+            1,
+            reach.horizon(),
+            Math.max(0, reach.position() - outset.position),
+            Math.max(0, length - reach.position()),
+            now - outset.at)
+        : Meters.Backfill.NONE;
+  }
+
+  private @Nullable Outset outsetOf(long program, long now) {
+    if (!behind.has(program)) {
+      return coverage.listed().has(program) ? null : late;
+    }
+    return outsets.stream()
+        .filter(outset -> outset.programs.has(program))
+        .findFirst()
+        .orElseGet(() -> new Outset(behind, coverage.of(program).position(), now));
+  }
+}
