@@ -254,7 +254,7 @@ public final class SharingCosts {
     }
   }
 
-  private static Genesis genesis(Path northgate, Traffic traffic) throws IOException {
+  static Genesis genesis(Path northgate, Traffic traffic) throws IOException {
     var schema = new Source("schema", Files.readString(northgate.resolve("schema.dl")));
     var statics = new TreeMap<String, List<byte[]>>();
     traffic
