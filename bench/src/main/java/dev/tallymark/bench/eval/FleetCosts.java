@@ -44,7 +44,7 @@ public final class FleetCosts {
   private static final long HOUR = 3_600_000;
   private static final long FACTS_PER_HOUR = 200;
   private static final long HISTORY_MILLIS = 50 * HOUR;
-  private static final int DEPLOYS_PER_SECOND = 200;
+  private static final int DEPLOYS_PER_SECOND = 500;
 
   /** The depots' closes of one second arrive over this time. */
   private static final int SPREAD_MILLIS = 100;
@@ -89,7 +89,7 @@ public final class FleetCosts {
     measure(
         "deploying",
         Math.ceilDiv(count, DEPLOYS_PER_SECOND),
-        _ -> IntStream.range(0, Math.min(count, DEPLOYS_PER_SECOND)).forEach(i -> world.after(i * 1_000L / DEPLOYS_PER_SECOND, this::deploy)));
+        _ -> IntStream.range(0, Math.min(count, DEPLOYS_PER_SECOND)).forEach(_ -> deploy()));
     measure("settling", 6, _ -> {});
     measure("behind", 12, _ -> {});
     measure("behind, replacing", 12, this::replace);

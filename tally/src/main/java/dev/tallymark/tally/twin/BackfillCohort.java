@@ -66,6 +66,9 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   private static final long WORK_A_TUPLE = 200;
 
+  /** Weighing visits every member, so it waits a millisecond for so many. */
+  private static final int MEMBERS_A_MILLI = 2;
+
   private final Context context;
   private final long number;
   private final BackfillScheduler.Kind kind;
@@ -82,6 +85,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private ProgramSet ids;
   private long surveyedVersion = -1;
   private long stateBytes;
+ private long weighDue;
 
   BackfillCohort(Context context, long number, BackfillScheduler.Kind kind, Set<Long> programs) {
     this.context = context;
@@ -153,20 +157,25 @@ final class BackfillCohort implements BackfillFlow.Owner {
    * @return the members that it has dropped for being too slow
    */
   List<Long> review(Consumer<String> passEnded) {
-    members.keySet().removeIf(program -> context.evaluations.get(program).isEmpty());
-    ids = ids.filter(this::has);
+    ProgramSet gone = ids.without(context.frontier.programs());
+    gone.forEach(members::remove);
+    ids = ids.without(gone);
     for (String depot : List.copyOf(flows.keySet())) {
       BackfillFlow flow = requireNonNull(flows.get(depot));
       flow.publish(ids);
-      if (flow.isOver() || flow.programs().stream().noneMatch(this::has)) {
+      if (flow.isOver() || (!gone.isEmpty() && flow.programs().intersection(ids).isEmpty())) {
         flow.stop();
         context.frontier.reopen(depot);
         flows.remove(depot);
         passEnded.accept(depot);
       }
     }
-    stateBytes =
-        members.keySet().stream()
+    long now = context.host.clock().steadyMillis();
+    if (now < weighDue) {
+      return List.of();
+    }
+    weighDue = now + members.size() / MEMBERS_A_MILLI;
+    stateBytes = members.keySet().stream()
             .flatMap(id -> context.evaluations.get(id).stream())
             .mapToLong(Evaluation::stateBytes)
             .sum();

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Grouping;
 import dev.tallymark.node.link.ProgramSet;
@@ -59,13 +60,10 @@ final class DepotCuts {
     var equal = new HashMap<Cut, Cut>();
     equal.put(cuts.usual(), cuts.usual());
     for (Peers some : distinct) {
-      Cut cut = equal.computeIfAbsent(closes.cutOf(some.groups), made -> made);
-      some.cut = cut.equals(cuts.usual()) ? null : cut;
+      some.cut = equal.computeIfAbsent(closes.cutOf(some.groups), made -> made);
     }
     for (int i = 0; i < peers.length; i++) {
-      if (peers[i].cut instanceof Cut cut) {
-        cuts.exceptions().put(programs.id(i), cut);
-      }
+      cuts.exceptions().put(programs.id(i), requireNonNull(peers[i].cut));
     }
     return cuts;
   }

@@ -84,6 +84,9 @@ final class Frontier {
   /** A cut visits every depot, and a backfill brings a seal with nearly every message. */
   private static final long HISTORY_CUT_MILLIS = 40;
 
+  /** It also visits every program that is behind, so it waits a millisecond more for so many. */
+  private static final int PROGRAMS_A_MILLI = 8;
+
   private final Host host;
   private final LaneShard place;
   private final int streams;
@@ -673,7 +676,8 @@ final class Frontier {
       }
       cutsAreOld = true;
       if (onlyHistory) {
-        historyMoved.within(HISTORY_CUT_MILLIS);
+        int behind = cuts == null ? 0 : cuts.exceptions().size();
+historyMoved.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
       } else {
         receiver.moved();
       }
