@@ -10,6 +10,7 @@ import dev.tallymark.bench.traffic.Upload;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeCatalog;
+import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Clock;
@@ -30,7 +31,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import dev.tallymark.fakes.SmallFleet;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -63,13 +63,19 @@ public final class FleetCosts {
     traffic = new Traffic(profile.withDisorder(0));
     programs = new Programs(Profile.of(1, depots, 40_000_000L * depots / 600));
     Genesis founded = SharingCosts.genesis(northgate, traffic);
-    genesis = new Genesis(founded.schema(), founded.statics(), OptionalLong.empty(), SmallFleet.fleet(traffic.geography().depots(), 0, 1, 1));
+    genesis =
+        new Genesis(
+            founded.schema(),
+            founded.statics(),
+            OptionalLong.empty(),
+            SmallFleet.fleet(traffic.geography().depots(), 0, 1, 1));
     catalog = new FakeCatalog(world, genesis);
     world.limitSteps(Long.MAX_VALUE);
     world.start("t0", host -> new TallyNode(timed(host), genesis, catalog.at(host), 1L << 34));
     for (var site : genesis.fleet().sites().values()) {
       for (String node : site.nodes()) {
-        var machine = world.start(node, host -> new DepotNode(timed(host), genesis, catalog.at(host)));
+        var machine =
+            world.start(node, host -> new DepotNode(timed(host), genesis, catalog.at(host)));
         owners.putIfAbsent(site.depot(), machine.node());
       }
     }
@@ -121,7 +127,8 @@ public final class FleetCosts {
     traffic.until(closed, this::upload);
     List<Integer> streams = IntStream.range(0, genesis.schema().streams().size()).boxed().toList();
     for (DepotNode owner : owners.values()) {
-      world.after(world.random().nextInt(SPREAD_MILLIS), () -> owner.close(closed, streams, _ -> {}));
+      world.after(
+          world.random().nextInt(SPREAD_MILLIS), () -> owner.close(closed, streams, _ -> {}));
     }
     world.run(1_000);
   }
@@ -148,7 +155,8 @@ public final class FleetCosts {
     var source = new Source(program.name(), program.source());
     CompiledProgram compiled =
         CompiledProgram.compile(genesis.schema(), 1, source, StartPoint.at(closed)).orElseThrow();
-    catalog.apply(new Change.AddProgram(source.name(), source.text(), Time.NEVER, false).with(compiled));
+    catalog.apply(
+        new Change.AddProgram(source.name(), source.text(), Time.NEVER, false).with(compiled));
   }
 
   private static boolean isBackfillData(Envelope message) {
@@ -169,7 +177,8 @@ public final class FleetCosts {
         (purpose, lane) -> {
           Host own = node.threads().start(purpose, lane);
           var clock = new TimedClock(own.clock(), purpose);
-          return new Host(own.name(), clock, own.random(), own.network(), own.disk(), own.threads());
+          return new Host(
+              own.name(), clock, own.random(), own.network(), own.disk(), own.threads());
         });
   }
 

@@ -4,6 +4,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some programs, divided into numbered groups. It changes far less often than the groups move, so
@@ -16,6 +17,9 @@ public final class Grouping {
   private final int[] groups;
   private final int[] sizes;
 
+  /** The members of the groups that have been looked for, since a backfill asks at every seal. */
+  private final @Nullable ProgramSet[] found;
+
   /** {@code groups} has a number for each program. No number below the greatest is unused. */
   Grouping(ProgramSet programs, int[] groups) {
     this.programs = programs;
@@ -25,6 +29,7 @@ public final class Grouping {
       count = Math.max(count, group + 1);
     }
     sizes = new int[count];
+    found = new ProgramSet[count];
     for (int group : groups) {
       sizes[group]++;
     }
@@ -50,6 +55,9 @@ public final class Grouping {
       return -1;
     }
     int group = groups[index];
+    if (members.equals(found[group])) {
+      return group;
+    }
     for (int member = 0; member < members.size(); member++, index++) {
       while (groups[index] != group) {
         index++;
@@ -58,6 +66,7 @@ public final class Grouping {
         return -1;
       }
     }
+    found[group] = members;
     return group;
   }
 

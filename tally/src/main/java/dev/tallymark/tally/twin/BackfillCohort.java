@@ -83,9 +83,13 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private final Deque<IntSupplier> steps = new ArrayDeque<>();
 
   private ProgramSet ids;
+
+  /** All the twin's programs, when it last looked for members that have been removed. */
+  private ProgramSet running = ProgramSet.NONE;
+
   private long surveyedVersion = -1;
   private long stateBytes;
- private long weighDue;
+  private long weighDue;
 
   BackfillCohort(Context context, long number, BackfillScheduler.Kind kind, Set<Long> programs) {
     this.context = context;
@@ -120,13 +124,17 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   /** Has the depot make a pass for these members, unless it is making one for them already. */
   void fetch(String depot, ProgramSet programs) {
-    ProgramSet wanted = programs;
+    dropRemoved();
+    ProgramSet wanted = programs.intersection(ids);
+    if (wanted.isEmpty()) {
+      return;
+    }
     if (flows.get(depot) instanceof BackfillFlow flow) {
-      if (programs.without(flow.programs()).isEmpty()) {
+      if (wanted.without(flow.members()).isEmpty()) {
         return;
       }
-      wanted = programs.union(flow.programs().intersection(ids));
-      flow.publish(ids);
+      wanted = wanted.union(flow.members());
+      flow.publish();
       flow.stop();
     }
     var route = new Route(context.place.lane(), Route.DEPOT, context.place.shard(), number);
@@ -157,13 +165,11 @@ final class BackfillCohort implements BackfillFlow.Owner {
    * @return the members that it has dropped for being too slow
    */
   List<Long> review(Consumer<String> passEnded) {
-    ProgramSet gone = ids.without(context.frontier.programs());
-    gone.forEach(members::remove);
-    ids = ids.without(gone);
+    dropRemoved();
     for (String depot : List.copyOf(flows.keySet())) {
       BackfillFlow flow = requireNonNull(flows.get(depot));
-      flow.publish(ids);
-      if (flow.isOver() || (!gone.isEmpty() && flow.programs().intersection(ids).isEmpty())) {
+      flow.publish();
+      if (flow.isOver() || flow.members().isEmpty()) {
         flow.stop();
         context.frontier.reopen(depot);
         flows.remove(depot);
@@ -175,7 +181,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
       return List.of();
     }
     weighDue = now + members.size() / MEMBERS_A_MILLI;
-    stateBytes = members.keySet().stream()
+    stateBytes =
+        members.keySet().stream()
             .flatMap(id -> context.evaluations.get(id).stream())
             .mapToLong(Evaluation::stateBytes)
             .sum();
@@ -183,18 +190,18 @@ final class BackfillCohort implements BackfillFlow.Owner {
     if (heavy.isEmpty() || heavy.size() == members.size() || hasEnded()) {
       return List.of();
     }
-    heavy.forEach(members::remove);
-    ids = ids.filter(this::has);
+    drop(ProgramSet.of(heavy));
     surveyedVersion = -1;
     return heavy;
   }
 
   void abandon(String depot) {
+    dropRemoved();
     if (flows.remove(depot) instanceof BackfillFlow flow) {
       while (!steps.isEmpty()) {
         var _ = steps.remove().getAsInt();
       }
-      flow.publish(ids);
+      flow.publish();
       flow.stop();
     }
   }
@@ -223,6 +230,21 @@ final class BackfillCohort implements BackfillFlow.Owner {
         });
   }
 
+  private void dropRemoved() {
+    if (!running.equals(context.frontier.programs())) {
+      running = context.frontier.programs();
+      drop(ids.without(running));
+    }
+  }
+
+  private void drop(ProgramSet programs) {
+    if (!programs.isEmpty()) {
+      programs.forEach(members::remove);
+      ids = ids.without(programs);
+      flows.values().forEach(flow -> flow.retain(ids));
+    }
+  }
+
   private boolean takeMessage() {
     Optional<BackfillFlow> next =
         OldestFirst.among(flows.values(), stateBytes, context.host.clock().steadyMillis())
@@ -248,7 +270,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       return;
     }
     for (Reader reader : own) {
-      if (flow.programs().has(reader.program)) {
+      if (flow.members().has(reader.program)) {
         steps.add(() -> hand(copiesFor(reader, shared), shared.tuples().size()));
       }
     }

@@ -34,9 +34,10 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   private final Frontier frontier;
   private final Owner owner;
   private final String depot;
-  private final ProgramSet programs;
+
   private final FlowQueue queue;
   private final Inlink link;
+  private ProgramSet members;
   private @Nullable Coverage unpublished;
   private long horizon;
   private long heardAt;
@@ -48,7 +49,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     this.frontier = frontier;
     this.owner = owner;
     this.depot = depot;
-    this.programs = programs;
+    members = programs;
     heardAt = clock.steadyMillis();
     queue = new FlowQueue(heardAt);
     Coverage.Cursor coverage = frontier.coverage(depot).cursor();
@@ -56,8 +57,13 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     link = new Inlink(host, route, this);
   }
 
-  ProgramSet programs() {
-    return programs;
+  /** The programs that it was opened for, and that are still in the cohort. */
+  ProgramSet members() {
+    return members;
+  }
+
+  void retain(ProgramSet cohort) {
+    members = members.intersection(cohort);
   }
 
   void receive(String from, Forward message) {
@@ -77,11 +83,11 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     link.receive(message.from(), message.body());
   }
 
-  /** Tells the frontier how far these of its programs have come. */
-  void publish(ProgramSet members) {
+  /** Tells the frontier how far its members have come. */
+  void publish() {
     if (unpublished instanceof Coverage claimed) {
       unpublished = null;
-      frontier.backfilled(depot, programs.intersection(members), claimed);
+      frontier.backfilled(depot, members, claimed);
     }
   }
 
@@ -106,7 +112,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   @Override
   public byte[] have() {
-    return frontier.order(depot, programs).encode();
+    return frontier.order(depot, members).encode();
   }
 
   @Override

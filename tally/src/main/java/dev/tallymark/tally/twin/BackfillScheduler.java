@@ -87,7 +87,7 @@ final class BackfillScheduler {
 
   /** A seal of the depot's live flow has named programs that are far behind. */
   void reported(String depot) {
-    if (!context.frontier().stranded(depot).equals(assigned.get(depot))) {
+    if (!context.frontier().stranded(depot).equals(assigned.getOrDefault(depot, ProgramSet.NONE))) {
       reporting.add(depot);
       look.within(waiting.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
     }
@@ -183,7 +183,8 @@ final class BackfillScheduler {
 
   private Kind kindOf(String depot, long program) {
     Coverage coverage = context.frontier().coverage(depot);
-    long since = context.evaluations().get(program).map(one -> one.program().since()).orElse(Time.NEVER);
+    long since =
+        context.evaluations().get(program).map(one -> one.program().since()).orElse(Time.NEVER);
     long from = Math.max(since, coverage.of(program).horizon());
     long lag = from == Time.NEVER ? Long.MAX_VALUE : coverage.usual().horizon() - from;
     return Kind.behindBy(lag, dropped.remove(program));

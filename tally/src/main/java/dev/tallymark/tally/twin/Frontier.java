@@ -284,7 +284,7 @@ final class Frontier {
   /** The programs have been given all that a backfill's seal claims for them. */
   void backfilled(String depot, ProgramSet some, Coverage claimed) {
     Source source = source(depot);
-    source.progress.backfilled(some.intersection(programs), claimed, host.clock().steadyMillis());
+    source.progress.backfilled(some, claimed, host.clock().steadyMillis());
     source.covered(claimed, true);
   }
 
@@ -479,7 +479,8 @@ final class Frontier {
       long least =
           programs.isEmpty()
               ? Long.MAX_VALUE
-              : Math.min(source.coverage().least(programs.size()), rows.leastPosition(source.depot));
+              : Math.min(
+                  source.coverage().least(programs.size()), rows.leastPosition(source.depot));
       given.put(source, new Saved(version, least));
     }
     return () -> given.forEach((source, saved) -> source.saved = saved);
@@ -677,7 +678,7 @@ final class Frontier {
       cutsAreOld = true;
       if (onlyHistory) {
         int behind = cuts == null ? 0 : cuts.exceptions().size();
-historyMoved.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
+        historyMoved.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
       } else {
         receiver.moved();
       }
