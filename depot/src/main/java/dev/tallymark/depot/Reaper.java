@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -86,8 +87,9 @@ final class Reaper {
     long millis = fleet.retention().factsMillis().getAsLong();
     long due = due(millis, fleet.retention().expiredThrough());
     // The catalog hears first, so that it takes no program that would need what goes.
-    if (due > fleet.retention().expiredThrough()) {
-      propose(new Change.Expire(due, millis), fleet.sites().size());
+    long wanted = closesByClock.getAsBoolean() ? due : Math.min(due, pastAllFacts(millis));
+    if (wanted > fleet.retention().expiredThrough()) {
+      propose(new Change.Expire(wanted, millis), fleet.sites().size());
     }
     long through = Math.min(due, fleet.retention().expiredThrough());
     if (aged == null || aged.through() > through) {
@@ -111,8 +113,26 @@ final class Reaper {
             .orElse(Time.NEVER);
     // A close ahead of the clock makes no fact older.
     closed = closesByClock.getAsBoolean() ? Math.min(closed, lead.now()) : closed;
-    long step = Math.max(1, millis / STEPS);
-    return closed == Time.NEVER ? Time.NEVER : Math.floorDiv(closed - millis, step) * step;
+    return closed == Time.NEVER ? Time.NEVER : floorToStep(closed - millis, millis);
+  }
+
+  /**
+   * The first step that covers all this depot's facts. No clock checks a manual close, and the
+   * fleet's expiry never falls again, so a depot asks for no more than its facts need.
+   */
+  private long pastAllFacts(long millis) {
+    long newest = log.index().newestClock();
+    return newest == Time.NEVER
+        ? newest
+        : floorToStep(Saturating.add(newest, step(millis) - 1), millis);
+  }
+
+  private static long floorToStep(long time, long millis) {
+    return time - Math.floorMod(time, step(millis));
+  }
+
+  private static long step(long millis) {
+    return Math.max(1, millis / STEPS);
   }
 
   private void propose(Change.Expire change, int depots) {

@@ -138,6 +138,20 @@ class WallClockTest {
   }
 
   @Test
+  void underAManualClockAWrongCloseRaisesTheExpiryNoFurtherThanTheFacts() {
+    Rig manual = Rig.manual(0);
+    manual.catalog.apply(new Change.AddTally("t1"));
+    manual.catalog.apply(new Change.PlaceShard(0, List.of("t0", "t1")));
+    manual.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
+    manual.world.run(3000);
+    assertThat(manual.append(manual.a, scan("P1", 5 * HOUR + 1))).isInstanceOf(Depot.Acked.class);
+    assertThat(manual.close(manual.a, 100_000 * HOUR)).isInstanceOf(Depot.Closed.class);
+    manual.world.run(10_000);
+    assertThat(manual.catalog.fleet().retention().expiredThrough())
+        .isBetween(5 * HOUR + 1, 6 * HOUR);
+  }
+
+  @Test
   void anIdleSecondCostsOneMessageAndOneSyncAtEachMember() {
     rig.world.run(5500);
     var topics = new ArrayList<Topic>();

@@ -212,7 +212,8 @@ class ExpiryTest {
     var replies = new ArrayList<Depot.Reply>();
     fleet.member(REPLICA).call(node -> node.append(0, List.of(row), true, replies::add));
     fleet.settle();
-    assertThat(replies).containsExactly(new Depot.Expired(List.of(0), 3 * HOUR));
+    // Facts go in steps of a sixteenth of the retention, and the first covers this one.
+    assertThat(replies).containsExactly(new Depot.Expired(List.of(0), 2 * HOUR / 16));
   }
 
   @Test

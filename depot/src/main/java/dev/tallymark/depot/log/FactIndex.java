@@ -125,6 +125,11 @@ public final class FactIndex {
     return new Mark(through, last.count() + closing.items());
   }
 
+  /** No fact that it has counted has a later clock. */
+  public long newestClock() {
+    return Arrays.stream(newest).max().orElse(Time.NEVER);
+  }
+
   /** Counts the facts of an entry that is being written, and returns their latest clock. */
   long count(Entry.Facts facts, Batch batch) {
     FactKeys keys = keys(facts.stream(), facts.rows());
