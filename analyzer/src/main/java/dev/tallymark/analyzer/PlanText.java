@@ -57,6 +57,8 @@ public final class PlanText {
     return switch (compaction) {
       case Compaction.Superseded(var relation, _, var by, var after) ->
           "supersede " + relation + " by " + by + " after " + of(after);
+      case Compaction.Recomputed(var relation, var tables) ->
+          "recompute " + String.join(", ", tables) + " from " + relation;
       case Compaction.Recent(var relation, int rows) ->
           "keep the latest " + rows + " of " + relation;
     };

@@ -54,7 +54,7 @@ final class Workload {
   /** In so many runs the programs are variants of one, so that they share arrangements. */
   private static final int VARIANTS_PERCENT = 20;
 
-  private static final int COUNTS_PERCENT = 8;
+  private static final int RARE_THEME_PERCENT = 8;
 
   private static final String BULKY = "c".repeat(40_000);
   private static final List<String> FED = List.of("scan", "move", "pack");
@@ -82,16 +82,17 @@ final class Workload {
     theme =
         Optional.of(shapes.get(own.nextInt(shapes.size())))
             .filter(_ -> own.nextInt(100) < VARIANTS_PERCENT)
-            .or(() -> counting(own))
+            .or(() -> sometimes(Variants.COUNTS, own))
+            .or(() -> sometimes(Variants.KEYED, own))
             // Under a wall clock no program with a tick is taken, so such a theme would be drawn
             // for ever.
             .filter(one -> !(shape.wallClock() && one.contains("tick(")));
   }
 
-  /** Some of the runs that have no other theme run variants of a windowed count. */
-  private static Optional<String> counting(SplittableRandom random) {
-    return Optional.of(Variants.COUNTS.get(random.nextInt(Variants.COUNTS.size())))
-        .filter(_ -> random.nextInt(100) < COUNTS_PERCENT);
+  /** Some of the runs that have no other theme run variants of one of these shapes. */
+  private static Optional<String> sometimes(List<String> shapes, SplittableRandom random) {
+    return Optional.of(shapes.get(random.nextInt(shapes.size())))
+        .filter(_ -> random.nextInt(100) < RARE_THEME_PERCENT);
   }
 
   Genesis genesis(OptionalLong factsKept) {

@@ -22,6 +22,7 @@ import java.util.Set;
  * @param keySources empty, unless a row matters only if one of these has its key
  * @param delay present if the rows are candidates that may be left unread for a time
  * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables alone
+ * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
  */
 public record ArrangedRead(
@@ -32,6 +33,7 @@ public record ArrangedRead(
     List<KeySource> keySources,
     Optional<Delay> delay,
     boolean onlyAnswers,
+    Optional<KeyedSteps> keyed,
     Optional<WindowedCount> count) {
 
   /** A row passes if it matches the atom, and satisfies the filters and every lookup. */

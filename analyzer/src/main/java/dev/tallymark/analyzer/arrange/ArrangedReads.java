@@ -108,6 +108,7 @@ public final class ArrangedReads {
         keySources(uses),
         uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
         uses.stream().allMatch(use -> givesOnlyAnswers(use.join)),
+        KeyedSteps.of(table, stage, schema),
         WindowedCount.of(table, stage, schema));
   }
 

@@ -147,6 +147,15 @@ final class PlanReports {
                     where,
                     "at most the latest %d rows, to tell repeats".formatted(rows),
                     false));
+      } else if (compaction instanceof Compaction.Recomputed(var source, var tables)
+          && tables.contains(name)) {
+        boolean forEver =
+            stage.tables().stream()
+                .filter(one -> one.relation().name().equals(source))
+                .flatMap(one -> one.spent().stream())
+                .anyMatch(wait -> wait.through().isEmpty());
+        String until = "as the rows of %s, from which it is recomputed".formatted(source);
+        return Optional.of(new Kept(name, columns(table), where, until, forEver));
       } else if (compaction instanceof Compaction.Superseded(var relation, _, var by, _)) {
         boolean deleted = !by.equals(relation);
         if (relation.equals(name)) {

@@ -62,7 +62,7 @@ final class Compactions {
       return stage;
     }
     var finder = new Compactions(stage, lifetimes);
-    var found = new ArrayList<Compaction>();
+    var found = new ArrayList<>(stage.compactions());
     for (Table table : lasting) {
       if (isCompactable(table)) {
         found.addAll(finder.superseded(table));

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
 import java.util.ArrayList;
@@ -12,12 +13,14 @@ final class Outline {
   final List<Step> steps = new ArrayList<>();
   final Set<String> received = new LinkedHashSet<>();
   final Set<Send> sends = new LinkedHashSet<>();
+  final List<Compaction.Recomputed> recomputed = new ArrayList<>();
 
   Outline copy() {
     var copy = new Outline();
     copy.steps.addAll(steps);
     copy.received.addAll(received);
     copy.sends.addAll(sends);
+    copy.recomputed.addAll(recomputed);
     return copy;
   }
 }

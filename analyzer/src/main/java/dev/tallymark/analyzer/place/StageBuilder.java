@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -26,6 +27,7 @@ final class StageBuilder {
   private final Lifetimes lifetimes;
   private final Feeds feeds;
   private final Map<String, List<Step>> ambient;
+  private final List<Step> atDepots;
 
   /** {@code ambient} are the steps that no stream feeds. They run wherever they are read. */
   StageBuilder(
@@ -39,6 +41,7 @@ final class StageBuilder {
     this.lifetimes = new Lifetimes(all, arranged, names);
     this.feeds = Feeds.of(Steps.program(all, names));
     this.ambient = byHead(ambient);
+    this.atDepots = outlines.getFirst().steps;
   }
 
   Stage build(Outline outline, boolean inFleet, boolean atDepot) {
@@ -66,12 +69,19 @@ final class StageBuilder {
         }
       }
     }
+    for (Compaction.Recomputed recomputed : outline.recomputed) {
+      tables.computeIfPresent(
+          recomputed.relation(),
+          (_, source) ->
+              DerivationSpan.extend(source, recomputed.tables(), atDepots, steps, names));
+    }
     var stage =
         new Stage(
             List.copyOf(tables.values()),
             strata(steps),
             List.copyOf(outline.sends),
-            atDepot && stateless(outline.steps));
+            atDepot && stateless(outline.steps),
+            List.copyOf(outline.recomputed));
     return Compactions.addTo(stage, lifetimes, inFleet);
   }
 

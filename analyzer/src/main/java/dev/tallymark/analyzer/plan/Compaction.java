@@ -27,4 +27,14 @@ public sealed interface Compaction {
    * many of its latest rows, which spares the network most repeats.
    */
   record Recent(String relation, int rows) implements Compaction {}
+
+  /**
+   * Each tuple of these tables follows from the rows of one key of an arranged table, by joins and
+   * ranks alone. So they can be derived again whenever that key has a new row, and need not be
+   * kept.
+   *
+   * @param relation the arranged table, which no other step reads. Its rows are spent only when
+   *     every derivation that uses them has been made.
+   */
+  record Recomputed(String relation, List<String> tables) implements Compaction {}
 }

@@ -72,7 +72,7 @@ class PlacementTest {
   @Test
   void recursionPivotsOnAColumnThatItKeeps() {
     assertThat(Plans.sends(example("reached"), 0))
-        .containsExactly("reached/step(parcel, from, hub) to 1 by [parcel]");
+        .containsExactly("dispatch/arranged(parcel, depot, next, at) to 1 by [parcel]");
   }
 
   @Test

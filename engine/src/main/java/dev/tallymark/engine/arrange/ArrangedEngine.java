@@ -8,6 +8,7 @@ import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
@@ -51,6 +52,7 @@ public final class ArrangedEngine implements Engine {
       Stage stage = plain.stage();
       for (ArrangedRead read : reads) {
         stage = read.count().isPresent() ? read.count().get().applyTo(stage) : stage;
+        stage = read.keyed().isPresent() ? read.keyed().get().applyTo(stage) : stage;
       }
       setup =
           plain.reading(
@@ -84,9 +86,6 @@ public final class ArrangedEngine implements Engine {
     default void passed(byte[] row) {}
   }
 
-  /** So many values of a batch cost about as much as one step of the engine. */
-  static final int VALUES_PER_FUEL = 8;
-
   private static final int FUEL_PER_BATCH = 4;
   static final int FUEL_PER_SURVIVOR = 4;
 
@@ -117,28 +116,21 @@ public final class ArrangedEngine implements Engine {
     this.listener = listener;
     this.wallMillis = wallMillis;
     history = new HistorySkip(wiring.start);
-    inputs =
-        wiring.reads.stream()
-            .<ArrangedInput>map(
-                read ->
-                    read.count().isPresent()
-                        ? new CountedInput(
-                            wiring.setup.schema(),
-                            read,
-                            requireNonNull(wiring.tables.get(read.relation())),
-                            batch.limits)
-                        : new SiftedInput(
-                            wiring.setup.schema(),
-                            read,
-                            wiring.tables,
-                            engine,
-                            batch.limits,
-                            history,
-                            wallMillis))
-            .toList();
+    inputs = wiring.reads.stream().map(this::inputOf).toList();
     settle();
     inputs.forEach(ArrangedInput::open);
     engine.finished().ifPresent(cut -> inputs.forEach(input -> input.aimAt(cut)));
+  }
+
+  private ArrangedInput inputOf(ArrangedRead read) {
+    Schema schema = wiring.setup.schema();
+    ArrangedTable table = requireNonNull(wiring.tables.get(read.relation()));
+    if (read.keyed().isPresent()) {
+      return new RecomputedInput(schema, read, table, batch.limits, wiring.start);
+    }
+    return read.count().isPresent()
+        ? new CountedInput(schema, read, table, batch.limits)
+        : new SiftedInput(schema, read, wiring.tables, engine, batch.limits, history, wallMillis);
   }
 
   /** A copy that reads the same arrangements, and changes nothing in them. It must be closed. */
@@ -235,18 +227,18 @@ public final class ArrangedEngine implements Engine {
         return false;
       }
       long before = batch.work;
-      listener.sifted(input.siftNext(batch, tuple -> hand(input, tuple)));
-      work += FUEL_PER_BATCH + (batch.work - before) / VALUES_PER_FUEL;
+      listener.sifted(input.siftNext(batch, this::hand));
+      work += FUEL_PER_BATCH + (batch.work - before) / RowBatch.VALUES_PER_FUEL;
     }
     return true;
   }
 
   /** Says whether the engine should be handed more before it is given a part of the cut. */
-  private boolean hand(ArrangedInput input, Tuple tuple) {
+  private boolean hand(String relation, Tuple tuple) {
     handedSinceCut += 1 + tuple.values().length / BYTES_PER_ROW;
     listener.passed(tuple.values());
     work += FUEL_PER_SURVIVOR;
-    engine.receive(input.receiver(), tuple);
+    engine.receive(relation, tuple);
     return !isPartDue();
   }
 
@@ -410,6 +402,7 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public long undefinedResults() {
-    return engine.undefinedResults();
+    return engine.undefinedResults()
+        + inputs.stream().mapToLong(ArrangedInput::undefinedResults).sum();
   }
 }

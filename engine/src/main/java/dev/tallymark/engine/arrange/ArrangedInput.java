@@ -1,6 +1,7 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
@@ -12,7 +13,6 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,13 @@ import org.jspecify.annotations.Nullable;
  * been worked through, and how far they may be forgotten. Nothing of it is saved. It follows from
  * the arrangement and the cut under which the engine has settled.
  */
-public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
+public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, RecomputedInput {
+  /** Takes tuples for the engine's tables. */
+  interface Receiver {
+    /** Says whether it wants more now. */
+    boolean take(String relation, Tuple tuple);
+  }
+
   /** To a {@link Due}, any named depots stand for the one that has closed furthest. */
   static final Depots SOME_DEPOT = Depots.named(List.of(""));
 
@@ -54,9 +60,6 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
 
   public abstract boolean hasNewRows();
 
-  /** The engine's table that it hands tuples to. */
-  abstract String receiver();
-
   /** Starts from what the settled cut implies. Tuples that were handed over may come once more. */
   abstract void open();
 
@@ -75,12 +78,8 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
 
   abstract boolean hasRowsDue();
 
-  /**
-   * Does a little of what is due, and returns how many rows it looked at.
-   *
-   * @param survivors takes a tuple for the engine, and says whether it wants more now
-   */
-  abstract int siftNext(RowBatch batch, Predicate<Tuple> survivors);
+  /** Does a little of what is due, and returns how many rows it looked at. */
+  abstract int siftNext(RowBatch batch, Receiver survivors);
 
   /** At rest: whether the cut would make something due, or let its floor rise by a step. */
   abstract boolean awaits(Cut cut);
@@ -101,6 +100,39 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput {
   /** The memory that it takes itself. */
   long bytes() {
     return 0;
+  }
+
+  /** How often a functor had no value in the steps that it runs itself. */
+  long undefinedResults() {
+    return 0;
+  }
+
+  /** A row that arrives now with an earlier clock is a repeat. */
+  final long firstIncomplete() {
+    return Math.max(table.since(), after(settledClose(ownStream())));
+  }
+
+  /** The least clock of a row that is not spent, if those from {@code unread} on are needed too. */
+  final long retainedFrom(long unread) {
+    long floor = unread;
+    for (Lag lag : read.retention()) {
+      floor = Math.min(floor, after(before(settledClose(lag.stream()), lag.millis())));
+    }
+    return Math.max(floor, table.since());
+  }
+
+  /** The two ends of time stay where they are. */
+  static long before(long close, long millis) {
+    if (millis == Lag.UNBOUNDED && close != Time.FOR_EVER) {
+      return Time.NEVER;
+    }
+    return close == Time.FOR_EVER || close == Time.NEVER
+        ? close
+        : Math.min(Time.FOR_EVER - 1, Saturating.subtract(close, millis));
+  }
+
+  static long after(long close) {
+    return close == Time.NEVER ? close : Saturating.add(close, 1);
   }
 
   final ArrangedTable table() {

@@ -8,7 +8,8 @@ package dev.tallymark.engine.arrange;
  * @param hotKeyRows a key that has had this many rows gets an index by time. At most 255.
  * @param batchRows how many rows the batch operators take at once
  * @param probeSteps how many rows of a key they look at, before they leave the key to the engine
- * @param rowsPerPartialCut a program that is far behind decides after this many rows, at the latest
+ * @param rowsPerPartialCut a program that is far behind decides after this many rows, at the
+ *     latest. A {@link KeyCache} holds as many.
  * @param pieceBytes rows are written to disk in pieces of about this size
  * @param watchedKeys while the engine holds no more tuples, only rows with their keys are sifted
  */

@@ -42,7 +42,7 @@ final class CandidateTrial {
     for (ArrangedInput input : inputs) {
       input
           .previewCandidates(MAX_ROWS / Math.max(1, delayed))
-          .ifPresent(preview -> sources.add(new Source(input.receiver(), preview)));
+          .ifPresent(preview -> sources.add(new Source(input.read().relation(), preview)));
     }
   }
 
@@ -60,7 +60,7 @@ final class CandidateTrial {
       if (source.preview.showNext(batch, tuple -> receive(source.receiver, tuple))) {
         sources.add(source);
       }
-      spent += 1 + (batch.work - before) / ArrangedEngine.VALUES_PER_FUEL;
+      spent += 1 + (batch.work - before) / RowBatch.VALUES_PER_FUEL;
     }
     return (engine == null || engine.run(fuel)) && sources.isEmpty();
   }

@@ -14,7 +14,6 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +51,6 @@ final class CountedInput extends ArrangedInput {
   @Override
   public boolean hasNewRows() {
     return queued < table().arrangement().head();
-  }
-
-  @Override
-  String receiver() {
-    return count.counted().relation().name();
   }
 
   @Override
@@ -103,7 +97,7 @@ final class CountedInput extends ArrangedInput {
   }
 
   @Override
-  int siftNext(RowBatch batch, Predicate<Tuple> survivors) {
+  int siftNext(RowBatch batch, Receiver survivors) {
     if (counter.hasRowsBefore(queued)) {
       return counter.foldSome(queued, firstUncounted, batch);
     }
@@ -116,7 +110,9 @@ final class CountedInput extends ArrangedInput {
     var values = new Out().raw(table().row(total.position()));
     Values.writeNumber(values, total.count());
     var need = new Need(List.of(new Need.Part(stream, total.end(), total.owners())));
-    var _ = survivors.test(new Tuple(values.toBytes(), total.end(), need));
+    var _ =
+        survivors.take(
+            count.counted().relation().name(), new Tuple(values.toBytes(), total.end(), need));
     return 0;
   }
 

@@ -41,6 +41,9 @@ public final class RowBatch {
     }
   }
 
+  /** So many values of a batch cost about as much as one step of the engine. */
+  static final int VALUES_PER_FUEL = 8;
+
   final ArrangementLimits limits;
 
   /** The rows that are to be sifted. Afterwards, those that have passed. */

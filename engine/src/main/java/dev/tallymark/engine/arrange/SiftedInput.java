@@ -2,7 +2,6 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
-import dev.tallymark.analyzer.arrange.Lag;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +72,7 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   public long floor() {
-    long floor = firstUnsifted();
-    for (Lag lag : read.retention()) {
-      floor = Math.min(floor, after(before(settledClose(lag.stream()), lag.millis())));
-    }
-    return Math.max(floor, table.since());
+    return retainedFrom(firstUnsifted());
   }
 
   @Override
@@ -90,11 +84,6 @@ final class SiftedInput extends ArrangedInput {
   @Override
   long bytes() {
     return joinedKeys == null ? 0 : joinedKeys.bytes();
-  }
-
-  @Override
-  String receiver() {
-    return read.relation();
   }
 
   @Override
@@ -173,13 +162,14 @@ final class SiftedInput extends ArrangedInput {
   }
 
   @Override
-  int siftNext(RowBatch batch, Predicate<Tuple> survivors) {
+  int siftNext(RowBatch batch, Receiver survivors) {
     boolean ahead = aheadCursor != null && aheadCursor.hasRowsThrough(Time.FOR_EVER);
     TriggerCursor next = ahead ? aheadCursor : cursor;
     long through = ahead ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
     return next == null
         ? 0
-        : next.siftNext(batch, through, position -> survivors.test(tupleAt(position)));
+        : next.siftNext(
+            batch, through, position -> survivors.take(read.relation(), tupleAt(position)));
   }
 
   @Override
@@ -265,11 +255,6 @@ final class SiftedInput extends ArrangedInput {
     return delay == null ? 0 : delay.millis() / LOOKAHEAD_DIVISOR;
   }
 
-  /** A row that arrives now with an earlier clock is a repeat. */
-  private long firstIncomplete() {
-    return Math.max(table.since(), after(settledClose(ownStream())));
-  }
-
   /** Every row with an earlier clock was sifted before the settled cut reached the engine. */
   private long firstUnsifted() {
     if (delay == null) {
@@ -282,19 +267,5 @@ final class SiftedInput extends ArrangedInput {
   private Tuple tupleAt(long position) {
     Arrangement rows = table.arrangement();
     return new Tuple(table.row(position), rows.get(position, rows.clockColumn()), Need.NOTHING);
-  }
-
-  /** The two ends of time stay where they are. */
-  private static long before(long close, long millis) {
-    if (millis == Lag.UNBOUNDED && close != Time.FOR_EVER) {
-      return Time.NEVER;
-    }
-    return close == Time.FOR_EVER || close == Time.NEVER
-        ? close
-        : Math.min(Time.FOR_EVER - 1, Saturating.subtract(close, millis));
-  }
-
-  private static long after(long close) {
-    return close == Time.NEVER ? close : Saturating.add(close, 1);
   }
 }

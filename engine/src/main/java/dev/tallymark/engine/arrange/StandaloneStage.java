@@ -8,28 +8,15 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.Time;
-import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * A stage that is built as a twin would build it, but on arrangements of its own, which stay on the
  * heap and forget nothing. It serves to find out what a stage costs before a twin is given it.
  */
 public final class StandaloneStage {
-  private static final SpillPages NO_DISK =
-      new SpillPages() {
-        @Override
-        public Optional<MemorySegment> take() {
-          return Optional.empty();
-        }
-
-        @Override
-        public void give(MemorySegment page) {}
-      };
-
   private final Map<String, Arrangement> arrangements = new HashMap<>();
   private final Engine engine;
 
@@ -40,7 +27,7 @@ public final class StandaloneStage {
       return;
     }
     ArrangementLimits limits = ArrangementLimits.DEFAULT;
-    var values = new ValueDictionary(0, NO_DISK);
+    var values = new ValueDictionary(0, SpillPages.NONE);
     for (ArrangedRead read : reads) {
       arrangements.put(
           read.relation(), new Arrangement(setup.schema(), read.spec(), values, limits));

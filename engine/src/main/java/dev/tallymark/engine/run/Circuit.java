@@ -106,6 +106,8 @@ final class Circuit implements QueryBuilder.Sources {
       switch (compaction) {
         case Compaction.Superseded superseded -> wire(superseded);
         case Compaction.Recent(String relation, int rows) -> recent.put(relation, rows);
+        // That is done in front of the engine, or else the tables are kept.
+        case Compaction.Recomputed _ -> {}
       }
     }
     keepSets(stage, recent);

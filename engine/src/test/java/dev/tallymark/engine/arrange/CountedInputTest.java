@@ -13,10 +13,8 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class CountedInputTest {
@@ -34,16 +32,6 @@ class CountedInputTest {
       .output out
       out(w, n) :- seen(_, w), n = count : { seen(_, w) }.""";
 
-  private static final class NoDisk implements SpillPages {
-    @Override
-    public Optional<MemorySegment> take() {
-      return Optional.empty();
-    }
-
-    @Override
-    public void give(MemorySegment page) {}
-  }
-
   @Test
   void aRowThatComesAgainAfterItsWindowWasCountedGivesNoSecondTotal() {
     Stage stage =
@@ -53,7 +41,8 @@ class CountedInputTest {
             .get(1);
     ArrangedRead read = ArrangedReads.of(SCHEMA, stage).getFirst();
     ArrangementLimits limits = ArrangementLimits.DEFAULT;
-    var rows = new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, new NoDisk()), limits);
+    var rows =
+        new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, SpillPages.NONE), limits);
     var input =
         new CountedInput(SCHEMA, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits);
     input.open();
@@ -71,7 +60,8 @@ class CountedInputTest {
     var batch = new RowBatch(ArrangementLimits.DEFAULT);
     input.queueNewRows();
     while (input.hasRowsDue()) {
-      var _ = input.siftNext(batch, total -> totals.add(Values.decode(total.values()).getLast()));
+      var _ =
+          input.siftNext(batch, (_, total) -> totals.add(Values.decode(total.values()).getLast()));
     }
     return totals;
   }

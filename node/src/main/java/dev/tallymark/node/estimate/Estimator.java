@@ -136,7 +136,11 @@ public final class Estimator {
     }
     Set<String> capped = new HashSet<>();
     for (Compaction compaction : stage.compactions()) {
-      (compaction instanceof Compaction.Recent ? capped : reduced).add(compaction.relation());
+      switch (compaction) {
+        case Compaction.Recent recent -> capped.add(recent.relation());
+        case Compaction.Superseded superseded -> reduced.add(superseded.relation());
+        case Compaction.Recomputed recomputed -> capped.addAll(recomputed.tables());
+      }
     }
 
     for (Table table : stage.tables()) {

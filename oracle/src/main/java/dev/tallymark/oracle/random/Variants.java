@@ -143,6 +143,44 @@ public final class Variants {
           out(p, t) :- move{parcel: p, at: t}, !{ move{parcel: p, at: u}, t < u, u <= t + # },
                        !{ inside(p, c, f, l), t - 9 <= f, scan{parcel: c, at: u}, l <= u, u <= t + 2 }.""");
 
+  /** Streaming counts and recursions that never leave one parcel, and what may be built on them. */
+  public static final List<String> KEYED =
+      List.of(
+          """
+          .decl seen(p: symbol, t: time, w: time)
+          seen(p, t, w) :- scan{parcel: p, at: t}, w = bucket(t, 3 + #).
+          out(p, w) :- seen(p, _, w), count : { seen(p, _, w) } >= 2.""",
+          """
+          .decl seen(p: symbol, d: symbol, t: time, w: time)
+          seen(p, d, t, w) :- scan{parcel: p, depot: d, at: t, weight: n}, n != 0, w = bucket(t, 9 + #).
+          .decl often(p: symbol, w: time)
+          often(p, w) :- seen(p, _, _, w), count : { seen(p, _, _, w) } >= 3.
+          out(p, t) :- move{parcel: p, at: t}, often(p, w), t - 20 <= w, w <= t.""",
+          """
+          .decl chain(p: symbol, d: symbol, f: time, l: time)
+          chain(p, d, t, t) :- scan{parcel: p, depot: d, at: t}.
+          chain(p, e, f, u) :- chain(p, d, f, t), scan{parcel: p, depot: e, at: u}, d != e, t < u, u <= f + #.
+          out(d, w) :- chain(_, d, f, u), f < u, w = bucket(u, 4).""",
+          """
+          .decl chain(p: symbol, f: time, l: time)
+          chain(p, t, t) :- scan{parcel: p, at: t, weight: 1}.
+          chain(p, f, u) :- chain(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 5, u <= f + 2 + #.
+          .decl long(f: time, l: time)
+          long(f, l) :- chain(_, f, l), f < l.
+          out(to_string(n), w) :- long(_, l), w = bucket(l, 7), n = count : { long(_, m), w <= m, m < w + 7 }.""",
+          """
+          .decl chain(p: symbol, f: time, l: time)
+          chain(p, t, t) :- scan{parcel: p, at: t}.
+          chain(p, f, u) :- chain(p, f, t), scan{parcel: p, at: u}, t < u, u <= t + 4, u <= f + 9.
+          .decl busy(p: symbol, l: time)
+          busy(p, l) :- chain(p, f, l), f + 3 < l.
+          out(p, t) :- move{parcel: p, at: t}, !{ busy(p, l), t <= l, l <= t + # }.""",
+          """
+          .decl reached(p: symbol, a: symbol, b: symbol)
+          reached(p, a, b) :- move{parcel: p, depot: a, next: b}.
+          reached(p, a, c) :- reached(p, a, b), reached(p, b, c).
+          out(cat(p, cat(a, b)), #) :- reached(p, a, b).""");
+
   /** Tables that an engine compacts for itself, beside others that it searches in place. */
   public static final List<String> COMPACTED =
       List.of(

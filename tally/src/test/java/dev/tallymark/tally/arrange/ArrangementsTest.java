@@ -3,8 +3,10 @@ package dev.tallymark.tally.arrange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.PlanText;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -97,6 +99,21 @@ class ArrangementsTest {
             random -> written(Variants.ON_DEMAND, random),
             SharedTwinTrial::runWithEarlyRefutations);
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
+  void stepsThatAreRecomputedKeyByKey() {
+    for (String shape : Variants.KEYED) {
+      var source = new Source("p", Variants.member(shape, 6, new SplittableRandom(0)));
+      Plan plan = Compiler.compile(SCHEMA, source, new Layout.Fleet(2)).orElseThrow();
+      assertThat(PlanText.of(plan)).contains("recompute ");
+    }
+    List<SharedTwinTrial.Use> uses = trials(60, random -> written(Variants.KEYED, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::forgot).hasSizeGreaterThan(uses.size() / 4);
+    trials(
+        20,
+        random -> written(Variants.KEYED, random),
+        SharedTwinTrial::runFromCheckpointToCheckpoint);
   }
 
   @Test

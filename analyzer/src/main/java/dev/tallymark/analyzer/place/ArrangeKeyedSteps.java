@@ -1,0 +1,252 @@
+package dev.tallymark.analyzer.place;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Compaction;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds recursions and streaming counts that never leave one subject of a stream, such as a parcel,
+ * and makes them read that stream's arrangement. Their tables can then be {@linkplain
+ * Compaction.Recomputed recomputed} from a subject's few rows, so the program need not keep them.
+ */
+final class ArrangeKeyedSteps {
+  /** A selection that the stage receives by its subject. */
+  private record Input(Send.ByKey send, StreamSelection selection) {
+    ArrangementSpec spec() {
+      return selection.spec(selection.subjectInHead());
+    }
+  }
+
+  private final Outline depots;
+  private final Outline stage;
+  private final Feeds feeds;
+  private final List<Input> inputs;
+  private final Map<String, List<Step>> stepsByHead;
+
+  /** The tables that follow from one subject's rows alone, each with the column that names it. */
+  private final Map<String, Integer> keyColumns = new LinkedHashMap<>();
+
+  private ArrangeKeyedSteps(Outline depots, Outline stage, List<Input> inputs, Feeds feeds) {
+    this.depots = depots;
+    this.stage = stage;
+    this.inputs = inputs;
+    this.feeds = feeds;
+    stepsByHead = stage.steps.stream().collect(Collectors.groupingBy(ArrangeKeyedSteps::headOf));
+  }
+
+  /** Steps that would keep one of the tables in {@code excluded} stay as they are. */
+  static List<Arranged> apply(
+      List<Outline> outlines,
+      Feeds feeds,
+      Layout.Fleet layout,
+      Set<String> excluded,
+      Namespace names) {
+    Outline depots = outlines.getFirst();
+    var groups = new LinkedHashMap<List<Integer>, List<Input>>();
+    for (Send send : depots.sends) {
+      if (send instanceof Send.ByKey byKey && !isSentByShards(send.relation(), outlines)) {
+        StreamSelection.of(send.relation(), depots.steps, feeds, names)
+            .filter(selection -> isBroadBySubject(selection, byKey, layout))
+            .ifPresent(
+                selection ->
+                    groups
+                        .computeIfAbsent(
+                            List.of(byKey.stage(), selection.streamNumber()),
+                            _ -> new ArrayList<>())
+                        .add(new Input(byKey, selection)));
+      }
+    }
+
+    var arranged = new ArrayList<Arranged>();
+    for (List<Input> inputs : groups.values()) {
+      Outline stage = outlines.get(inputs.getFirst().send.stage());
+      new ArrangeKeyedSteps(depots, stage, inputs, feeds)
+          .arrange(excluded, names)
+          .ifPresent(arranged::add);
+    }
+    return arranged;
+  }
+
+  private static boolean isSentByShards(String relation, List<Outline> outlines) {
+    return outlines.stream()
+        .skip(1)
+        .flatMap(outline -> outline.sends.stream())
+        .anyMatch(send -> !(send instanceof Send.Answer) && send.relation().equals(relation));
+  }
+
+  private static boolean isBroadBySubject(
+      StreamSelection selection, Send.ByKey send, Layout.Fleet layout) {
+    int subject = selection.subjectInHead();
+    return subject >= 0
+        && (layout.shards() == 1 || send.key().equals(List.of(subject)))
+        && selection.keepsMostGuardedRows()
+        && !selection.isPinned(subject, layout.localWork());
+  }
+
+  private Optional<Arranged> arrange(Set<String> excluded, Namespace names) {
+    findKeyedTables();
+    Set<String> kept = tablesThatWouldBeKept();
+    Set<String> results = withReaders(kept);
+    Set<String> tables = withSources(results);
+    if (kept.isEmpty()
+        || !Collections.disjoint(kept, excluded)
+        || !savesState(kept, results, tables)) {
+      return Optional.empty();
+    }
+
+    List<Input> used = inputs.stream().filter(in -> tables.contains(in.send.relation())).toList();
+    ArrangementSpec spec =
+        used.stream().map(Input::spec).reduce(ArrangeKeyedSteps::covering).orElseThrow();
+    Input first = used.getFirst();
+    Step.Join rows =
+        first.selection.rows(
+            spec,
+            first.selection.stream().name() + "/arranged",
+            ArrangeInputs.spanOf(first.send.relation(), depots),
+            names);
+    String source = headOf(rows);
+    depots.steps.add(rows);
+    depots.sends.add(new Send.ByKey(source, first.send.stage(), List.of(spec.keyIndex()), 0));
+    stage.received.add(source);
+    for (Input input : used) {
+      Atom whole = names.whole(input.send.relation());
+      depots.sends.remove(input.send);
+      stage.received.remove(whole.relation());
+      stage.steps.add(new Step.Join(whole, input.selection.unfold(whole, source, spec, names)));
+    }
+    stage.recomputed.add(new Compaction.Recomputed(source, List.copyOf(tables)));
+    return Optional.of(new Arranged(kept.iterator().next(), first.send.stage(), source, spec));
+  }
+
+  /** Guesses a key column for every table that the inputs reach, and strikes out wrong guesses. */
+  private void findKeyedTables() {
+    inputs.forEach(in -> keyColumns.put(in.send.relation(), in.selection.subjectInHead()));
+    for (int known = 0; known < keyColumns.size(); ) {
+      known = keyColumns.size();
+      for (Step step : stage.steps) {
+        int column = keyOf(step).map(step.head().arguments()::indexOf).orElse(-1);
+        if (column >= 0 && !stage.received.contains(headOf(step))) {
+          keyColumns.putIfAbsent(headOf(step), column);
+        }
+      }
+    }
+    while (keyColumns
+        .keySet()
+        .removeIf(table -> !stepsOf(table).stream().allMatch(this::isKeyed))) {
+      // A table that is struck out takes its readers with it.
+    }
+  }
+
+  /** The term that all the step's atoms have for their key, if there is one. */
+  private Optional<Term> keyOf(Step step) {
+    boolean waitsOrLooksAside =
+        step instanceof Step.Decide
+            || (step instanceof Step.Join join
+                && join.body().stream().anyMatch(Literal.Point.class::isInstance));
+    List<Atom> atoms = Steps.atoms(step);
+    if (waitsOrLooksAside || !atoms.stream().allMatch(a -> keyColumns.containsKey(a.relation()))) {
+      return Optional.empty();
+    }
+    List<Term> keys = atoms.stream().map(this::keyOf).distinct().toList();
+    return keys.size() == 1 ? Optional.of(keys.getFirst()) : Optional.empty();
+  }
+
+  private Term keyOf(Atom atom) {
+    return atom.arguments().get(requireNonNull(keyColumns.get(atom.relation())));
+  }
+
+  private boolean isKeyed(Step step) {
+    return keyOf(step).filter(keyOf(step.head())::equals).isPresent();
+  }
+
+  /** The members of counts and the tables of recursions. An engine keeps those as sets. */
+  private Set<String> tablesThatWouldBeKept() {
+    var kept = new LinkedHashSet<String>();
+    for (Step step : keyedSteps()) {
+      for (Atom atom : Steps.atoms(step)) {
+        if (step instanceof Step.Rank || feeds.recurses(headOf(step), atom)) {
+          kept.add(atom.relation());
+        }
+      }
+    }
+    return kept;
+  }
+
+  private Set<String> withReaders(Set<String> tables) {
+    var all = new LinkedHashSet<>(tables);
+    // The steps are in no particular order.
+    for (int known = 0; known < all.size(); ) {
+      known = all.size();
+      keyedSteps().stream()
+          .filter(step -> !Collections.disjoint(Steps.inputs(step), all))
+          .forEach(step -> all.add(headOf(step)));
+    }
+    return all;
+  }
+
+  private Set<String> withSources(Set<String> tables) {
+    var all = new LinkedHashSet<>(tables);
+    for (int known = 0; known < all.size(); ) {
+      known = all.size();
+      for (String table : List.copyOf(all)) {
+        stepsOf(table).forEach(step -> all.addAll(Steps.inputs(step)));
+      }
+    }
+    return all;
+  }
+
+  /** Nothing is saved if another step needs the plain inputs, or keeps the same tables anyway. */
+  private boolean savesState(Set<String> kept, Set<String> results, Set<String> tables) {
+    for (Step step : stage.steps) {
+      List<Atom> read = Steps.atoms(step).stream().filter(atom -> !feeds.fixed(atom)).toList();
+      boolean searches = !(step instanceof Step.Join) || read.size() > 1;
+      for (Atom atom : tables.contains(headOf(step)) ? List.<Atom>of() : read) {
+        String table = atom.relation();
+        if (results.contains(table) ? searches && kept.contains(table) : tables.contains(table)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<Step> keyedSteps() {
+    return stage.steps.stream().filter(step -> keyColumns.containsKey(headOf(step))).toList();
+  }
+
+  private List<Step> stepsOf(String table) {
+    return stepsByHead.getOrDefault(table, List.of());
+  }
+
+  private static ArrangementSpec covering(ArrangementSpec a, ArrangementSpec b) {
+    return new ArrangementSpec(
+        a.stream(),
+        a.key(),
+        a.withColumnsOf(b).columns(),
+        a.guards().stream().filter(b.guards()::contains).toList());
+  }
+
+  private static String headOf(Step step) {
+    return step.head().relation();
+  }
+}
