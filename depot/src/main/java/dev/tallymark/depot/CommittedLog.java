@@ -64,6 +64,11 @@ public interface CommittedLog {
    */
   Entry read(long position);
 
+  /** The same, except that facts may be left out. That spares a second reader decoding them. */
+  default Entry peek(long position) {
+    return read(position);
+  }
+
   /** Cheap for any position from the start to the length. */
   Prefix prefix(long position);
 

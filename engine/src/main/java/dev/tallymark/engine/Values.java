@@ -7,6 +7,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -65,6 +66,24 @@ public final class Values {
     return at;
   }
 
+  /**
+   * Notes where each value of a tuple starts, and then where the last one ends.
+   *
+   * @return how many values there are, or -1 if {@code starts} is too short
+   */
+  public static int locate(byte[] buffer, int from, int to, int[] starts) {
+    for (int column = 0, at = from; column < starts.length; column++) {
+      starts[column] = at;
+      if (at >= to) {
+        return column;
+      }
+      // The usual case is spelled out, since the quick compiler would not inline it.
+      int first = buffer[at];
+      at = (first & (MORE | SYMBOL)) == SYMBOL ? at + 1 + (first & LOW) : next(buffer, at);
+    }
+    return -1;
+  }
+
   /** How many bytes the tuple has outside these columns. */
   public static int sizeWithout(byte[] values, int[] columns) {
     int size = values.length;
@@ -93,9 +112,14 @@ public final class Values {
   /** A hash of one column's value, the same in whichever tuple and column it stands. */
   public static long hash(byte[] values, int column) {
     int start = offset(values, column);
+    return hash(values, start, next(values, start));
+  }
+
+  /** The same, of the value that lies between two places in a buffer. */
+  public static long hash(byte[] buffer, int from, int to) {
     long hash = 0;
-    for (int at = start, end = next(values, start); at < end; at++) {
-      hash = (hash + values[at] + 1) * 0x9E3779B97F4A7C15L;
+    for (int at = from; at < to; at++) {
+      hash = (hash + buffer[at] + 1) * 0x9E3779B97F4A7C15L;
       hash ^= hash >>> 32;
     }
     return hash;
@@ -114,16 +138,15 @@ public final class Values {
   }
 
   /** That of the value's {@code String} or {@code Long}, mostly without making one. */
-  private static int hashCodeOf(byte[] values, int column) {
-    int start = offset(values, column);
+  private static int hashCodeOf(byte[] values, int start) {
     if ((values[start] & SYMBOL) == 0) {
-      return Long.hashCode(number(values, column));
+      return Long.hashCode(number(values, start, 0));
     }
     int end = next(values, start);
     int hash = 0;
     for (int at = end - (int) headAt(values, start); at < end; at++) {
       if (values[at] < 0) {
-        return decode(values).get(column).hashCode();
+        return decode(Arrays.copyOfRange(values, start, end)).getFirst().hashCode();
       }
       hash = 31 * hash + values[at];
     }
@@ -254,10 +277,23 @@ public final class Values {
       return 0;
     }
     long hash = 0;
-    for (int column : key) {
-      hash = (hash + hashCodeOf(values, column)) * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> 29;
+    for (int i = 0; i < key.size(); i++) {
+      hash = mix(hash, hashCodeOf(values, offset(values, key.get(i))));
     }
+    return scale(hash, shards);
+  }
+
+  /** The same for a key of one value, which starts at this place in a buffer. */
+  public static int shardOfValue(byte[] buffer, int start, int shards) {
+    return shards == 1 ? 0 : scale(mix(0, hashCodeOf(buffer, start)), shards);
+  }
+
+  private static long mix(long hash, int next) {
+    long product = (hash + next) * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> 29);
+  }
+
+  private static int scale(long hash, int shards) {
     return (int) ((hash >>> 32) * shards >>> 32);
   }
 

@@ -8,20 +8,17 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
-import dev.tallymark.node.link.Packer;
 import dev.tallymark.node.link.Reach;
-import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -76,9 +73,10 @@ final class BackfillReader implements Outlink.Cursor {
   /** The programs that the pass has gone on without, and where each was left. */
   private final SortedMap<Long, Reach> left = new TreeMap<>();
 
-  private final Set<SharedExtract> extracts = new LinkedHashSet<>();
+  /** The slots of the extracts that the riding members read. */
+  private final BitSet extracts = new BitSet();
+
   private final List<Member> stateful = new ArrayList<>();
-  private @Nullable Selection selection;
   private @Nullable Harvest begun;
   private long position;
   private boolean ended;
@@ -122,18 +120,13 @@ final class BackfillReader implements Outlink.Cursor {
       return;
     }
     Fuel fuel = parts.fuel(WORK_A_TURN);
-    var packer =
-        new Packer(
-            body -> {
-              fuel.spendOnBytes(body.length);
-              sentSinceSeal = true;
-              flow.send(Squeeze.pack(body), now);
-            });
+    var writer = new FlowWriter(flow, now, () -> fuel);
     long end = parts.dispatcher().passed();
-    while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(packer, fuel)) {
+    while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
       position = riding.isEmpty() ? nextBoarding(end) : position + 1;
     }
-    packer.flush();
+    writer.flush();
+    sentSinceSeal |= writer.hasSent();
     ended = position >= end;
     seal(flow, now);
     if (!ended && !fuel.isLeft()) {
@@ -146,7 +139,7 @@ final class BackfillReader implements Outlink.Cursor {
   }
 
   /** Sends all that the members derive from the current entry, or else nothing. */
-  private boolean step(Packer packer, Fuel fuel) {
+  private boolean step(FlowWriter writer, Fuel fuel) {
     while (!ahead.isEmpty() && ahead.getFirst().from <= position) {
       board(ahead.removeFirst());
     }
@@ -157,13 +150,14 @@ final class BackfillReader implements Outlink.Cursor {
     }
     fuel.spend(Fuel.A_READ + stateful.size());
     if (!extracts.isEmpty()
-        && log.read(position) instanceof Entry.Facts facts
-        && !share(facts, packer, fuel)) {
+        && log.peek(position) instanceof Entry.Facts facts
+        && parts.extracts().reads(extracts, facts.stream())
+        && !share(writer, fuel)) {
       return false;
     }
     for (Member member : stateful) {
       if (member.quietUntil <= position) {
-        send(requireNonNull(member.program.stateful()).derivations().at(position, fuel), packer);
+        send(requireNonNull(member.program.stateful()).derivations().at(position, fuel), writer);
       }
     }
     return true;
@@ -179,31 +173,33 @@ final class BackfillReader implements Outlink.Cursor {
     return position < evaluated;
   }
 
-  private boolean share(Entry.Facts facts, Packer packer, Fuel fuel) {
-    if (selection == null) {
-      selection = parts.extracts().select(extracts);
-    }
-    Selection selected = selection;
-    Harvest harvest = parts.extracts().harvest(position, selected, begun);
+  private boolean share(FlowWriter writer, Fuel fuel) {
+    Harvest harvest = parts.extracts().harvest(position, begun);
     begun = harvest;
-    if (!parts.extracts().gather(harvest, position, facts, selected, fuel)) {
+    List<Harvest.Result> results =
+        parts.extracts().gather(harvest, shard, extracts, fuel).orElse(null);
+    if (results == null) {
       return false;
     }
-    if (!harvest.heavy().isEmpty()) {
+    List<SharedExtract> heavy =
+        results.stream().filter(Harvest.Result::heavy).map(Harvest.Result::extract).toList();
+    if (!heavy.isEmpty()) {
       derivedAlone = true;
+      var facts = (Entry.Facts) log.read(position);
       for (Member member : List.copyOf(riding.values())) {
-        if (!deriveAlone(member, harvest.heavy(), facts, fuel) && waitsFor(member)) {
+        if (!deriveAlone(member, heavy, facts, fuel) && waitsFor(member)) {
           return false;
         }
       }
-      riding.values().forEach(member -> member.alone.values().forEach(one -> send(one, packer)));
+      riding.values().forEach(member -> member.alone.values().forEach(one -> send(one, writer)));
     }
     if (derivedAlone) {
       riding.values().forEach(member -> member.alone.clear());
       derivedAlone = false;
     }
     begun = null;
-    harvest.toShard(shard).forEach(sheaf -> sheaf.share(shard, packer));
+    results.forEach(result -> result.blocks().forEach(writer::add));
+    parts.extracts().release(harvest, shard, extracts);
     return true;
   }
 
@@ -237,12 +233,7 @@ final class BackfillReader implements Outlink.Cursor {
     if (member.program.stateful() != null) {
       stateful.add(member);
     }
-    for (Program.Read read : member.program.reads()) {
-      if (extracts.add(read.extract)) {
-        selection = null;
-        begun = null;
-      }
-    }
+    member.program.reads().forEach(read -> extracts.set(read.extract.slot()));
   }
 
   private void leave(long program) {
@@ -252,8 +243,6 @@ final class BackfillReader implements Outlink.Cursor {
     riding.clear();
     stateful.clear();
     extracts.clear();
-    selection = null;
-    begun = null;
     others.forEach(this::board);
   }
 
@@ -275,7 +264,7 @@ final class BackfillReader implements Outlink.Cursor {
     }
   }
 
-  private void send(Derivation derivation, Packer packer) {
-    derivation.toShard(shard).forEach(packer::addAll);
+  private void send(Derivation derivation, FlowWriter writer) {
+    derivation.toShard(shard).forEach(writer::addAll);
   }
 }

@@ -1,22 +1,25 @@
 package dev.tallymark.depot.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.Extractor;
-import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The extracts of all programs that a fact of this depot could match, each once. */
@@ -27,27 +30,38 @@ final class Extracts {
   /** An extractor keeps the constants of every lens that it ever made. */
   private static final int REMOVALS_AN_EXTRACTOR = 10_000;
 
-  private static final int SELECTIONS_KEPT = 32;
+  private static final int INDEXES_KEPT = 64;
 
   private final Works works;
   private final Map<Form, SharedExtract> byForm = new LinkedHashMap<>();
-  private final Selection all;
+  private final GuardIndex<SharedExtract> index;
 
-  /**
-   * The selections that were last asked for. Twins that ask for the same one share its harvests.
-   */
-  private final LinkedHashMap<Set<SharedExtract>, Selection> selections = new LinkedHashMap<>();
+  /** Indexes of the sets of extracts that were last evaluated together, by their slots. */
+  private final LinkedHashMap<BitSet, GuardIndex<SharedExtract>> partialIndexes =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Integer, SharedExtract> bySlot = new HashMap<>();
+
+  /** The slots that are in use, and for each stream those whose extracts read it. */
+  private final BitSet all = new BitSet();
+
+  private final List<BitSet> byStream;
+
+  /** For each slot, the generation in which its extract last gained a reader. */
+  private final LongArrayList changedIn = new LongArrayList();
 
   private final Set<SharedExtract> withUndefined = new LinkedHashSet<>();
   private final List<SharedExtract> matched = new ArrayList<>();
   private final Consumer<SharedExtract> match = matched::add;
+  private final LocatedFact fact = new LocatedFact();
   private Extractor extractor;
   private long generation;
   private int removals;
 
   Extracts(Works works) {
     this.works = works;
-    all = new Selection(works.streams(), List.of());
+    index = new GuardIndex<>(works.streams());
+    byStream = Stream.generate(BitSet::new).limit(works.streams()).toList();
     extractor = Extractor.create(works.genesis().schema());
   }
 
@@ -59,12 +73,14 @@ final class Extracts {
       if (guard.passesNothing()) {
         return Optional.empty();
       }
-      extract = new SharedExtract(works, form, guard);
+      extract = new SharedExtract(works, all.nextClearBit(0), form, guard);
       byForm.put(form, extract);
-      all.add(extract);
+      index.add(guard, extract);
+      setInUse(extract, true);
     }
     extract.add(reader);
-    generation++;
+    changedIn.size(Math.max(changedIn.size(), extract.slot() + 1));
+    changedIn.set(extract.slot(), ++generation);
     return Optional.of(extract);
   }
 
@@ -72,7 +88,8 @@ final class Extracts {
     extract.remove(reader);
     if (extract.readers().isEmpty()) {
       byForm.remove(extract.form());
-      all.remove(extract);
+      index.remove(extract.guard(), extract);
+      setInUse(extract, false);
       withUndefined.remove(extract);
       extract.close();
       if (++removals % REMOVALS_AN_EXTRACTOR == 0) {
@@ -82,18 +99,9 @@ final class Extracts {
     }
   }
 
-  Selection all() {
+  /** The slots of all extracts. Not to be changed. */
+  BitSet all() {
     return all;
-  }
-
-  Selection select(Set<SharedExtract> some) {
-    if (!selections.containsKey(some)) {
-      selections.put(Set.copyOf(some), new Selection(works.streams(), some));
-      if (selections.size() > SELECTIONS_KEPT) {
-        selections.pollFirstEntry();
-      }
-    }
-    return requireNonNull(selections.get(some));
   }
 
   /** Changes whenever an extract gains a reader. */
@@ -106,61 +114,130 @@ final class Extracts {
   }
 
   /**
-   * The harvest of an entry, for some extracts or for all. It may be begun or finished by another
-   * twin, and {@code begun} is the one that this twin was last given.
+   * The harvest of an entry of facts. Other flows may have begun or finished it, and {@code begun}
+   * is the one that this flow was last given.
    */
-  Harvest harvest(long position, Selection selection, @Nullable Harvest begun) {
-    if (begun != null && begun.isFor(position, generation)) {
+  Harvest harvest(long position, @Nullable Harvest begun) {
+    if (begun != null && begun.position() == position) {
       return begun;
     }
-    if (works.unclaimed().claim(selection, position) instanceof Harvest kept
-        && kept.isFor(position, generation)) {
+    if (works.unclaimed().find(this, position) instanceof Harvest kept) {
       return kept;
     }
     var harvest = new Harvest(position, generation, works.shards());
-    works.unclaimed().keep(selection, position, harvest, 0);
+    works.unclaimed().keep(this, position, harvest, 0);
     return harvest;
   }
 
-  /** Goes on with a harvest, and says whether it is complete. */
-  boolean gather(
-      Harvest harvest, long position, Entry.Facts entry, Selection selection, Fuel fuel) {
-    List<byte[]> facts = entry.rows();
-    if (harvest.gathered() == facts.size()) {
-      return true;
+  /** Whether any of these extracts reads the stream. If not, its entries need not be looked at. */
+  boolean reads(BitSet slots, int stream) {
+    return slots.intersects(byStream.get(stream));
+  }
+
+  /** What the wanted extracts give for the shard. Empty if the fuel runs out first. */
+  Optional<List<Harvest.Result>> gather(Harvest harvest, int shard, BitSet wanted, Fuel fuel) {
+    if (harvest.generation() != generation) {
+      harvest.advance(generation, changedSince(harvest.generation()));
     }
+    while (harvest.passFor(shard, wanted) instanceof Harvest.Pass pass) {
+      if (!evaluate(pass, (Entry.Facts) works.log().read(harvest.position()), fuel)) {
+        return Optional.empty();
+      }
+      harvest.finish(pass);
+      works.unclaimed().reweigh(this, harvest.position(), harvest, harvest.weight());
+    }
+    return Optional.of(harvest.results(shard, wanted));
+  }
+
+  /** A flow has sent what it gathered, and is done with the entry. */
+  void release(Harvest harvest, int shard, BitSet wanted) {
+    harvest.taken(shard, wanted);
+    if (works.unclaimed().twins() <= works.shards()) {
+      // The shard has no second twin to wait for.
+      harvest.taken(shard, wanted);
+    }
+    if (harvest.isSpent()) {
+      works.unclaimed().drop(this, harvest.position(), harvest);
+    } else {
+      works.unclaimed().reweigh(this, harvest.position(), harvest, harvest.weight());
+    }
+  }
+
+  /** Goes on with a pass, and says whether it is complete. */
+  private boolean evaluate(Harvest.Pass pass, Entry.Facts entry, Fuel fuel) {
+    FactBatch facts = FactBatch.of(entry.rows());
     Relation stream = works.genesis().schema().streams().get(entry.stream());
     int clock = stream.indexOf(Column.Role.CLOCK);
     int[] privateColumns = stream.columnsWith(Column.Role.PRIVATE);
-    do {
-      byte[] fact = facts.get(harvest.gathered());
-      selection.find(entry.stream(), fact, match);
+    GuardIndex<SharedExtract> chosen = indexOf(pass.slots);
+    for (boolean first = true;
+        pass.nextFact < facts.size() && (first || fuel.isLeft());
+        first = false) {
+      fact.open(facts, pass.nextFact++);
+      chosen.find(entry.stream(), fact, match);
       long before = extractor.work();
       if (!matched.isEmpty()) {
-        extractor.show(entry.stream(), fact);
-        long time = Values.number(fact, clock);
-        int publicBytes = Values.sizeWithout(fact, privateColumns);
+        extractor.show(entry.stream(), fact.toBytes());
+        long time = fact.number(clock);
+        int publicBytes = fact.sizeWithout(privateColumns);
         for (int i = 0; i < matched.size(); i++) {
-          matched.get(i).apply(extractor, harvest, publicBytes, time);
+          matched.get(i).apply(extractor, pass, publicBytes, time);
         }
       }
       fuel.spend(WORK_A_FACT + WORK_A_MATCH * matched.size() + extractor.work() - before);
       matched.clear();
-      harvest.nextFact();
-    } while (harvest.gathered() < facts.size() && fuel.isLeft());
+    }
 
-    boolean complete = harvest.gathered() == facts.size();
-    for (Harvest.Sheaf sheaf : harvest.sheaves()) {
-      SharedExtract extract = sheaf.extract();
+    boolean complete = pass.nextFact == facts.size();
+    for (ExtractOutput output : pass.outputs.values()) {
+      SharedExtract extract = output.extract();
       extract.putDown();
-      if (complete && !sheaf.isHeavy()) {
-        extract.succeeded(position, sheaf.undefined());
-        if (sheaf.undefined() > 0 && !extract.readers().isEmpty()) {
+      if (complete && !output.isHeavy()) {
+        extract.succeeded(pass.reading.position(), output.undefined());
+        if (output.undefined() > 0 && !extract.readers().isEmpty()) {
           withUndefined.add(extract);
         }
       }
     }
-    works.unclaimed().reweigh(selection, position, harvest, harvest.bytes());
     return complete;
+  }
+
+  private GuardIndex<SharedExtract> indexOf(BitSet slots) {
+    if (slots.equals(all)) {
+      return index;
+    }
+    if (partialIndexes.get(slots) instanceof GuardIndex<SharedExtract> known) {
+      return known;
+    }
+    var partial = new GuardIndex<SharedExtract>(works.streams());
+    slots.stream()
+        .mapToObj(bySlot::get)
+        .filter(Objects::nonNull)
+        .forEach(one -> partial.add(one.guard(), one));
+    // Strays ask for their extracts one by one, and would push out the indexes of the cohorts.
+    if (slots.cardinality() > 1) {
+      partialIndexes.put((BitSet) slots.clone(), partial);
+    }
+    if (partialIndexes.size() > INDEXES_KEPT) {
+      partialIndexes.pollFirstEntry();
+    }
+    return partial;
+  }
+
+  private BitSet changedSince(long earlier) {
+    var changed = new BitSet();
+    for (int slot = 0; slot < changedIn.size(); slot++) {
+      changed.set(slot, changedIn.getLong(slot) > earlier);
+    }
+    return changed;
+  }
+
+  private void setInUse(SharedExtract extract, boolean inUse) {
+    all.set(extract.slot(), inUse);
+    bySlot.compute(extract.slot(), (_, _) -> inUse ? extract : null);
+    partialIndexes.keySet().removeIf(slots -> slots.get(extract.slot()));
+    for (Guard.Alternative alternative : extract.guard().alternatives()) {
+      byStream.get(alternative.stream()).set(extract.slot(), inUse);
+    }
   }
 }

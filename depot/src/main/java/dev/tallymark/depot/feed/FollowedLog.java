@@ -76,8 +76,12 @@ final class FollowedLog implements CommittedLog {
 
   @Override
   public Entry read(long position) {
-    Entry entry = follower.read(position);
-    return entry instanceof Entry.Carried carried ? carried.facts() : entry;
+    return unwrap(follower.read(position));
+  }
+
+  @Override
+  public Entry peek(long position) {
+    return unwrap(follower.peek(position));
   }
 
   @Override
@@ -93,5 +97,9 @@ final class FollowedLog implements CommittedLog {
   @Override
   public void watch(Runnable watcher) {
     watchers.add(watcher);
+  }
+
+  private static Entry unwrap(Entry entry) {
+    return entry instanceof Entry.Carried carried ? carried.facts() : entry;
   }
 }

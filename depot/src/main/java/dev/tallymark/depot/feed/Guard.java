@@ -28,6 +28,16 @@ record Guard(List<Alternative> alternatives) {
       }
       return true;
     }
+
+    boolean passes(LocatedFact fact) {
+      for (int i = 0; i < conditions.size(); i++) {
+        Among among = conditions.get(i);
+        if (Arrays.binarySearch(among.hashes, fact.hash(among.column)) < 0) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   /** What an arrangement asks of a fact. */

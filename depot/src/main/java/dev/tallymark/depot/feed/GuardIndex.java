@@ -1,6 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.engine.Values;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +31,7 @@ final class GuardIndex<T> {
   private record OfStream<T>(List<Filed<T>> unconditional, List<Drawer<T>> drawers) {}
 
   private final List<OfStream<T>> streams = new ArrayList<>();
+  private final LocatedFact located = new LocatedFact();
   private long searches;
 
   GuardIndex(int streamCount) {
@@ -79,18 +79,24 @@ final class GuardIndex<T> {
 
   /** {@code each} must not change the index. */
   void find(int streamNumber, byte[] fact, Consumer<T> each) {
+    located.open(fact);
+    find(streamNumber, located, each);
+  }
+
+  void find(int streamNumber, LocatedFact fact, Consumer<T> each) {
     searches++;
     OfStream<T> stream = streams.get(streamNumber);
     visit(stream.unconditional, fact, each);
     for (int i = 0; i < stream.drawers.size(); i++) {
       Drawer<T> drawer = stream.drawers.get(i);
-      if (!drawer.byHash.isEmpty()) {
-        visit(drawer.byHash.getOrDefault(Values.hash(fact, drawer.column), List.of()), fact, each);
+      if (!drawer.byHash.isEmpty()
+          && drawer.byHash.get(fact.hash(drawer.column)) instanceof List<Filed<T>> filed) {
+        visit(filed, fact, each);
       }
     }
   }
 
-  private void visit(List<Filed<T>> list, byte[] fact, Consumer<T> each) {
+  private void visit(List<Filed<T>> list, LocatedFact fact, Consumer<T> each) {
     for (int i = 0; i < list.size(); i++) {
       Filed<T> filed = list.get(i);
       if (filed.behind.lastSearch != searches

@@ -1,158 +1,158 @@
 package dev.tallymark.depot.feed;
 
-import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
-import dev.tallymark.engine.Values;
 import dev.tallymark.node.link.Item;
-import dev.tallymark.node.link.Packer;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What extracts give for one entry of the log. It is gathered a few facts at a time. */
+/**
+ * What extracts give for one entry of the log, until the twins have taken it. Flows may want
+ * different extracts, and each extract is evaluated for the first flow that wants it. Sets of
+ * extracts are sets of their {@linkplain SharedExtract#slot slots}.
+ */
 final class Harvest {
-  /** So that no item is large, whatever the entry. */
-  private static final int TUPLES_AN_ITEM = 128;
+  private static final int BYTES_A_SHARD = 256;
+  private static final int BYTES_A_RESULT = 64;
 
-  private static final int TUPLE_BYTES = 56;
-  private static final int SHEAF_BYTES = 128;
+  /** What one extract gives for one shard. If it is heavy, its readers evaluate it alone. */
+  record Result(SharedExtract extract, boolean heavy, List<SharedBlock> blocks) {
+    List<Tuple> tuples() {
+      return blocks.stream()
+          .flatMap(block -> Item.readAll(block.items()).stream())
+          .flatMap(item -> ((Item.Shared) item).tuples().stream())
+          .toList();
+    }
+  }
 
-  private final Repeats.Reading reading;
-  private final long generation;
-  private final int shards;
-  private final Map<SharedExtract, Sheaf> sheaves = new LinkedHashMap<>();
-  private final List<List<Sheaf>> byShard = new ArrayList<>();
-  private final List<SharedExtract> heavy = new ArrayList<>(0);
-  private int gathered;
-  private long bytes;
+  /** An evaluation of some extracts over the entry. It goes on a few facts at a time. */
+  final class Pass {
+    final BitSet slots;
+    final Repeats.Reading reading = new Repeats.Reading(position);
+    final Map<SharedExtract, ExtractOutput> outputs = new LinkedHashMap<>();
+    int nextFact;
+
+    private Pass(BitSet slots) {
+      this.slots = slots;
+    }
+
+    ExtractOutput outputOf(SharedExtract extract) {
+      return outputs.computeIfAbsent(
+          extract, _ -> new ExtractOutput(extract, reading, shards.size()));
+    }
+  }
+
+  private static final class Shard {
+    /** The extracts that have been evaluated. Most gave nothing, and have no result. */
+    final BitSet evaluated = new BitSet();
+
+    /** Those that one of the shard's twins has taken. */
+    final BitSet takenOnce = new BitSet();
+
+    final List<Result> results = new ArrayList<>();
+
+    void forget(BitSet slots) {
+      evaluated.andNot(slots);
+      takenOnce.andNot(slots);
+      results.removeIf(result -> slots.get(result.extract.slot()));
+    }
+  }
+
+  private final long position;
+  private final List<Shard> shards;
+  private long generation;
+  private @Nullable Pass pass;
 
   Harvest(long position, long generation, int shards) {
-    reading = new Repeats.Reading(position);
+    this.position = position;
     this.generation = generation;
-    this.shards = shards;
-    for (int shard = 0; shard < shards; shard++) {
-      byShard.add(new ArrayList<>());
+    this.shards = Stream.generate(Shard::new).limit(shards).toList();
+  }
+
+  long position() {
+    return position;
+  }
+
+  /** It knows nothing of the readers that extracts have gained since this generation. */
+  long generation() {
+    return generation;
+  }
+
+  /** Moves on to a newer generation, without the extracts that have changed. */
+  void advance(long newer, BitSet changed) {
+    generation = newer;
+    shards.forEach(shard -> shard.forget(changed));
+    if (pass != null) {
+      pass.slots.andNot(changed);
+      pass.outputs.keySet().removeIf(extract -> changed.get(extract.slot()));
     }
   }
 
-  /** A harvest knows nothing of the programs that came after it was begun. */
-  boolean isFor(long position, long currentGeneration) {
-    return reading.position() == position && generation == currentGeneration;
+  /** The pass that has to end before the shard has those extracts, or null if it has them all. */
+  @Nullable Pass passFor(int shard, BitSet wanted) {
+    var missing = (BitSet) wanted.clone();
+    missing.andNot(shards.get(shard).evaluated);
+    if (missing.isEmpty()) {
+      return null;
+    }
+    pass = pass == null ? new Pass(missing) : pass;
+    return pass;
   }
 
-  /** How many of the entry's facts it has. */
-  int gathered() {
-    return gathered;
+  void finish(Pass ended) {
+    pass = null;
+    for (int number = 0; number < shards.size(); number++) {
+      Shard shard = shards.get(number);
+      for (ExtractOutput output : ended.outputs.values()) {
+        List<SharedBlock> blocks = output.finish(number);
+        if ((output.isHeavy() || !blocks.isEmpty())
+            && !shard.evaluated.get(output.extract().slot())) {
+          shard.results.add(new Result(output.extract(), output.isHeavy(), blocks));
+        }
+      }
+      shard.evaluated.or(ended.slots);
+    }
   }
 
-  void nextFact() {
-    gathered++;
+  /** Only once there is no {@link #passFor} them. */
+  List<Result> results(int shard, BitSet wanted) {
+    var some = new ArrayList<Result>();
+    for (Result result : shards.get(shard).results) {
+      if (wanted.get(result.extract.slot())) {
+        some.add(result);
+      }
+    }
+    return some;
   }
 
-  /** The extracts that their readers have to evaluate for themselves. */
-  List<SharedExtract> heavy() {
-    return heavy;
+  /** A twin has been sent these extracts. What both twins of a shard have had is forgotten. */
+  void taken(int number, BitSet slots) {
+    Shard shard = shards.get(number);
+    var twice = (BitSet) slots.clone();
+    twice.and(shard.takenOnce);
+    shard.takenOnce.or(slots);
+    shard.forget(twice);
   }
 
-  List<Sheaf> toShard(int shard) {
-    return byShard.get(shard);
+  boolean isSpent() {
+    return pass == null && shards.stream().allMatch(shard -> shard.evaluated.isEmpty());
   }
 
-  Collection<Sheaf> sheaves() {
-    return sheaves.values();
-  }
-
-  long bytes() {
+  long weight() {
+    long bytes = 0;
+    for (Shard shard : shards) {
+      bytes += BYTES_A_SHARD + shard.evaluated.size() / 4;
+      for (Result result : shard.results) {
+        bytes += BYTES_A_RESULT;
+        for (SharedBlock block : result.blocks) {
+          bytes += block.weight();
+        }
+      }
+    }
     return bytes;
-  }
-
-  Sheaf sheafOf(SharedExtract extract) {
-    return sheaves.computeIfAbsent(extract, Sheaf::new);
-  }
-
-  /** What one extract gives. */
-  final class Sheaf {
-    private final SharedExtract extract;
-    private @Nullable List<@Nullable List<Tuple>> tuples;
-    private boolean givenUp;
-    private long undefined;
-
-    private Sheaf(SharedExtract extract) {
-      this.extract = extract;
-      bytes += SHEAF_BYTES;
-      if (!extract.isWorthTrying()) {
-        giveUp();
-      }
-    }
-
-    SharedExtract extract() {
-      return extract;
-    }
-
-    Repeats.Reading reading() {
-      return reading;
-    }
-
-    boolean isOf(Harvest harvest) {
-      return harvest.equals(Harvest.this);
-    }
-
-    boolean isHeavy() {
-      return givenUp;
-    }
-
-    void giveUp() {
-      givenUp = true;
-      tuples = null;
-      heavy.add(extract);
-    }
-
-    void countUndefined(long results) {
-      undefined += results;
-    }
-
-    long undefined() {
-      return undefined;
-    }
-
-    void add(Send send, Tuple tuple) {
-      bytes += TUPLE_BYTES + tuple.values().length;
-      if (send instanceof Send.ByKey byKey) {
-        add(Values.shardOf(tuple.values(), byKey, shards), tuple);
-      } else {
-        IntStream.range(0, shards).forEach(shard -> add(shard, tuple));
-      }
-    }
-
-    List<Tuple> tuples(int shard) {
-      return tuples != null && tuples.get(shard) instanceof List<Tuple> some ? some : List.of();
-    }
-
-    /** For all the readers at once. */
-    void share(int shard, Packer packer) {
-      List<Tuple> all = tuples(shard);
-      for (int from = 0; from < all.size(); from += TUPLES_AN_ITEM) {
-        int to = Math.min(all.size(), from + TUPLES_AN_ITEM);
-        packer.add(new Item.Shared(extract.form().id(), all.subList(from, to)));
-      }
-    }
-
-    private void add(int shard, Tuple tuple) {
-      if (tuples == null) {
-        tuples = new ArrayList<>(Collections.nCopies(shards, null));
-      }
-      List<Tuple> some = tuples.get(shard);
-      if (some == null) {
-        some = new ArrayList<>();
-        tuples.set(shard, some);
-        byShard.get(shard).add(this);
-      }
-      some.add(tuple);
-    }
   }
 }

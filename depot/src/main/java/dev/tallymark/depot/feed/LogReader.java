@@ -10,10 +10,9 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Pace;
-import dev.tallymark.node.link.Packer;
-import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -71,7 +70,7 @@ final class LogReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
-    rows = new RowFeed(log, parts.genesis(), shard, order.rows());
+    rows = new RowFeed(parts.works(), shard, order.rows());
     dispatcher = parts.dispatcher();
     fuel = parts.fuel(0);
     pack = new Pack(order);
@@ -106,14 +105,8 @@ final class LogReader implements Outlink.Cursor {
     if (!mustered) {
       muster();
     }
-    var packer =
-        new Packer(
-            body -> {
-              fuel.spendOnBytes(body.length);
-
-              flow.send(Squeeze.pack(body), now);
-            });
-    movePack(flow, packer);
+    var writer = new FlowWriter(flow, now, () -> fuel);
+    movePack(flow, writer);
     boolean more = !fuel.isLeft();
     // The strays wait for a turn in which a live pack has had enough.
     if (pack.strayCount() > 0 && (!more || isBackfill(pack.position()))) {
@@ -121,14 +114,14 @@ final class LogReader implements Outlink.Cursor {
         placeNewcomers();
         more |= !fuel.isLeft();
       }
-      moveStrays(flow, packer);
+      moveStrays(flow, writer);
       more |= !fuel.isLeft();
       more |= regroup(0, recent);
     }
     fuel = parts.fuel(LIVE_WORK_A_TURN);
-    sealer.rowsPassed(rows.fill(flow, packer, fuel, dispatcher.passed(), recent));
+    sealer.rowsPassed(rows.fill(flow, writer, fuel, dispatcher.passed(), recent));
     more |= !fuel.isLeft();
-    packer.flush();
+    writer.flush();
     sealer.look(flow, now, recent);
     if (more) {
       again.accept(0);
@@ -168,7 +161,7 @@ final class LogReader implements Outlink.Cursor {
     return group.stream().filter(stray -> (stray.placed || least > 0) && isFit(stray)).count();
   }
 
-  private void movePack(Outflow flow, Packer packer) {
+  private void movePack(Outflow flow, FlowWriter writer) {
     refuel(pack.position());
     if (pack.size() == 0) {
       pack.moveTo(dispatcher.passed());
@@ -180,7 +173,7 @@ final class LogReader implements Outlink.Cursor {
           || pack.size() == 0
           || !fuel.isLeft()
           || !flow.hasRoom()
-          || !stepPack(position, packer)) {
+          || !stepPack(position, writer)) {
         return;
       }
       pack.moveTo(position + 1);
@@ -188,8 +181,8 @@ final class LogReader implements Outlink.Cursor {
   }
 
   /** Sends what the pack derives from one entry, and leaves behind whoever cannot pass it. */
-  private boolean stepPack(long position, Packer packer) {
-    Entry entry = read(position);
+  private boolean stepPack(long position, FlowWriter writer) {
+    Entry entry = peek(position);
     if (terms.length > 0) {
       pace.stops().keySet().stream()
           .filter(program -> pack.has(program) && !allows(program, position))
@@ -201,14 +194,14 @@ final class LogReader implements Outlink.Cursor {
       }
     }
     if (pack.size() == 0
-        || (entry instanceof Entry.Facts facts && !share(position, facts, packer))) {
+        || (entry instanceof Entry.Facts facts && !share(position, facts.stream(), writer))) {
       return false;
     }
     for (Set<StatefulPart> deriving : dispatcher.derivingFrom(position)) {
       for (StatefulPart part : deriving) {
         fuel.spend(1);
         if (pack.has(part.program())) {
-          send(part.derivations().at(position, fuel), packer);
+          send(part.derivations().at(position, fuel), writer);
         }
       }
     }
@@ -217,24 +210,33 @@ final class LogReader implements Outlink.Cursor {
     return true;
   }
 
-  private boolean share(long position, Entry.Facts facts, Packer packer) {
-    Harvest harvest = parts.extracts().harvest(position, parts.extracts().all(), begun);
+  private boolean share(long position, int stream, FlowWriter writer) {
+    Extracts extracts = parts.extracts();
+    if (!extracts.reads(extracts.all(), stream)) {
+      return true;
+    }
+    Harvest harvest = extracts.harvest(position, begun);
     begun = harvest;
-    if (!parts.extracts().gather(harvest, position, facts, parts.extracts().all(), fuel)) {
+    List<Harvest.Result> results =
+        extracts.gather(harvest, shard, extracts.all(), fuel).orElse(null);
+    if (results == null) {
       return false;
     }
     begun = null;
-    for (SharedExtract heavy : harvest.heavy()) {
-      heavy.readers().forEach(reader -> pack.expel(reader.id()));
-      trail.withhold(heavy, position);
-    }
-    for (Harvest.Sheaf sheaf : harvest.toShard(shard)) {
-      if (isRead(sheaf.extract())) {
-        sheaf.share(shard, packer);
-      } else {
-        trail.withhold(sheaf.extract(), position);
+    for (Harvest.Result result : results) {
+      if (result.heavy()) {
+        result.extract().readers().forEach(reader -> pack.expel(reader.id()));
+        trail.withhold(result.extract(), position);
       }
     }
+    for (Harvest.Result result : results) {
+      if (isRead(result.extract())) {
+        result.blocks().forEach(writer::add);
+      } else {
+        trail.withhold(result.extract(), position);
+      }
+    }
+    extracts.release(harvest, shard, extracts.all());
     return true;
   }
 
@@ -248,7 +250,7 @@ final class LogReader implements Outlink.Cursor {
   }
 
   /** The foremost first, so that none holds up one that is nearer the end. */
-  private void moveStrays(Outflow flow, Packer packer) {
+  private void moveStrays(Outflow flow, FlowWriter writer) {
     NavigableMap<Long, List<Stray>> strays = pack.strays();
     long end = dispatcher.passed();
     fuel = parts.fuel(LIVE_WORK_A_TURN);
@@ -264,7 +266,7 @@ final class LogReader implements Outlink.Cursor {
             at,
             stray -> {
               if (fuel.isLeft() && flow.hasRoom()) {
-                stepStray(stray, packer);
+                stepStray(stray, writer);
                 furthest[0] = Math.max(furthest[0], stray.position);
               }
             });
@@ -276,7 +278,7 @@ final class LogReader implements Outlink.Cursor {
     pack.admit(stray -> stray.placed && isFit(stray));
   }
 
-  private void stepStray(Stray stray, Packer packer) {
+  private void stepStray(Stray stray, FlowWriter writer) {
     Program program = parts.running(stray.program);
     long position = stray.position;
     if (program == null || !allows(stray.program, position)) {
@@ -294,16 +296,16 @@ final class LogReader implements Outlink.Cursor {
     if (isBackfill(position)) {
       return;
     }
-    Entry entry = read(position);
+    Entry entry = peek(position);
     for (;
         entry instanceof Entry.Facts facts && stray.sent < program.reads().size();
         stray.sent++) {
-      if (!sendAlone(stray, program, facts, packer)) {
+      if (!sendAlone(stray, program, facts.stream(), writer)) {
         return;
       }
     }
     if (program.stateful() instanceof StatefulPart part) {
-      send(part.derivations().at(position, fuel), packer);
+      send(part.derivations().at(position, fuel), writer);
     }
     stray.sent = 0;
     stray.position++;
@@ -359,31 +361,36 @@ final class LogReader implements Outlink.Cursor {
   }
 
   /** Sends a stray the tuples of the next of its extracts, if they can be had now. */
-  private boolean sendAlone(Stray stray, Program program, Entry.Facts facts, Packer packer) {
+  private boolean sendAlone(Stray stray, Program program, int stream, FlowWriter writer) {
     Program.Read read = program.reads().get(stray.sent);
-    if (trail.has(read.extract, stray.position)) {
+    var slot = new BitSet();
+    slot.set(read.extract.slot());
+    if (trail.has(read.extract, stray.position) || !parts.extracts().reads(slot, stream)) {
       stray.begun = null;
       return true;
     }
-    Harvest harvest = parts.extracts().harvest(stray.position, read.extract.alone(), stray.begun);
+    Harvest harvest = parts.extracts().harvest(stray.position, stray.begun);
     stray.begun = harvest;
-    if (!parts.extracts().gather(harvest, stray.position, facts, read.extract.alone(), fuel)) {
+    List<Harvest.Result> results = parts.extracts().gather(harvest, shard, slot, fuel).orElse(null);
+    if (results == null) {
       return false;
     }
-    if (!harvest.heavy().isEmpty()) {
-      Optional<Derivation> derived = program.alone(read).at(stray.position, facts, fuel);
-      if (derived.isEmpty()) {
-        return false;
+    for (Harvest.Result result : results) {
+      if (result.heavy()) {
+        var facts = (Entry.Facts) log.read(stray.position);
+        Optional<Derivation> derived = program.alone(read).at(stray.position, facts, fuel);
+        if (derived.isEmpty()) {
+          return false;
+        }
+        send(derived.get(), writer);
       }
-      send(derived.get(), packer);
-    }
-    for (Harvest.Sheaf sheaf : harvest.toShard(shard)) {
-      for (Tuple tuple : sheaf.tuples(shard)) {
+      for (Tuple tuple : result.tuples()) {
         if (tuple.stamp() >= program.since()) {
-          packer.add(new Item.Derived(program.id(), 0, read.send, tuple));
+          writer.add(new Item.Derived(program.id(), 0, read.send, tuple));
         }
       }
     }
+    parts.extracts().release(harvest, shard, slot);
     stray.begun = null;
     return true;
   }
@@ -411,13 +418,13 @@ final class LogReader implements Outlink.Cursor {
     return pace.stops().isEmpty() || pace.allows(program, log.prefix(position).horizon());
   }
 
-  private Entry read(long position) {
+  private Entry peek(long position) {
     fuel.spend(isBackfill(position) ? Fuel.A_READ : WORK_A_STEP);
-    return log.read(position);
+    return log.peek(position);
   }
 
-  private void send(Derivation derivation, Packer packer) {
-    derivation.toShard(shard).forEach(packer::addAll);
+  private void send(Derivation derivation, FlowWriter writer) {
+    derivation.toShard(shard).forEach(writer::addAll);
   }
 
   private void refuel(long position) {

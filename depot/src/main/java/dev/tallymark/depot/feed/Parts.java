@@ -8,7 +8,6 @@ import dev.tallymark.node.Leash;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
@@ -131,8 +130,8 @@ final class Parts {
     works.host().trace().passed(CloseTrace.Step.SEALED, works.lane(), through);
   }
 
-  Genesis genesis() {
-    return works.genesis();
+  Works works() {
+    return works;
   }
 
   Dispatcher dispatcher() {

@@ -4,16 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
-import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.Column;
-import dev.tallymark.node.fleet.Genesis;
-import dev.tallymark.node.link.Item;
-import dev.tallymark.node.link.Packer;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowClaim;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowPace;
-import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
@@ -21,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -39,26 +32,17 @@ final class RowFeed {
     URGENT
   }
 
-  /** An entry is sent in chunks of about this many public bytes. Every flow cuts it alike. */
-  private static final int CHUNK_BYTES = 32 << 10;
-
   private static final long FUEL_PER_ENTRY = 10;
-  private static final int PROJECTIONS_PER_FUEL = 8;
 
   private static final class Cursor {
     final long id;
-    final RowProjection projection;
-    final Out rows = new Out();
-    int count;
+    final RowChunks.Target target;
     long limit;
     long stop = Time.FOR_EVER;
 
-    /** The number of the last chunk that it took part in. */
-    long chunk;
-
-    Cursor(long id, RowProjection projection, long limit) {
-      this.id = id;
-      this.projection = projection;
+    Cursor(RowChunks.Target target, long limit) {
+      id = target.id;
+      this.target = target;
       this.limit = limit;
     }
   }
@@ -74,39 +58,22 @@ final class RowFeed {
   }
 
   private final CommittedLog log;
-  private boolean hasStops;
-  private final int[][] privateColumns;
+  private final RowChunks chunks;
   private final TreeMap<Place, List<Cursor>> groups = new TreeMap<>();
-  private final RowProjection.LocatedFact fact = new RowProjection.LocatedFact();
-
-  /** The cursors that want only facts with certain values, so that others cost them nothing. */
-  private final GuardIndex<Cursor> guarded;
-
-  private long chunks;
+  private boolean hasStops;
 
   /** No arrangement of the order may be {@link #expired}. */
-  RowFeed(CommittedLog log, Genesis genesis, int shard, RowOrder order) {
-    this.log = log;
-    privateColumns =
-        genesis.schema().streams().stream()
-            .map(stream -> stream.columnsWith(Column.Role.PRIVATE))
-            .toArray(int[][]::new);
-    int shards = genesis.fleet().shards().size();
-    guarded = new GuardIndex<>(privateColumns.length);
+  RowFeed(Works works, int shard, RowOrder order) {
+    log = works.log();
+    chunks = new RowChunks(works, shard);
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : order.arrangements()) {
-      var projection =
-          new RowProjection(genesis.schema(), wanted.spec(), wanted.since(), shard, shards);
       long position = order.have().of(wanted.id()).position();
       if (position <= log.start()) {
         position = Math.max(log.start(), firstFor.computeIfAbsent(wanted.since(), log::firstFor));
       }
-      var cursor = new Cursor(wanted.id(), projection, wanted.limit());
-      if (projection.isGuarded()) {
-        guarded.add(Guard.of(wanted.spec()), cursor);
-      }
-      join(new Place(position, 0), List.of(cursor));
+      join(new Place(position, 0), List.of(new Cursor(chunks.add(wanted), wanted.limit())));
     }
   }
 
@@ -152,7 +119,7 @@ final class RowFeed {
    *
    * @param recent an arrangement before this position is a backfill
    */
-  Progress fill(Outflow flow, Packer packer, Fuel fuel, long end, long recent) {
+  Progress fill(Outflow flow, FlowWriter writer, Fuel fuel, long end, long recent) {
     Progress progress = Progress.NONE;
     Place justReached = null;
     Place place = groups.lowerKey(new Place(end, 0));
@@ -168,10 +135,10 @@ final class RowFeed {
         continue;
       }
       fuel.spend(old && place.fact == 0 ? Fuel.A_READ : FUEL_PER_ENTRY);
-      Entry entry = log.read(place.position);
+      Entry entry = log.peek(place.position);
       Place next =
           entry instanceof Entry.Facts facts
-              ? sendChunk(place, facts, moving, packer, fuel)
+              ? sendChunk(place, facts.stream(), moving, writer, fuel)
               : new Place(place.position + 1, 0);
       join(next, moving);
       justReached = next;
@@ -224,50 +191,20 @@ final class RowFeed {
   }
 
   private Place sendChunk(
-      Place place, Entry.Facts entry, List<Cursor> group, Packer packer, Fuel fuel) {
-    List<Cursor> readers =
-        group.stream().filter(cursor -> cursor.projection.stream() == entry.stream()).toList();
-    List<Cursor> unguarded =
-        readers.stream().filter(cursor -> !cursor.projection.isGuarded()).toList();
-    long chunk = ++chunks;
-    readers.forEach(cursor -> cursor.chunk = chunk);
-    var matched = new ArrayList<Cursor>();
-    Consumer<Cursor> match = matched::add;
-    List<byte[]> facts = entry.rows();
-    int next = readers.isEmpty() ? facts.size() : place.fact;
-    for (int bytes = 0; next < facts.size() && bytes < CHUNK_BYTES; next++) {
-      byte[] values = facts.get(next);
-      bytes += Values.sizeWithout(values, privateColumns[entry.stream()]);
-      fact.open(values);
-      project(unguarded, chunk);
-      if (unguarded.size() < readers.size()) {
-        matched.clear();
-        guarded.find(entry.stream(), values, match);
-        project(matched, chunk);
-      }
-      fuel.spend(1 + (unguarded.size() + matched.size()) / PROJECTIONS_PER_FUEL);
-    }
-    fuel.spend(group.size() / PROJECTIONS_PER_FUEL);
-    for (Cursor cursor : readers) {
-      if (cursor.rows.size() > 0) {
-        packer.add(
-            new Item.Rows(
-                cursor.id, place.position, place.fact, cursor.count, cursor.rows.toBytes()));
-        cursor.rows.clear();
-        cursor.count = 0;
+      Place place, int stream, List<Cursor> group, FlowWriter writer, Fuel fuel) {
+    var targets = new ArrayList<RowChunks.Target>();
+    for (Cursor cursor : group) {
+      if (cursor.target.projection.stream() == stream) {
+        targets.add(cursor.target);
       }
     }
-    return next < facts.size() ? new Place(place.position, next) : new Place(place.position + 1, 0);
-  }
-
-  /** Shows the current fact to those of the cursors that take part in the chunk. */
-  private void project(List<Cursor> cursors, long chunk) {
-    for (int i = 0; i < cursors.size(); i++) {
-      Cursor cursor = cursors.get(i);
-      if (cursor.chunk == chunk && cursor.projection.project(fact, cursor.rows)) {
-        cursor.count++;
-      }
-    }
+    int next =
+        targets.isEmpty()
+            ? RowChunks.END_OF_ENTRY
+            : chunks.send(place.position, place.fact, targets, writer, fuel);
+    return next == RowChunks.END_OF_ENTRY
+        ? new Place(place.position + 1, 0)
+        : new Place(place.position, next);
   }
 
   private void join(Place place, List<Cursor> cursors) {

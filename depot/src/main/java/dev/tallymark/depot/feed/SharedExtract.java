@@ -24,6 +24,7 @@ final class SharedExtract {
   private static final int MOST_ENTRIES_UNTRIED = 1_024;
 
   private final Works works;
+  private final int slot;
   private final Form form;
   private final Guard guard;
   private final List<Program> readers = new ArrayList<>(1);
@@ -35,15 +36,15 @@ final class SharedExtract {
   // These are made when a fact first passes the guard, and for most extracts none does.
   private Extractor.@Nullable Lens lens;
   private @Nullable Send send;
-  private @Nullable Selection alone;
   private @Nullable Repeats repeats;
 
-  private Harvest.@Nullable Sheaf sheaf;
+  private @Nullable ExtractOutput current;
   private long output;
   private int failures;
   private int untried;
 
-  SharedExtract(Works works, Form form, Guard guard) {
+  SharedExtract(Works works, int slot, Form form, Guard guard) {
+    this.slot = slot;
     this.works = works;
     this.form = form;
     this.guard = guard;
@@ -58,12 +59,9 @@ final class SharedExtract {
     return guard;
   }
 
-  /** The selection of this extract and no other. */
-  Selection alone() {
-    if (alone == null) {
-      alone = new Selection(works.streams(), List.of(this));
-    }
-    return alone;
+  /** A small number, which no other extract has for as long as this one has readers. */
+  int slot() {
+    return slot;
   }
 
   List<Program> readers() {
@@ -88,19 +86,19 @@ final class SharedExtract {
   }
 
   /**
-   * Adds what follows from the extractor's current fact to the harvest.
+   * Adds what follows from the extractor's current fact to the pass.
    *
    * @param publicBytes the fact's size without its private values. Whether an extract is too costly
    *     shows on the wire, so it must not depend on their lengths (I1).
    */
-  void apply(Extractor extractor, Harvest harvest, int publicBytes, long clock) {
+  void apply(Extractor extractor, Harvest.Pass pass, int publicBytes, long clock) {
     if (clock < earliestSince) {
       return;
     }
-    if (sheaf == null || !sheaf.isOf(harvest)) {
-      sheaf = harvest.sheafOf(this);
+    if (current == null) {
+      current = pass.outputOf(this);
     }
-    Harvest.Sheaf into = sheaf;
+    ExtractOutput into = current;
     if (into.isHeavy()) {
       return;
     }
@@ -132,9 +130,9 @@ final class SharedExtract {
     undefined.add(position, undefinedResults);
   }
 
-  /** So that no harvest is kept alive from here. */
+  /** To be called whenever a pass that it has taken part in pauses or ends. */
   void putDown() {
-    sheaf = null;
+    current = null;
   }
 
   void close() {
@@ -165,7 +163,7 @@ final class SharedExtract {
   }
 
   private void collect(Tuple tuple) {
-    Harvest.Sheaf into = requireNonNull(sheaf);
+    ExtractOutput into = requireNonNull(current);
     output += tuple.values().length + TUPLE_OVERHEAD_BYTES;
     if (output <= OUTPUT_A_FACT
         && requireNonNull(repeats).isNews(into.reading(), tuple, latestSince)) {

@@ -1,59 +1,86 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.node.Clock;
 import java.util.LinkedHashMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was derived for one twin and the others have not asked for yet. They mostly follow closely,
- * so an entry is evaluated once; one that falls far behind has it evaluated again.
+ * What was derived for one twin and the others have not asked for yet. So one pass over the log
+ * serves all the twins that are near each other, and none ever waits for another. One that falls
+ * further behind than this memory reaches has the entries evaluated again.
  */
 final class Unclaimed {
-  private static final long MAX_BYTES = 4 << 20;
+  private static final long MAX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 256 << 20);
+
+  /** What a twin has not come for by then, it may never need. */
+  private static final long MAX_AGE_MILLIS = 120_000;
+
   private static final long OVERHEAD = 128;
 
   private record Place(Object maker, long position) {}
 
   private static final class Kept {
     final Object made;
+    final long keptAt;
     long bytes;
     int claims = 1;
 
-    Kept(Object made) {
+    Kept(Object made, long keptAt) {
       this.made = made;
+      this.keptAt = keptAt;
     }
   }
 
   private final LinkedHashMap<Place, Kept> kept = new LinkedHashMap<>();
+  private final Clock clock;
   private final IntSupplier twins;
   private long bytes;
 
-  Unclaimed(IntSupplier twins) {
+  Unclaimed(Clock clock, IntSupplier twins) {
+    this.clock = clock;
     this.twins = twins;
   }
 
+  /** Of all shards together. */
+  int twins() {
+    return twins.getAsInt();
+  }
+
+  /**
+   * For a maker that knows best when every twin has had it, and then {@linkplain #drop drops} it.
+   */
+  @Nullable Object find(Object maker, long position) {
+    return kept.get(new Place(maker, position)) instanceof Kept found ? found.made : null;
+  }
+
+  /** Forgets it once there has been a claim for each twin. */
   @Nullable Object claim(Object maker, long position) {
     var place = new Place(maker, position);
     Kept found = kept.get(place);
     if (found == null) {
       return null;
     }
-    if (++found.claims >= twins.getAsInt()) {
+    if (++found.claims >= twins()) {
       drop(place);
     }
     return found.made;
   }
 
   void keep(Object maker, long position, Object made, long size) {
-    if (twins.getAsInt() > 1) {
+    if (twins() > 1) {
       var place = new Place(maker, position);
+      long now = clock.steadyMillis();
       drop(place);
-      kept.put(place, new Kept(made));
+      kept.put(place, new Kept(made, now));
+      while (now - kept.firstEntry().getValue().keptAt > MAX_AGE_MILLIS) {
+        drop(kept.firstEntry().getKey());
+      }
       reweigh(maker, position, made, size);
     }
   }
 
-  /** For what has grown since it was kept. */
+  /** For what has grown or shrunk since it was kept. */
   void reweigh(Object maker, long position, Object made, long size) {
     if (kept.get(new Place(maker, position)) instanceof Kept found && found.made.equals(made)) {
       bytes += size + OVERHEAD - found.bytes;
@@ -61,6 +88,12 @@ final class Unclaimed {
       while (bytes > MAX_BYTES) {
         drop(kept.firstEntry().getKey());
       }
+    }
+  }
+
+  void drop(Object maker, long position, Object made) {
+    if (made.equals(find(maker, position))) {
+      drop(new Place(maker, position));
     }
   }
 

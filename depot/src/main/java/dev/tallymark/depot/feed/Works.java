@@ -34,7 +34,7 @@ record Works(
         lane,
         log,
         new Statics(genesis.statics()),
-        new Unclaimed(twins),
+        new Unclaimed(host.clock(), twins),
         new Repeats.Room());
   }
 

@@ -136,7 +136,7 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
   }
 
   /** The buffer itself, which must not be changed. */
-  byte[] buffer() {
+  public byte[] buffer() {
     return bytes;
   }
 
@@ -153,11 +153,12 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
         bytes, from(row), to(row), other.bytes, other.from(otherRow), other.to(otherRow));
   }
 
-  private int from(int row) {
+  /** Where a row starts in the buffer. */
+  public int from(int row) {
     return bounds[2 * row];
   }
 
-  private int to(int row) {
+  public int to(int row) {
     return bounds[2 * row + 1];
   }
 }

@@ -4,6 +4,8 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.Invariant;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -27,9 +29,16 @@ public final class LogFollower {
     }
   }
 
+  private static final int MAX_SUMMARIES = 2_048;
+  private static final FactBatch NO_ROWS = FactBatch.of(List.of());
+
   private final Disk disk;
   private final Log writer;
   private final Recent recent = new Recent();
+
+  /** The old entries that were last loaded, without their facts. Each twin asks about each. */
+  private final LinkedHashMap<Long, Stored> summaries = new LinkedHashMap<>();
+
   private States states;
   private Head head;
 
@@ -46,6 +55,8 @@ public final class LogFollower {
       states = new States(disk);
     }
     head = newer;
+    // So a depot gives the memory back, some minutes after its last backfill.
+    summaries.pollFirstEntry();
   }
 
   public Base base() {
@@ -64,12 +75,17 @@ public final class LogFollower {
     return stored(position).entry();
   }
 
+  /** An entry of facts may come without its rows. */
+  public Entry peek(long position) {
+    return summary(position).entry();
+  }
+
   /** The first position whose entry has a fact or a close at or after a time, or the length. */
   public long firstFor(long since) {
-    long low = length() == start() || stored(length() - 1).newest() < since ? length() : start();
+    long low = length() == start() || summary(length() - 1).newest() < since ? length() : start();
     for (long high = length(); low < high; ) {
       long middle = (low + high) >>> 1;
-      if (stored(middle).newest() >= since) {
+      if (summary(middle).newest() >= since) {
         high = middle;
       } else {
         low = middle + 1;
@@ -97,19 +113,25 @@ public final class LogFollower {
     if (position == start()) {
       return expired;
     }
-    Stored last = stored(position - 1);
+    Stored last = summary(position - 1);
     return new CommittedLog.Prefix(
         position,
         last.digest(),
         last.closed() <= start()
             ? expired.marks()
-            : ((Entry.Close) read(last.closed() - 1)).marks(),
+            : ((Entry.Close) peek(last.closed() - 1)).marks(),
         last.horizon(),
         head.joins.isEmpty()
             ? expired.joins()
             : Stream.concat(
                     expired.joins().stream(), head.joins.headMap(position).values().stream())
                 .toList());
+  }
+
+  private Stored summary(long position) {
+    return position >= start() && summaries.get(position) instanceof Stored known
+        ? known
+        : stored(position);
   }
 
   private Stored stored(long position) {
@@ -130,7 +152,16 @@ public final class LogFollower {
       checkStart();
       throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "the log lacks entry " + position);
     }
-    return Stored.decode(position, bytes);
+    Stored stored = Stored.decode(position, bytes);
+    if (stored.entry() instanceof Entry.Facts facts) {
+      summaries.put(position, stored.with(new Entry.Facts(facts.stream(), NO_ROWS)));
+    } else if (stored.entry() instanceof Entry.Close) {
+      summaries.put(position, stored);
+    }
+    if (summaries.size() > MAX_SUMMARIES) {
+      summaries.pollFirstEntry();
+    }
+    return stored;
   }
 
   private void checkStart() {

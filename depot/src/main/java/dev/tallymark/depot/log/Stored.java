@@ -13,6 +13,10 @@ import dev.tallymark.seal.Out;
  * @param newest the same, or the latest clock of a fact so far
  */
 record Stored(long digest, long closed, long horizon, long newest, Entry entry) {
+  Stored with(Entry other) {
+    return new Stored(digest, closed, horizon, newest, other);
+  }
+
   byte[] encode(long position, byte[] encodedEntry) {
     return new Out()
         .fixed(digest)

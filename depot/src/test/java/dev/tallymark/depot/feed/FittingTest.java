@@ -127,15 +127,14 @@ class FittingTest {
     var sends = plan.stages().getFirst().sends();
     for (int send = 0; send < sends.size(); send++) {
       if (specs.get(sends.get(send).relation()) instanceof ArrangementSpec spec) {
-        for (int shard = 0; shard < SHARDS; shard++) {
-          var projection = new RowProjection(SCHEMA, spec, Time.NEVER, shard, SHARDS);
-          var located = new RowProjection.LocatedFact();
-          for (Row fact : facts) {
+        var projection = new RowProjection(SCHEMA, spec, Time.NEVER);
+        var located = new LocatedFact();
+        for (Row fact : facts) {
+          located.open(fact.values);
+          if (fact.stream == spec.stream() && projection.selects(located, 0)) {
             var row = new Out();
-            located.open(fact.values);
-            if (fact.stream == spec.stream() && projection.project(located, row)) {
-              rows.add(new Sent(send, Values.decode(row.toBytes())));
-            }
+            projection.write(located, row);
+            rows.add(new Sent(send, Values.decode(row.toBytes())));
           }
         }
       }

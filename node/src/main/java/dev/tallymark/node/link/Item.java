@@ -32,7 +32,18 @@ public sealed interface Item {
    * @param firstFact of that entry's facts, the first that these rows stand for
    */
   record Rows(long arrangement, long position, int firstFact, int count, byte[] rows)
-      implements Item {}
+      implements Item {
+    /** Writes all of the item that comes before its rows, which take {@code length} bytes. */
+    public static void writeHead(
+        Out out, long arrangement, long position, int firstFact, int count, int length) {
+      out.natural(ROWS)
+          .natural(arrangement)
+          .natural(position)
+          .natural(firstFact)
+          .natural(count)
+          .natural(length);
+    }
+  }
 
   /**
    * A close that a later answer in the same log relies on.
@@ -53,13 +64,10 @@ public sealed interface Item {
           tuple.write(out.natural(stage + 3).natural(program).natural(send));
       case Shared(long extract, List<Tuple> tuples) ->
           out.natural(2).fixed(extract).list(tuples, Tuple::write);
-      case Rows(long arrangement, long position, int firstFact, int count, byte[] rows) ->
-          out.natural(ROWS)
-              .natural(arrangement)
-              .natural(position)
-              .natural(firstFact)
-              .natural(count)
-              .bytes(rows);
+      case Rows(long arrangement, long position, int firstFact, int count, byte[] rows) -> {
+        Rows.writeHead(out, arrangement, position, firstFact, count, rows.length);
+        out.raw(rows);
+      }
       case Gap(long version) -> out.natural(1).natural(version);
       case Evidence(String depot, int stream, Mark mark, List<String> joined) -> {
         mark.write(out.natural(0).text(depot).natural(stream));

@@ -14,6 +14,11 @@ public final class Packer {
     this.full = full;
   }
 
+  /** Whether a body with so many bytes of items should be sent. */
+  public static boolean isFull(int bytes) {
+    return bytes >= BODY_BYTES;
+  }
+
   public void add(Item item) {
     item.write(body);
     flushIfFull();
@@ -34,7 +39,7 @@ public final class Packer {
   }
 
   private void flushIfFull() {
-    if (body.size() >= BODY_BYTES) {
+    if (isFull(body.size())) {
       flush();
     }
   }

@@ -5,6 +5,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -19,6 +20,9 @@ public final class Squeeze {
 
   /** A body is padded to keep within this, so that a few bytes cannot claim a reader's memory. */
   private static final int MAX_RATIO = 64;
+
+  /** In place of a length, which is never so small: the body is several that were packed apart. */
+  private static final int JOINED = 1;
 
   // Each holds native memory and is dear to make, and a thread uses one at a time.
   private static final ThreadLocal<Deflater> DEFLATER =
@@ -62,6 +66,16 @@ public final class Squeeze {
     return body;
   }
 
+  /** One body for the items of several, in their order. None of them may be joined itself. */
+  public static byte[] join(List<byte[]> bodies) {
+    if (bodies.size() == 1) {
+      return bodies.getFirst();
+    }
+    var out = new Out().natural(JOINED);
+    bodies.forEach(out::bytes);
+    return out.toBytes();
+  }
+
   private static byte[] plain(byte[] items) {
     return new Out().natural(0).followedBy(items, 0);
   }
@@ -84,11 +98,23 @@ public final class Squeeze {
 
   public static byte[] unpack(byte[] body) {
     var in = new In(body);
+    if (in.index() != JOINED) {
+      return unpackOne(body, Network.MAX_BODY_BYTES);
+    }
+    var items = new Out(body.length);
+    while (in.hasMore()) {
+      items.raw(unpackOne(in.bytes(), Network.MAX_BODY_BYTES - items.size()));
+    }
+    return items.toBytes();
+  }
+
+  private static byte[] unpackOne(byte[] body, int maxLength) {
+    var in = new In(body);
     int length = in.index();
     if (length == 0) {
       return in.rest();
     }
-    if (length > Network.MAX_BODY_BYTES || length / MAX_RATIO > body.length) {
+    if (length > maxLength || length / MAX_RATIO > body.length) {
       throw new In.Malformed("a body longer than any message");
     }
     Inflater inflater = INFLATER.get();

@@ -1,0 +1,90 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.engine.Values;
+import dev.tallymark.seal.Out;
+import java.util.Arrays;
+
+/**
+ * A view of one fact where it lies, with its columns located. One object serves for fact after
+ * fact, and for all who look at each.
+ */
+final class LocatedFact {
+  private byte[] bytes = {};
+
+  /** Where each column starts, and then where the fact ends. */
+  private int[] starts = new int[8];
+
+  private int columns;
+
+  /** The hashes of the columns whose bits are set in {@code hashed}. */
+  private final long[] hashes = new long[Long.SIZE];
+
+  private long hashed;
+  private int hashedKey;
+  private int shard;
+
+  void open(FactBatch batch, int row) {
+    open(batch.buffer(), batch.from(row), batch.to(row));
+  }
+
+  void open(byte[] fact) {
+    open(fact, 0, fact.length);
+  }
+
+  private void open(byte[] buffer, int from, int to) {
+    bytes = buffer;
+    hashed = 0;
+    hashedKey = -1;
+    while ((columns = Values.locate(buffer, from, to, starts)) < 0) {
+      starts = new int[2 * starts.length];
+    }
+  }
+
+  long number(int column) {
+    return Values.number(bytes, starts[column], 0);
+  }
+
+  /** As {@link Values#hash} gives it. */
+  long hash(int column) {
+    if (column >= hashes.length) {
+      return Values.hash(bytes, starts[column], starts[column + 1]);
+    }
+    if ((hashed & (1L << column)) == 0) {
+      hashed |= 1L << column;
+      hashes[column] = Values.hash(bytes, starts[column], starts[column + 1]);
+    }
+    return hashes[column];
+  }
+
+  /** Whether the column has this encoded value. */
+  boolean has(int column, byte[] value) {
+    return Arrays.equals(bytes, starts[column], starts[column + 1], value, 0, value.length);
+  }
+
+  int shardBy(int key, int shards) {
+    if (hashedKey != key) {
+      hashedKey = key;
+      shard = Values.shardOfValue(bytes, starts[key], shards);
+    }
+    return shard;
+  }
+
+  /** How many bytes it has outside these columns. */
+  int sizeWithout(int[] some) {
+    int size = starts[columns] - starts[0];
+    for (int column : some) {
+      size -= starts[column + 1] - starts[column];
+    }
+    return size;
+  }
+
+  /** Writes the columns from the first up to, but not including, the end. */
+  void copy(int first, int end, Out out) {
+    out.raw(bytes, starts[first], starts[end] - starts[first]);
+  }
+
+  byte[] toBytes() {
+    return Arrays.copyOfRange(bytes, starts[0], starts[columns]);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.node.link.Squeeze;
+
+/**
+ * A stretch of encoded items that is the same for both twins of a shard. It is compressed once,
+ * when the first of them is sent it.
+ */
+final class SharedBlock {
+  private static final int OVERHEAD_BYTES = 48;
+
+  private final int length;
+  private byte[] bytes;
+  private boolean compressed;
+
+  SharedBlock(byte[] items) {
+    bytes = items;
+    length = items.length;
+  }
+
+  /** Of its items, before compression. */
+  int length() {
+    return length;
+  }
+
+  byte[] items() {
+    return compressed ? Squeeze.unpack(bytes) : bytes;
+  }
+
+  /** Its items in the form of {@link Squeeze}. */
+  byte[] compressed(Fuel fuel) {
+    if (!compressed) {
+      fuel.spendOnBytes(length);
+      bytes = Squeeze.pack(bytes);
+      compressed = true;
+    }
+    return bytes;
+  }
+
+  /** About how much memory it takes now. */
+  long weight() {
+    return OVERHEAD_BYTES + bytes.length;
+  }
+}
