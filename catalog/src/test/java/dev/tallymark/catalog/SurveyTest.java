@@ -130,9 +130,13 @@ class SurveyTest {
     assertHasPlan(cluster, voter, "a");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aPlanThatOnlyTheRaftLogStillHasIsTakenFromThere(int tallies) {
+  @Test
+  void aPlanThatOnlyTheRaftLogStillHasIsTakenFromThere() {
+    loseEveryCopyOfAPlan(1);
+    loseEveryCopyOfAPlan(3);
+  }
+
+  private static void loseEveryCopyOfAPlan(int tallies) {
     var cluster = new Cluster(6, tallies, 3);
     cluster.commit(add("first"));
     cluster.world.run(2_000);
