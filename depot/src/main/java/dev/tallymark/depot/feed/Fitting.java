@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -64,15 +65,22 @@ final class Fitting {
     for (Step step : steps) {
       byHead.computeIfAbsent(step.head().relation(), _ -> new ArrayList<>()).add(step);
     }
+    var satisfiable = new ArrayList<Step>();
     for (Step step : steps) {
-      examine(
+      if (examine(
           step instanceof Step.Rank rank ? List.of(rank.members()) : Steps.asRule(step).body(),
-          new HashMap<>());
+          new HashMap<>())) {
+        satisfiable.add(step);
+      }
       if (step instanceof Step.Decide decide) {
         wholeStatics.addAll(Steps.groupRelations(decide.need()));
       }
     }
     stage.sends().forEach(send -> use(send.relation(), List.of()));
+    // The witnesses of a negation are of no use at a depot that can have no candidate.
+    if (!sendsFrom(relation -> !byHead.containsKey(relation.name()), satisfiable)) {
+      alternatives.clear();
+    }
   }
 
   Stage stage() {
@@ -93,23 +101,25 @@ final class Fitting {
 
   /** Whether it sends nothing until it has been given a fact. */
   boolean needsAFact() {
-    var factless = new HashSet<String>();
-    relations.forEach(
-        (name, relation) -> {
-          if (!(relation.kind() instanceof Relation.Stream) && !byHead.containsKey(name)) {
-            factless.add(name);
-          }
-        });
-    for (int known = -1; known < factless.size(); ) {
-      known = factless.size();
-      byHead.forEach(
-          (head, steps) -> {
-            if (steps.stream().anyMatch(step -> readsOnly(step, factless))) {
-              factless.add(head);
-            }
-          });
+    return !sendsFrom(
+        relation ->
+            !(relation.kind() instanceof Relation.Stream) && !byHead.containsKey(relation.name()),
+        stage.strata().stream().flatMap(List::stream).toList());
+  }
+
+  /** Whether these steps might derive something to send, from the given relations alone. */
+  private boolean sendsFrom(Predicate<Relation> given, List<Step> steps) {
+    var derivable = new HashSet<String>();
+    relations.values().stream().filter(given).forEach(relation -> derivable.add(relation.name()));
+    for (int known = -1; known < derivable.size(); ) {
+      known = derivable.size();
+      for (Step step : steps) {
+        if (readsOnly(step, derivable)) {
+          derivable.add(step.head().relation());
+        }
+      }
     }
-    return stage.sends().stream().noneMatch(send -> factless.contains(send.relation()));
+    return stage.sends().stream().anyMatch(send -> derivable.contains(send.relation()));
   }
 
   /** Apart from its points, which can hold of nothing. */
@@ -118,12 +128,15 @@ final class Fitting {
         .allMatch(literal -> !(literal instanceof Atom atom) || some.contains(atom.relation()));
   }
 
-  /** What is known outside a point holds inside it, and not the other way round. */
-  private void examine(List<Literal> body, Map<Variable, long[]> known) {
+  /**
+   * False if the body cannot hold here. What is known outside a point holds inside it, and not the
+   * other way round.
+   */
+  private boolean examine(List<Literal> body, Map<Variable, long[]> known) {
     for (int round = 0; round < ROUNDS; round++) {
       for (Literal literal : body) {
         if (!narrow(literal, known)) {
-          return;
+          return false;
         }
       }
     }
@@ -131,9 +144,10 @@ final class Fitting {
       if (literal instanceof Atom atom) {
         use(atom.relation(), conditions(atom, known));
       } else if (literal instanceof Literal.Point point) {
-        examine(point.body(), new HashMap<>(known));
+        var _ = examine(point.body(), new HashMap<>(known));
       }
     }
+    return true;
   }
 
   private void use(String name, List<Guard.Among> conditions) {

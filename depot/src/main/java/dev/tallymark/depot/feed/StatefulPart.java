@@ -43,10 +43,11 @@ final class StatefulPart {
   private static final Logger LOG = LoggerFactory.getLogger(StatefulPart.class);
   private static final long WORK_A_TURN = 32_000;
 
-  /**
-   * Saving and restoring hold up the thread that acknowledges facts. Replaying the log does not.
-   */
+  /** Saving and restoring hold up the lane, since they are not done in slices as replaying is. */
   private static final long MAX_SAVED_BYTES = 64 << 20;
+
+  /** A state up to this size is saved whenever it is due. */
+  private static final long CHEAPLY_SAVED_BYTES = 256 << 10;
 
   private static final long WORK_AN_ENTRY = 100;
   private static final long WORK_AN_ENGINE = 2_000;
@@ -75,6 +76,9 @@ final class StatefulPart {
 
   /** The first entry that the engine was given since its checkpoint. */
   private long unsavedFrom = CLEAN;
+
+  /** The steps that the engine has taken since then. */
+  private long unsavedWork;
 
   /** The facts of the entry at its position that pass its guard, if someone has found them. */
   private @Nullable List<byte[]> offered;
@@ -250,19 +254,30 @@ final class StatefulPart {
     return unsavedFrom != CLEAN;
   }
 
-  /** False if it is in the middle of an entry. */
+  /** Saves it if that is worth the cost. False if it is in the middle of an entry. */
   boolean save(Fuel fuel) {
     if (withinEntry) {
       return false;
     }
-    if (engine != null && engine.stateBytes() <= MAX_SAVED_BYTES) {
+    if (engine != null && isWorthSaving(engine.stateBytes())) {
       byte[] place = new Out().natural(position).fixed(log.prefix(position).digest()).toBytes();
       checkpoint().write(List.of(out -> out.write(place), engine::save));
       fuel.spendOnBytes(engine.stateBytes());
       fuel.spend(WORK_AN_ENGINE);
       unsavedFrom = CLEAN;
+      unsavedWork = 0;
     }
     return true;
+  }
+
+  /**
+   * A restart replays the log from the last checkpoint, so a large state is saved only once that
+   * would take a unit of work for each of its bytes. Saving takes about a quarter of that, so its
+   * cost follows the facts that come, whatever the size of the state.
+   */
+  private boolean isWorthSaving(long bytes) {
+    long replay = unsavedWork + WORK_AN_ENTRY * Math.max(0, position - unsavedFrom);
+    return bytes <= Math.min(MAX_SAVED_BYTES, CHEAPLY_SAVED_BYTES + replay);
   }
 
   /** What its candidates wait for. That may be out of date by the closes that it slept through. */
@@ -346,6 +361,7 @@ final class StatefulPart {
     long before = leash.work();
     boolean done = leash.run(engine);
     fuel.spend(1 + leash.work() - before);
+    unsavedWork += leash.work() - before;
     berth.weigh();
     holding = null;
     if (done) {
