@@ -28,8 +28,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * Runs a depot's stage twice, on facts that differ only in their private values. The second run
@@ -67,10 +66,17 @@ class NoninterferenceTest {
           "twin", LongStream.range(0, 12).mapToObj(n -> Values.encode(List.of(n, n))).toList(),
           "known", OTHER_HOLDERS.stream().map(name -> Values.encode(List.of(name))).toList());
 
-  @ParameterizedTest
-  @EnumSource
-  void privateValuesThatNoAllowedComparisonTellsApartLeaveTheSameBytes(LocalWork localWork)
-      throws IOException {
+  @Test
+  void privateValuesThatNoAllowedComparisonTellsApartLeaveTheSameBytes() throws IOException {
+    assertNoLeaks(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
+  void theSameHoldsWhenLocalWorkIsLeftToTheShards() throws IOException {
+    assertNoLeaks(LocalWork.ON_SHARDS);
+  }
+
+  private void assertNoLeaks(LocalWork localWork) throws IOException {
     var leaks = new ArrayList<String>();
     int accepted = 0;
     int sending = 0;

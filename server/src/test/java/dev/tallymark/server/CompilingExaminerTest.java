@@ -75,6 +75,16 @@ class CompilingExaminerTest {
   }
 
   @Test
+  void aCountOfScansStaysAtTheDepotsWhichFoldItAsTheyCome() {
+    String scans =
+        """
+      .decl seen(p: symbol, d: symbol, t: time, w: time)
+      seen(p, d, t, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 1d).
+      out(cat(d, to_string(n)), w) :- seen(_, d, _, w), n = count : { seen(_, d, _, w) }.""";
+    assertThat(choiceFor(scans, FLEET)).isEqualTo(LocalWork.AT_DEPOTS);
+  }
+
+  @Test
   void aJoinOnPrivateValuesStaysAtTheDepotsEvenIfTheShardsAreAskedFor() {
     String rules = SEEN_AGAIN.replace("parcel: p", "parcel: p, signer: s");
     assertThat(choiceFor(rules, FLEET)).isEqualTo(LocalWork.AT_DEPOTS);

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.privacy.PrivateColumns;
@@ -8,15 +9,24 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
 import java.util.List;
 
 /**
  * Chooses the steps that leave the depots under {@link LocalWork#ON_SHARDS}: those that keep a row
- * for each fact or each parcel. A minimum, a maximum or a threshold of a few groups keeps little,
- * and stays unless its input has left.
+ * for each fact or each parcel. An aggregate of a few groups that is folded as its rows come keeps
+ * little, and stays unless its input has left.
  */
 final class OffloadedSteps {
-  private OffloadedSteps() {}
+  private final List<Step> steps;
+  private final Feeds feeds;
+  private final Namespace names;
+
+  private OffloadedSteps(List<Step> steps, Namespace names) {
+    this.steps = steps;
+    this.names = names;
+    feeds = Feeds.of(Steps.program(steps, names));
+  }
 
   /** Whether some step needs a private value after the fact that brought it has gone by (I1). */
   static boolean keepPrivateValues(List<Step> steps, Namespace names) {
@@ -27,23 +37,31 @@ final class OffloadedSteps {
   }
 
   static List<Step> among(List<Step> steps, Namespace names) {
-    Feeds feeds = Feeds.of(Steps.program(steps, names));
-    return steps.stream().filter(step -> keepsRows(step, feeds, names)).toList();
+    return steps.stream().filter(new OffloadedSteps(steps, names.copy())::keepsRows).toList();
   }
 
-  private static boolean keepsRows(Step step, Feeds feeds, Namespace names) {
+  private boolean keepsRows(Step step) {
     return switch (step) {
       case Step.Join join -> join.body().stream().filter(one -> !feeds.fixed(one)).count() > 1;
       case Step.Decide decide ->
-          !isExtreme(decide.point())
-              || decide.candidate().arguments().stream()
-                  .anyMatch(term -> Partitioner.isSubject(term, decide.candidate(), names));
-      case Step.Rank _ -> false;
+          !(decide.point() instanceof Literal.Aggregate aggregate)
+              || namesSubject(decide.candidate())
+              || isDistinctCount(aggregate);
+      case Step.Rank rank -> namesSubject(rank.head());
     };
   }
 
-  private static boolean isExtreme(Literal.Point point) {
-    return point instanceof Literal.Aggregate aggregate
-        && (aggregate.fold() == Literal.Fold.MIN || aggregate.fold() == Literal.Fold.MAX);
+  private boolean namesSubject(Atom groups) {
+    return groups.arguments().stream().anyMatch(term -> Partitioner.isSubject(term, groups, names));
+  }
+
+  /** A member that has its fact's clock can be forgotten at the next close. Others cannot. */
+  private boolean isDistinctCount(Literal.Aggregate aggregate) {
+    return aggregate.fold() != Literal.Fold.MIN
+        && aggregate.fold() != Literal.Fold.MAX
+        && Literals.atoms(aggregate.body()).stream()
+            .filter(atom -> !feeds.fixed(atom))
+            .map(atom -> StreamSelection.of(atom.relation(), steps, feeds, names))
+            .allMatch(selection -> selection.filter(members -> !members.hasClock()).isPresent());
   }
 }

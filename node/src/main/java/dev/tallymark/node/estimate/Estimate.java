@@ -8,7 +8,8 @@ import java.util.Optional;
  * @param memoryBytes what it keeps by itself on the shards, once its windows are full
  * @param sharedBytes the rows of streams that it needs there, which it shares with other programs
  * @param depotBytes what it keeps at the busiest depot
- * @param allDepotsBytes what it keeps at all depots together
+ * @param copiedBytes the rows that it keeps by itself to search or count them, at all depots and on
+ *     the shards together
  * @param growthBytesPerDay what it adds each day to the state that it keeps for ever
  * @param backfillFacts how many stored facts the depots must read before it is live
  * @param refusal why it cannot fit and what to do, if even a cautious estimate says so
@@ -17,7 +18,7 @@ public record Estimate(
     long memoryBytes,
     long sharedBytes,
     long depotBytes,
-    long allDepotsBytes,
+    long copiedBytes,
     long growthBytesPerDay,
     long backfillFacts,
     long backfillMillis,
@@ -38,11 +39,6 @@ public record Estimate(
    * itself. State that only moves is no reason for more rows to leave the depots.
    */
   public boolean isFarBetterThan(Estimate other) {
-    return refusal.isEmpty()
-        && (other.refusal.isPresent() || 2 * unsharedBytes() < other.unsharedBytes());
-  }
-
-  private long unsharedBytes() {
-    return memoryBytes + allDepotsBytes;
+    return refusal.isEmpty() && (other.refusal.isPresent() || 2 * copiedBytes < other.copiedBytes);
   }
 }

@@ -47,8 +47,12 @@ public final class Estimator {
     ARRANGEMENT
   }
 
-  /** {@code group} is the same for rows that are held once, however many tables name them. */
-  private record Kept(String relation, String group, Place place, RowRate rate, double days) {}
+  /**
+   * {@code group} is the same for rows that are held once, however many tables name them. A {@code
+   * result} is kept only to tell a repeat.
+   */
+  private record Kept(
+      String relation, String group, Place place, RowRate rate, double days, boolean result) {}
 
   private final Genesis genesis;
   private final FleetProfile fleet;
@@ -124,6 +128,7 @@ public final class Estimator {
             place,
             read.windowMillis() / DAY_MILLIS,
             1,
+            false,
             false);
       }
     }
@@ -155,7 +160,13 @@ public final class Estimator {
         // The engine may fold, supersede or filter some tables as their rows come.
         boolean sure =
             !reduced.contains(name) && table.relation().kind() instanceof Relation.Derived;
-        keep(table, place, Math.max(days(table.complete()), days(table.spent())), 1, sure);
+        keep(
+            table,
+            place,
+            Math.max(days(table.complete()), days(table.spent())),
+            1,
+            sure,
+            table.spent().isEmpty());
       }
     }
 
@@ -169,12 +180,13 @@ public final class Estimator {
                       tables.get(atom.relation()) instanceof Table read
                           && read.arranged().isPresent())) {
         double share = decide.cancelsAtOnce() ? costs.survivingCandidates() : 1;
-        keep(candidates, place, days(decide.need()), share, false);
+        keep(candidates, place, days(decide.need()), share, false, false);
       }
     }
   }
 
-  private void keep(Table table, Place place, double until, double share, boolean sure) {
+  private void keep(
+      Table table, Place place, double until, double share, boolean sure, boolean result) {
     Relation relation = table.relation();
     double days = Math.max(0, until - derivedAfter.getOrDefault(relation.name(), 0.0));
     Optional<RowRate> known =
@@ -188,8 +200,9 @@ public final class Estimator {
           var part = new RowRate(rate.likely() * share, least, rate.depotShare(), rate.columns());
           kept.add(
               arrangement.isPresent()
-                  ? new Kept(relation.name(), arrangement.get(), Place.ARRANGEMENT, rate, days)
-                  : new Kept(relation.name(), "#" + kept.size(), place, part, days));
+                  ? new Kept(
+                      relation.name(), arrangement.get(), Place.ARRANGEMENT, rate, days, false)
+                  : new Kept(relation.name(), "#" + kept.size(), place, part, days, result));
         });
   }
 
@@ -219,6 +232,7 @@ public final class Estimator {
 
   private Estimate result() {
     ToDoubleFunction<Kept> likely = one -> bytes(one, one.rate.likely(), historyDays);
+    ToDoubleFunction<Kept> copied = one -> one.result ? 0 : likely.applyAsDouble(one);
     double growth =
         kept.stream()
             .filter(Estimator::grows)
@@ -228,7 +242,7 @@ public final class Estimator {
         Math.round(total(Place.SHARDS, likely)),
         Math.round(total(Place.ARRANGEMENT, likely)),
         Math.round(total(Place.DEPOT, atOneDepot(likely))),
-        Math.round(total(Place.DEPOT, likely)),
+        Math.round(total(Place.DEPOT, copied) + total(Place.SHARDS, copied)),
         Math.round(growth),
         Math.round(sum(factsToRead)),
         Math.round(1000 * backfillSeconds()),

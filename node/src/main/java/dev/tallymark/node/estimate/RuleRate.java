@@ -161,7 +161,13 @@ final class RuleRate {
     double distinct = Math.max(spreadOf(left).distinct(), spreadOf(right).distinct());
     switch (comparison.operator()) {
       case EQUAL -> {
-        if (!defines(left, right) && !defines(right, left)) {
+        if (defines(left, right) || defines(right, left)) {
+          return;
+        }
+        if (computesOnIdentity(left) || computesOnIdentity(right)) {
+          // What is computed from a parcel, such as a prefix, may have any number of values.
+          select(costs.unknownSelectivity(), 0);
+        } else {
           select(1 / distinct, 0);
           Variables.of(left).forEach(variable -> spreads.put(variable, spreadOf(right)));
         }
@@ -174,6 +180,12 @@ final class RuleRate {
         select(joins || start ? 1 : costs.unknownSelectivity(), 0);
       }
     }
+  }
+
+  private boolean computesOnIdentity(Term term) {
+    return term instanceof Term.Call
+        && Variables.of(term).stream()
+            .anyMatch(variable -> spreadOf(variable).kind() == Kind.IDENTITY);
   }
 
   private boolean defines(Term name, Term value) {

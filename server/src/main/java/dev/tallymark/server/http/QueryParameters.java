@@ -12,7 +12,7 @@ final class QueryParameters {
   private static final Map<String, List<String>> KNOWN =
       Map.of(
           "POST /v1/facts/:stream", List.of("late"),
-          "PUT /v1/programs/:name", List.of("start", "since", "priority", "force"),
+          "PUT /v1/programs/:name", List.of("start", "since", "priority", "force", "local_work"),
           "POST /v1/programs/:name/resume", List.of("quotas"));
 
   /** Only a name is repeated in the reply, since anything else may be a fact's value. */
