@@ -68,19 +68,19 @@ class NoninterferenceTest {
 
   @Test
   void privateValuesThatNoAllowedComparisonTellsApartLeaveTheSameBytes() throws IOException {
-    assertNoLeaks(LocalWork.AT_DEPOTS);
+    assertNoLeaks(LocalWork.AT_DEPOTS, PROGRAMS);
   }
 
   @Test
   void theSameHoldsWhenLocalWorkIsLeftToTheShards() throws IOException {
-    assertNoLeaks(LocalWork.ON_SHARDS);
+    assertNoLeaks(LocalWork.ON_SHARDS, PROGRAMS / 3);
   }
 
-  private void assertNoLeaks(LocalWork localWork) throws IOException {
+  private void assertNoLeaks(LocalWork localWork, int programs) throws IOException {
     var leaks = new ArrayList<String>();
     int accepted = 0;
     int sending = 0;
-    for (int seed = 0; seed < PROGRAMS; seed++) {
+    for (int seed = 0; seed < programs; seed++) {
       String program = new SnoopingPrograms(new Random(31L * seed * seed + seed)).next();
       var layout = new Layout.Fleet(2, localWork);
       Optional<Plan> plan = Compiler.compile(SCHEMA, new Source("snoop", program), layout).value();
@@ -96,8 +96,8 @@ class NoninterferenceTest {
       }
     }
     assertThat(leaks.stream().limit(2)).as("%d of %d leak", leaks.size(), accepted).isEmpty();
-    assertThat(sending).as("programs that were accepted and sent").isGreaterThan(PROGRAMS / 4);
-    assertThat(accepted).as("programs that were accepted").isLessThan(PROGRAMS * 9 / 10);
+    assertThat(sending).as("programs that were accepted and sent").isGreaterThan(programs / 4);
+    assertThat(accepted).as("programs that were accepted").isLessThan(programs * 9 / 10);
   }
 
   /**

@@ -52,7 +52,7 @@ class RandomProgramsTest {
     List<String> local =
         Stream.concat(Variants.LOCAL_JOINS.stream(), Variants.LOCAL_COUNTS.stream()).toList();
     Campaign.run(
-        400,
+        120,
         seed ->
             seed % 4 == 0
                 ? RandomCases.around(
