@@ -45,6 +45,10 @@ public final class Arrangement {
   private final Int2ObjectOpenHashMap<TimeIndex> hotKeys = new Int2ObjectOpenHashMap<>(0);
   private final Values.Reader reader = new Values.Reader();
   private final long[] row;
+
+  /** Where each column of the previous row began. A depot's rows have much in common. */
+  private final int[] lastStarts;
+
   private final int[] likelyIds = new int[LOOKUP_BATCH];
   private final long[] hashes = new long[LOOKUP_BATCH];
   private final long[] appended = new long[LOOKUP_BATCH];
@@ -80,6 +84,7 @@ public final class Arrangement {
     }
     keys = new SymbolTable(values.seed(), values.disk());
     row = new long[1 + symbolic.length];
+    lastStarts = new int[symbolic.length];
   }
 
   public ArrangementSpec spec() {
@@ -108,17 +113,10 @@ public final class Arrangement {
     reader.open(encoded);
     while (reader.hasMore()) {
       int count = hashKeys(encoded);
-      long sum = 0;
-      for (int i = 0; i < count; i++) {
-        likelyIds[i] = keys.likelyId(hashes[i]);
-      }
-      for (int i = 0; i < count; i++) {
-        sum += likelyIds[i] == SymbolTable.ABSENT ? 0 : keys.word(likelyIds[i]);
-      }
-      prefetched = sum;
+      prefetched = keys.prefetch(hashes, count, likelyIds);
       for (int i = 0; i < count; i++) {
         appended[i] = head;
-        latest = Math.max(latest, appendRow(encoded, hashes[i]));
+        latest = Math.max(latest, appendRow(encoded, i));
       }
       for (KeyWatch watch : watches) {
         watch.hear(hashes, appended, count);
@@ -263,9 +261,22 @@ public final class Arrangement {
     return keys.find(hashOf(encoded), encoded, 0, encoded.length);
   }
 
-  /** The id here of the key that another arrangement has under that id. */
-  int findKey(Arrangement other, int key) {
-    return other == this ? key : keys.find(other.keys, key);
+  /** Turns the ids of some keys of another arrangement into their ids here. */
+  void findKeys(Arrangement other, long[] ids, int count) {
+    for (int first = 0; other != this && first < count; first += LOOKUP_BATCH) {
+      int size = Math.min(LOOKUP_BATCH, count - first);
+      long sum = 0;
+      for (int i = 0; i < size; i++) {
+        sum += other.keys.word((int) ids[first + i]);
+      }
+      for (int i = 0; i < size; i++) {
+        hashes[i] = other.keys.hashOf((int) ids[first + i]);
+      }
+      prefetched = sum + keys.prefetch(hashes, size, likelyIds);
+      for (int i = 0; i < size; i++) {
+        ids[first + i] = keys.find(hashes[i], other.keys, (int) ids[first + i]);
+      }
+    }
   }
 
   long lastRowOf(int key) {
@@ -309,17 +320,26 @@ public final class Arrangement {
     return count;
   }
 
-  private long appendRow(byte[] encoded, long keyHash) {
+  /** The row is the one with that number in a batch of lookups. */
+  private long appendRow(byte[] encoded, int number) {
     for (int column = 0; column < symbolic.length; column++) {
       int start = reader.position();
       reader.next();
       int length = reader.position() - start;
       if (column == keyColumn) {
-        row[fieldOf(column)] = keys.intern(keyHash, encoded, start, length);
-      } else {
+        int likely = likelyIds[number];
         row[fieldOf(column)] =
-            symbolic[column] ? values.retain(encoded, start, length) : reader.number();
+            likely != SymbolTable.ABSENT && keys.matches(likely, encoded, start, length)
+                ? likely
+                : keys.intern(hashes[number], encoded, start, length);
+      } else if (!symbolic[column]) {
+        row[fieldOf(column)] = reader.number();
+      } else if (number > 0 && isRepeated(encoded, start, length, lastStarts[column])) {
+        values.retain((int) row[fieldOf(column)]);
+      } else {
+        row[fieldOf(column)] = values.retain(encoded, start, length);
       }
+      lastStarts[column] = start;
     }
     int key = (int) row[fieldOf(keyColumn)];
     long clock = row[fieldOf(clockColumn)];
@@ -335,6 +355,16 @@ public final class Arrangement {
       buildIndex(key, position);
     }
     return clock;
+  }
+
+  /** A value begins with its length, so equal bytes are equal values. */
+  private static boolean isRepeated(byte[] encoded, int start, int length, int earlier) {
+    for (int i = 0; i < length; i++) {
+      if (encoded[start + i] != encoded[earlier + i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void store(long clock) {

@@ -94,9 +94,9 @@ sealed interface BatchOperator {
     private void findLastRows(RowBatch batch, Selection selection) {
       long[] keys =
           new BatchExpression.OwnColumn(own, own.keyColumn()).evaluate(batch, selection, 0);
+      searched.findKeys(own, keys, selection.size);
       for (int i = 0; i < selection.size; i++) {
-        batch.partners[selection.slots[i]] =
-            searched.lastRowOf(searched.findKey(own, (int) keys[i]));
+        batch.partners[selection.slots[i]] = searched.lastRowOf((int) keys[i]);
       }
     }
 

@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.tallymark.engine.Pages;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -18,17 +20,29 @@ import java.util.Optional;
  * together, so that reading a row at random costs one cache miss.
  *
  * <p>While the segment is open a field takes eight bytes. Packing stores each field as its distance
- * from the segment's least value, in as few whole bytes as that needs.
+ * from the segment's least value, in as few bits as that needs. A field with few distinct values is
+ * stored as its place in a list of them instead.
  */
 final class Segment {
   private static final ValueLayout.OfLong SPILLED_LONG =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  // For each field: its offset in a row, its mask and its base. One array is one cache miss.
-  private static final int LAYOUT_WORDS = 3;
+  // For each field: the bit at which it starts in a row, its mask, its base or the length of its
+  // list, and where that list starts, or zero. The lists follow, each in ascending order. One array
+  // is one cache miss.
+  private static final int LAYOUT_WORDS = 4;
+  private static final int MASK = 1;
+  private static final int BASE = 2;
+  private static final int LIST = 3;
+
+  /** A wider field starts at a whole byte, so that one load of eight bytes gets all of it. */
+  private static final int WIDEST_UNALIGNED = Long.SIZE - Byte.SIZE;
+
+  /** A field gets a list if it has at most one distinct value for this many rows. */
+  private static final int ROWS_PER_LISTED_VALUE = 16;
 
   private final int fields;
-  private final long[] layout;
+  private long[] layout;
   private byte[] bytes = {};
   private List<MemorySegment> spilled = List.of();
   private int stride;
@@ -38,13 +52,18 @@ final class Segment {
   private long latest = Long.MIN_VALUE;
   private long keptThrough = Long.MAX_VALUE;
 
+  // The last result of earliestFrom, which many cursors ask for in turn.
+  private int scannedFrom = -1;
+  private int scannedSize;
+  private long scannedLeast;
+
   Segment(int fields) {
     this.fields = fields;
     layout = new long[LAYOUT_WORDS * fields];
     stride = Long.BYTES * fields;
     for (int field = 0; field < fields; field++) {
-      layout[LAYOUT_WORDS * field] = (long) Long.BYTES * field;
-      layout[LAYOUT_WORDS * field + 1] = -1;
+      layout[LAYOUT_WORDS * field] = (long) Long.SIZE * field;
+      layout[LAYOUT_WORDS * field + MASK] = -1;
     }
   }
 
@@ -76,7 +95,7 @@ final class Segment {
   }
 
   long heapBytes() {
-    return bytes.length;
+    return bytes.length + (long) Long.BYTES * layout.length;
   }
 
   long diskBytes() {
@@ -97,41 +116,127 @@ final class Segment {
 
   long get(int row, int field) {
     int at = LAYOUT_WORDS * field;
-    int offset = row * stride + (int) layout[at];
-    long word =
-        offset < bytes.length ? (long) LONGS.get(bytes, offset) : getSpilled(row, (int) layout[at]);
-    return (word & layout[at + 1]) + layout[at + 2];
+    long stored = (load(row, (int) layout[at] >>> 3) >>> (layout[at] & 7)) & layout[at + MASK];
+    int list = (int) layout[at + LIST];
+    return list == 0 ? stored + layout[at + BASE] : layout[list + (int) stored];
+  }
+
+  /** The least clock of the rows from this one on. */
+  long earliestFrom(int firstRow, int clockField) {
+    if (firstRow == 0) {
+      return earliest;
+    }
+    if (firstRow != scannedFrom || size != scannedSize) {
+      scannedFrom = firstRow;
+      scannedSize = size;
+      scannedLeast = Long.MAX_VALUE;
+      for (int row = firstRow; row < size; row++) {
+        scannedLeast = Math.min(scannedLeast, get(row, clockField));
+      }
+    }
+    return scannedLeast;
+  }
+
+  /**
+   * Finds which of some rows have a value in a field, and returns how many do.
+   *
+   * @param found takes their distances from the first row
+   */
+  int findEqual(int firstRow, int count, int field, long value, int[] found) {
+    int at = LAYOUT_WORDS * field;
+    int offset = (int) layout[at] >>> 3;
+    int shift = (int) layout[at] & 7;
+    long mask = layout[at + MASK];
+    long wanted = value - layout[at + BASE];
+    if (layout[at + LIST] != 0) {
+      int list = (int) layout[at + LIST];
+      wanted =
+          Arrays.binarySearch(layout, list, list + (int) layout[at + BASE], value) - (long) list;
+    }
+    int hits = 0;
+    for (int i = 0; i < count; i++) {
+      found[hits] = i;
+      hits += ((load(firstRow + i, offset) >>> shift) & mask) == wanted ? 1 : 0;
+    }
+    return hits;
   }
 
   /** Ends the segment. No row may be appended afterwards. */
   void pack() {
-    long[] tight = new long[layout.length];
-    int tightStride = 0;
+    var tight = LongArrayList.wrap(new long[LAYOUT_WORDS * fields]);
+    long[][] stored = new long[fields][];
+    int bits = 0;
     for (int field = 0; field < fields; field++) {
-      long least = Long.MAX_VALUE;
-      long greatest = Long.MIN_VALUE;
-      for (int row = 0; row < size; row++) {
-        least = Math.min(least, get(row, field));
-        greatest = Math.max(greatest, get(row, field));
-      }
-      int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(greatest - least), Byte.SIZE);
-      tight[LAYOUT_WORDS * field] = tightStride;
-      tight[LAYOUT_WORDS * field + 1] = width == Long.BYTES ? -1 : (1L << Byte.SIZE * width) - 1;
-      tight[LAYOUT_WORDS * field + 2] = least;
-      tightStride += width;
+      stored[field] = narrow(field, tight);
+      int width = Long.bitCount(tight.getLong(LAYOUT_WORDS * field + MASK));
+      bits = width > WIDEST_UNALIGNED ? Math.ceilDiv(bits, Byte.SIZE) * Byte.SIZE : bits;
+      tight.set(LAYOUT_WORDS * field, bits);
+      bits += width;
     }
+    layout = tight.toLongArray();
+    stride = Math.ceilDiv(bits, Byte.SIZE);
     // Every access is of eight bytes. Writing in ascending order overwrites only the excess.
-    byte[] tightBytes = new byte[size * tightStride + Long.BYTES];
+    bytes = new byte[size * stride + Long.BYTES];
     for (int row = 0; row < size; row++) {
       for (int field = 0; field < fields; field++) {
-        int at = LAYOUT_WORDS * field;
-        LONGS.set(tightBytes, row * tightStride + (int) tight[at], get(row, field) - tight[at + 2]);
+        int bit = (int) layout[LAYOUT_WORDS * field];
+        int offset = row * stride + (bit >>> 3);
+        LONGS.set(bytes, offset, (bytes[offset] & 0xFFL) | stored[field][row] << (bit & 7));
       }
     }
-    System.arraycopy(tight, 0, layout, 0, layout.length);
-    bytes = tightBytes;
-    stride = tightStride;
     packed = true;
+  }
+
+  /** Returns what to store of a field for each row, and notes in a new layout how to read it. */
+  private long[] narrow(int field, LongArrayList tight) {
+    long[] values = new long[size];
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    var places = new Long2IntOpenHashMap();
+    int mostListed = size / ROWS_PER_LISTED_VALUE;
+    for (int row = 0; row < size; row++) {
+      values[row] = get(row, field);
+      least = Math.min(least, values[row]);
+      greatest = Math.max(greatest, values[row]);
+      if (places.size() <= mostListed && (row == 0 || values[row] != values[row - 1])) {
+        places.put(values[row], 0);
+      }
+    }
+    int at = LAYOUT_WORDS * field;
+    long plainMask = maskFor(greatest - least);
+    long listMask = maskFor(places.size() - 1L);
+    long savedBits = (long) size * (Long.bitCount(plainMask) - Long.bitCount(listMask));
+    if (places.size() > mostListed || savedBits <= (long) Long.SIZE * places.size()) {
+      tight.set(at + MASK, plainMask);
+      tight.set(at + BASE, least);
+      for (int row = 0; row < size; row++) {
+        values[row] -= least;
+      }
+      return values;
+    }
+    long[] list = places.keySet().toLongArray();
+    Arrays.sort(list);
+    for (int place = 0; place < list.length; place++) {
+      places.put(list[place], place);
+    }
+    for (int row = 0, place = 0; row < size; row++) {
+      place = list[place] == values[row] ? place : places.get(values[row]);
+      values[row] = place;
+    }
+    tight.set(at + MASK, listMask);
+    tight.set(at + BASE, list.length);
+    tight.set(at + LIST, tight.size());
+    tight.addElements(tight.size(), list);
+    return values;
+  }
+
+  private static long maskFor(long greatest) {
+    return greatest == 0 ? 0 : -1L >>> Long.numberOfLeadingZeros(greatest);
+  }
+
+  private long load(int row, int offset) {
+    int at = row * stride + offset;
+    return at < bytes.length ? (long) LONGS.get(bytes, at) : getSpilled(row, offset);
   }
 
   boolean canSpill() {

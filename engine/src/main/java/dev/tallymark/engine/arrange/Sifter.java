@@ -50,12 +50,35 @@ final class Sifter {
   private final List<List<BatchOperator>> pipelines = new ArrayList<>();
   private final IntArrayList constants = new IntArrayList();
 
+  /** A column that every trigger compares with one constant, or -1, and that constant. */
+  private int guardColumn = -1;
+
+  private long guardValue;
+
   Sifter(String relation, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
     this.tables = tables;
     own = requireNonNull(tables.get(relation));
     for (Trigger trigger : triggers) {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
     }
+    findGuard();
+  }
+
+  /** Selects those of so many rows from the batch's first that no single constant rules out. */
+  void selectGuarded(RowBatch batch, int count) {
+    Arrangement rows = own.arrangement();
+    int[] slots = batch.rows.slots;
+    if (guardColumn >= 0) {
+      int field = Arrangement.fieldOf(guardColumn);
+      batch.rows.size =
+          rows.segmentAt(batch.first)
+              .findEqual(rows.rowOf(batch.first), count, field, guardValue, slots);
+      return;
+    }
+    for (int slot = 0; slot < count; slot++) {
+      slots[slot] = slot;
+    }
+    batch.rows.size = count;
   }
 
   /** Lets only the rows pass that have one of these symbols in a column of the table. */
@@ -87,6 +110,19 @@ final class Sifter {
   void close() {
     constants.forEach(own.arrangement().values()::release);
     constants.clear();
+  }
+
+  private void findGuard() {
+    for (BatchOperator first :
+        pipelines.isEmpty() ? List.<BatchOperator>of() : pipelines.getFirst()) {
+      if (first instanceof Filter(Operator operator, OwnColumn(_, int column), Constant(long value))
+          && operator == Operator.EQUAL
+          && pipelines.stream().allMatch(pipeline -> pipeline.contains(first))) {
+        guardColumn = column;
+        guardValue = value;
+        return;
+      }
+    }
   }
 
   private List<BatchOperator> compile(Trigger trigger) {

@@ -8,11 +8,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Gives each byte string a small number, its id, and keeps one word beside it for the caller. The
- * id of a removed string is used again.
- *
- * <p>The hash index is split into partitions that grow one at a time, so that no insertion has to
- * rehash the whole table.
+ * Gives each byte string a small number, its id, and keeps a word of 56 bits beside it for the
+ * caller. The id of a removed string is used again.
  */
 final class SymbolTable {
   static final int ABSENT = -1;
@@ -22,27 +19,27 @@ final class SymbolTable {
 
   private static final int PAGE_BITS = 12;
   private static final int PAGE_IDS = 1 << PAGE_BITS;
-  private static final int PARTITION_BITS = 8;
 
-  /** An entry is the caller's word, a byte for the length, and the string. */
-  private static final int HEADER_BYTES = Long.BYTES + 1;
+  /** An entry is the caller's word, a byte for the form and length, and the string. */
+  private static final int HEADER_BYTES = Long.BYTES;
+
+  private static final int LENGTH_AT = HEADER_BYTES - 1;
+  private static final long WORD_MASK = -1L >>> Byte.SIZE;
 
   /** A longer string is kept apart, so that it does not widen every entry of its page. */
   private static final int LONGEST_INLINE = 64;
 
-  private static final int KEPT_APART = -1;
+  private static final int KEPT_APART = 0x7F;
+
+  /** Added to the length of a string that is kept as {@link DigitPairs}. */
+  private static final int PACKED = 0x80;
 
   /** The entry of such a string has its location and its length instead. */
   private static final int REFERENCE_BYTES = 2 * Long.BYTES;
 
-  private static final long[] NO_SLOTS = new long[1];
-
   private final long seed;
-
-  // A slot holds the low half of a hash and then the id plus one. An empty slot is zero.
-  private final long[][] partitions = new long[1 << PARTITION_BITS][];
-  private final int[] partitionSizes = new int[partitions.length];
-
+  private final HashSlots slots = new HashSlots();
+  private final byte[] scratch = new byte[LONGEST_INLINE];
   private byte[][] pages = {};
   private byte[] strides = {};
   private final TextPages longStrings;
@@ -54,7 +51,6 @@ final class SymbolTable {
   SymbolTable(long seed, SpillPages disk) {
     longStrings = new TextPages(disk);
     this.seed = seed;
-    Arrays.fill(partitions, NO_SLOTS);
   }
 
   int size() {
@@ -62,7 +58,10 @@ final class SymbolTable {
   }
 
   long heapBytes() {
-    return bytes + longStrings.heapBytes() + (long) Integer.BYTES * freeIds.size();
+    return bytes
+        + slots.heapBytes()
+        + longStrings.heapBytes()
+        + (long) Integer.BYTES * freeIds.size();
   }
 
   TextPages longStrings() {
@@ -82,30 +81,50 @@ final class SymbolTable {
     return mix(mix(hash ^ tail));
   }
 
-  /** The id in the first slot that a search would read. It serves to load memory ahead of need. */
-  int likelyId(long hash) {
-    long[] slots = partitions[partitionOf(hash)];
-    return (int) slots[(int) hash & (slots.length - 1)] - 1;
+  /**
+   * Loads the memory that searches for these hashes will read, so that its misses overlap.
+   *
+   * @param ids takes the id that each search would try first, or {@link #ABSENT}
+   */
+  long prefetch(long[] hashes, int count, int[] ids) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += slots.homeSlot(hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      ids[i] = slots.candidate(hashes[i], 0);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += ids[i] < 0 ? 0 : word(ids[i]);
+    }
+    return sum;
   }
 
   int find(long hash, byte[] text, int from, int length) {
-    long[] slots = partitions[partitionOf(hash)];
-    int mask = slots.length - 1;
-    for (int at = (int) hash & mask; slots[at] != 0; at = (at + 1) & mask) {
-      int id = (int) slots[at] - 1;
-      if ((int) (slots[at] >>> 32) == (int) hash && matches(id, text, from, length)) {
-        return id;
+    for (int skipped = 0; ; skipped++) {
+      int id = slots.candidate(hash, skipped);
+      if (id < 0 || matches(id, text, from, length)) {
+        return id < 0 ? ABSENT : id;
       }
     }
-    return ABSENT;
   }
 
-  /** Finds the string that another table has under an id. */
-  int find(SymbolTable other, int id) {
-    byte[] text = other.arrayOf(id);
-    int from = other.startOf(id);
-    int length = other.lengthOf(id);
-    return find(hash(text, from, length), text, from, length);
+  /** Finds the string that another table of the same seed has under an id, and with this hash. */
+  int find(long hash, SymbolTable other, int id) {
+    for (int skipped = 0; ; skipped++) {
+      int own = slots.candidate(hash, skipped);
+      if (own < 0 || matches(own, other, id)) {
+        return own < 0 ? ABSENT : own;
+      }
+    }
+  }
+
+  long hashOf(int id) {
+    if (isApart(id)) {
+      byte[] text = readApart(id);
+      return hash(text, 0, text.length);
+    }
+    return hash(scratch, 0, readInline(id));
   }
 
   /** Finds the string, or adds it with a word of zero. */
@@ -114,64 +133,77 @@ final class SymbolTable {
     if (id == ABSENT) {
       id = freeIds.isEmpty() ? idsIssued++ : freeIds.popInt();
       store(id, text, from, length);
-      index(hash, id);
+      slots.add(hash, id);
     }
     return id;
   }
 
   long word(int id) {
-    return (long) LONGS.get(pages[id >>> PAGE_BITS], offsetOf(id));
+    return header(id) & WORD_MASK;
   }
 
   void setWord(int id, long word) {
-    LONGS.set(pages[id >>> PAGE_BITS], offsetOf(id), word);
+    LONGS.set(pageOf(id), offsetOf(id), (header(id) & ~WORD_MASK) | word);
   }
 
   void write(int id, Out out) {
-    out.raw(arrayOf(id), startOf(id), lengthOf(id));
+    if (isApart(id)) {
+      out.raw(readApart(id));
+    } else {
+      out.raw(scratch, 0, readInline(id));
+    }
   }
 
   void remove(int id) {
-    long hash = hash(arrayOf(id), startOf(id), lengthOf(id));
-    long[] slots = partitions[partitionOf(hash)];
-    int mask = slots.length - 1;
-    int hole = (int) hash & mask;
-    while ((int) slots[hole] != id + 1) {
-      hole = (hole + 1) & mask;
-    }
-    // Later entries of the run move back, unless that would put one before its home slot.
-    for (int at = (hole + 1) & mask; slots[at] != 0; at = (at + 1) & mask) {
-      int home = (int) (slots[at] >>> 32) & mask;
-      if (((at - home) & mask) >= ((at - hole) & mask)) {
-        slots[hole] = slots[at];
-        hole = at;
-      }
-    }
-    slots[hole] = 0;
-    partitionSizes[partitionOf(hash)]--;
+    slots.remove(hashOf(id), id);
     if (isApart(id)) {
       longStrings.remove(reference(id, 0));
     }
     freeIds.add(id);
   }
 
-  private boolean matches(int id, byte[] text, int from, int length) {
-    int start = startOf(id);
-    return Arrays.equals(arrayOf(id), start, start + lengthOf(id), text, from, from + length);
+  boolean matches(int id, byte[] text, int from, int length) {
+    byte[] own = isApart(id) ? readApart(id) : scratch;
+    return Arrays.equals(
+        own, 0, isApart(id) ? own.length : readInline(id), text, from, from + length);
+  }
+
+  /** Equal strings are kept in the same form. */
+  private boolean matches(int id, SymbolTable other, int otherId) {
+    if (formOf(id) != other.formOf(otherId) || isApart(id)) {
+      return isApart(id)
+          && other.isApart(otherId)
+          && Arrays.equals(readApart(id), other.readApart(otherId));
+    }
+    int length = formOf(id) & ~PACKED;
+    int from = offsetOf(id) + HEADER_BYTES;
+    int otherFrom = other.offsetOf(otherId) + HEADER_BYTES;
+    return Arrays.equals(
+        pageOf(id), from, from + length, other.pageOf(otherId), otherFrom, otherFrom + length);
   }
 
   private void store(int id, byte[] text, int from, int length) {
-    boolean apart = length > LONGEST_INLINE;
-    makeRoom(id, HEADER_BYTES + (apart ? REFERENCE_BYTES : length));
-    byte[] page = pages[id >>> PAGE_BITS];
-    setWord(id, 0);
-    page[offsetOf(id) + Long.BYTES] = (byte) (apart ? KEPT_APART : length);
-    if (apart) {
-      LONGS.set(page, offsetOf(id) + HEADER_BYTES, longStrings.add(text, from, length));
-      LONGS.set(page, offsetOf(id) + HEADER_BYTES + Long.BYTES, (long) length);
-    } else {
-      System.arraycopy(text, from, page, offsetOf(id) + HEADER_BYTES, length);
+    if (length > LONGEST_INLINE) {
+      int at = beginEntry(id, REFERENCE_BYTES, KEPT_APART);
+      LONGS.set(pageOf(id), at, longStrings.add(text, from, length));
+      LONGS.set(pageOf(id), at + Long.BYTES, (long) length);
+      return;
     }
+    int packed = DigitPairs.pack(text, from, length, scratch);
+    if (packed >= 0 && packed < length) {
+      int at = beginEntry(id, packed, PACKED + packed);
+      System.arraycopy(scratch, 0, pageOf(id), at, packed);
+    } else {
+      int at = beginEntry(id, length, length);
+      System.arraycopy(text, from, pageOf(id), at, length);
+    }
+  }
+
+  /** Returns where the entry's string goes. */
+  private int beginEntry(int id, int length, int form) {
+    makeRoom(id, HEADER_BYTES + length);
+    LONGS.set(pageOf(id), offsetOf(id), (long) form << Byte.SIZE * LENGTH_AT);
+    return offsetOf(id) + HEADER_BYTES;
   }
 
   /** All entries of a page are as wide as its widest. The first page starts small. */
@@ -200,58 +232,43 @@ final class SymbolTable {
     strides[number] = (byte) stride;
   }
 
-  private void index(long hash, int id) {
-    int partition = partitionOf(hash);
-    long[] old = partitions[partition];
-    if (4L * ++partitionSizes[partition] > 3L * old.length) {
-      partitions[partition] = new long[2 * old.length];
-      bytes += (long) Long.BYTES * old.length;
-      for (long slot : old) {
-        if (slot != 0) {
-          place(partitions[partition], slot);
-        }
-      }
-    }
-    place(partitions[partition], hash << 32 | (id + 1L));
-  }
-
-  private static void place(long[] slots, long slot) {
-    int mask = slots.length - 1;
-    int at = (int) (slot >>> 32) & mask;
-    while (slots[at] != 0) {
-      at = (at + 1) & mask;
-    }
-    slots[at] = slot;
+  private byte[] pageOf(int id) {
+    return pages[id >>> PAGE_BITS];
   }
 
   private int offsetOf(int id) {
     return (id & (PAGE_IDS - 1)) * strides[id >>> PAGE_BITS];
   }
 
+  private long header(int id) {
+    return (long) LONGS.get(pageOf(id), offsetOf(id));
+  }
+
+  private int formOf(int id) {
+    return Byte.toUnsignedInt(pageOf(id)[offsetOf(id) + LENGTH_AT]);
+  }
+
   private long reference(int id, int word) {
-    return (long)
-        LONGS.get(pages[id >>> PAGE_BITS], offsetOf(id) + HEADER_BYTES + Long.BYTES * word);
+    return (long) LONGS.get(pageOf(id), offsetOf(id) + HEADER_BYTES + Long.BYTES * word);
   }
 
   private boolean isApart(int id) {
-    return pages[id >>> PAGE_BITS][offsetOf(id) + Long.BYTES] == KEPT_APART;
+    return formOf(id) == KEPT_APART;
   }
 
-  private byte[] arrayOf(int id) {
-    return isApart(id) ? longStrings.read(reference(id, 0), lengthOf(id)) : pages[id >>> PAGE_BITS];
+  private byte[] readApart(int id) {
+    return longStrings.read(reference(id, 0), (int) reference(id, 1));
   }
 
-  private int startOf(int id) {
-    return isApart(id) ? 0 : offsetOf(id) + HEADER_BYTES;
-  }
-
-  private int lengthOf(int id) {
-    int length = pages[id >>> PAGE_BITS][offsetOf(id) + Long.BYTES];
-    return length == KEPT_APART ? (int) reference(id, 1) : length;
-  }
-
-  private static int partitionOf(long hash) {
-    return (int) (hash >>> (Long.SIZE - PARTITION_BITS));
+  /** Leaves the string in the scratch array, and returns its length. */
+  private int readInline(int id) {
+    int form = formOf(id);
+    int from = offsetOf(id) + HEADER_BYTES;
+    if (form >= PACKED) {
+      return DigitPairs.unpack(pageOf(id), from, form - PACKED, scratch);
+    }
+    System.arraycopy(pageOf(id), from, scratch, 0, form);
+    return form;
   }
 
   private static long mix(long value) {

@@ -71,14 +71,10 @@ final class TriggerCursor {
     while (hasNewRows()) {
       Segment segment = arrangement.segmentAt(queued);
       int firstRow = arrangement.rowOf(queued);
-      long earliest = firstRow == 0 ? segment.earliest() : Time.FOR_EVER;
-      for (int row = firstRow; firstRow > 0 && row < segment.size(); row++) {
-        earliest =
-            Math.min(earliest, segment.get(row, Arrangement.fieldOf(arrangement.clockColumn())));
-      }
       long end = queued - firstRow + segment.size();
       if (queued < end && segment.latest() >= from) {
-        queue(queued, end, earliest, from);
+        int clockField = Arrangement.fieldOf(arrangement.clockColumn());
+        queue(queued, end, segment.earliestFrom(firstRow, clockField), from);
       }
       queued = segment.isPacked() ? arrangement.segmentEnd(queued) : end;
     }
@@ -130,8 +126,7 @@ final class TriggerCursor {
     long end = Math.min(range.end, position + batch.limits.batchRows());
     int sifted = 0;
     if (position >= arrangement.tail()) {
-      select(batch, position, end, range.from, limit);
-      sifted = batch.rows.size;
+      sifted = select(batch, position, end, range.from, limit);
       sifter.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
         long survivor = batch.first + batch.rows.slots[i];
@@ -242,31 +237,35 @@ final class TriggerCursor {
     return range;
   }
 
-  private void select(RowBatch batch, long start, long end, long from, long through) {
+  /**
+   * Selects the rows that have the sifter's constant and a clock in the range. Returns how many
+   * rows are done with once those are sifted.
+   */
+  private int select(RowBatch batch, long start, long end, long from, long through) {
     RowBatch.Selection rows = batch.rows;
+    int count = (int) (end - start);
     batch.first = start;
-    rows.size = (int) (end - start);
-    batch.work += rows.size;
-    for (int slot = 0; slot < rows.size; slot++) {
-      rows.slots[slot] = slot;
-    }
+    batch.work += count;
+    sifter.selectGuarded(batch, count);
+    int ruledOut = count - rows.size;
     Segment segment = arrangement.segmentAt(start);
     if (from <= segment.earliest() && segment.latest() <= through) {
-      return;
+      return count;
     }
     long[] clocks = clock.evaluate(batch, rows, 0);
     long least = skipped.orElse(Time.FOR_EVER);
     boolean skips = skipped.isPresent();
     int kept = 0;
-    for (int slot = 0; slot < rows.size; slot++) {
-      if (clocks[slot] > through) {
-        least = Math.min(least, clocks[slot]);
+    for (int i = 0; i < rows.size; i++) {
+      if (clocks[i] > through) {
+        least = Math.min(least, clocks[i]);
         skips = true;
-      } else if (clocks[slot] >= from) {
-        rows.slots[kept++] = slot;
+      } else if (clocks[i] >= from) {
+        rows.slots[kept++] = rows.slots[i];
       }
     }
     rows.size = kept;
     skipped = skips ? OptionalLong.of(least) : OptionalLong.empty();
+    return ruledOut + kept;
   }
 }

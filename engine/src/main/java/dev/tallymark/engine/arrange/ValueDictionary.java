@@ -51,8 +51,12 @@ public final class ValueDictionary {
   /** Counts one more reference to an encoded value, and returns its number. */
   int retain(byte[] encoded, int from, int length) {
     int id = symbols.intern(symbols.hash(encoded, from, length), encoded, from, length);
-    symbols.setWord(id, symbols.word(id) + 1);
+    retain(id);
     return id;
+  }
+
+  void retain(int id) {
+    symbols.setWord(id, symbols.word(id) + 1);
   }
 
   void release(int id) {

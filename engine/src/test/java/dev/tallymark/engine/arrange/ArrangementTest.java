@@ -116,7 +116,7 @@ class ArrangementTest {
                   1_800_000_000_000L + i,
                   i % 200)));
     }
-    assertThat(rows.heapBytes() / count).isLessThanOrEqualTo(16);
+    assertThat(rows.heapBytes() / count).isLessThanOrEqualTo(14);
   }
 
   /** A hot key, ordinary ones that come and go, and long ones. */
@@ -124,6 +124,7 @@ class ArrangementTest {
     long serial = now / 10 + random.nextInt(100);
     return switch (random.nextInt(5)) {
       case 0 -> "hot";
+      case 2 -> "é" + serial;
       case 1 -> serial + " is long.".repeat(8 + (int) (serial % 40));
       default -> "p".repeat(1 + (int) (serial % 30)) + serial;
     };
