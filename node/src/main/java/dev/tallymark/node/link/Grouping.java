@@ -59,10 +59,10 @@ public final class Grouping {
       return group;
     }
     for (int member = 0; member < members.size(); member++, index++) {
-      while (groups[index] != group) {
+      while (index < groups.length && groups[index] != group) {
         index++;
       }
-      if (programs.id(index) != members.id(member)) {
+      if (index == groups.length || programs.id(index) != members.id(member)) {
         return -1;
       }
     }
