@@ -12,6 +12,7 @@ import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
@@ -35,6 +36,11 @@ public final class LaneFeeds {
   private static final int DEPOTS_PER_MILLI = 10;
   private static final long MAX_HEAD_START_MILLIS = 60;
 
+  /** Following the catalog visits every program, so deploys are joined, by 1 ms for so many. */
+  private static final int PROGRAMS_PER_MILLI = 20;
+
+  private static final long MAX_FOLLOW_MILLIS = 200;
+
   private final Clock clock;
   private final Catalog catalog;
   private final Log log;
@@ -49,6 +55,9 @@ public final class LaneFeeds {
 
   private final Map<Lane, Alarm> alarms = new EnumMap<>(Lane.class);
 
+  private final Alarm following;
+  private Fleet fleet;
+  private long followDue = Long.MIN_VALUE;
   private long version = -1;
   private long horizon = Time.NEVER;
   private long term;
@@ -73,18 +82,41 @@ public final class LaneFeeds {
       alarms.put(lane, new Alarm(clock, () -> tell(lane)));
     }
     host.network().listen(Topic.FLOW_REPLY, this::receive);
-    catalog.watch(_ -> changed());
+    fleet = catalog.current();
+    following = new Alarm(clock, this::followCatalog);
+    catalog.watch(this::catalogChanged);
     committed.watch(this::changed);
   }
 
   /** Those who read the log in one lane, for expiry. */
   public Readers readers(Lane lane) {
+    followCatalog();
     catchUp(lane);
     return of(lane);
   }
 
+  private void catalogChanged(Fleet newer) {
+    if (newer.onlyAddsProgramsTo(fleet) && clock.steadyMillis() < followDue) {
+      following.by(followDue);
+    } else {
+      followCatalog();
+    }
+  }
+
+  private void followCatalog() {
+    if (catalog.current().version() != fleet.version()) {
+      fleet = catalog.current();
+      followDue =
+          clock.steadyMillis()
+              + Math.min(fleet.programs().size() / PROGRAMS_PER_MILLI, MAX_FOLLOW_MILLIS);
+      changed();
+    }
+  }
+
   private void changed() {
-    Fleet fleet = catalog.current();
+    if (committed.leads() != leading) {
+      fleet = catalog.current();
+    }
     boolean leads = committed.leads();
     if (!leads && !leading) {
       return;
@@ -95,7 +127,10 @@ public final class LaneFeeds {
     if (fleet.version() != version) {
       version = fleet.version();
       busy.clear();
-      fleet.runs().forEach(program -> busy.add(program.priority()));
+      for (Deployment program : fleet.programs().values()) {
+        busy.add(program.priority());
+        program.previousRun().ifPresent(run -> busy.add(run.priority()));
+      }
     }
     long closedBefore = horizon;
     horizon = log.horizon(log.committed());
@@ -133,7 +168,7 @@ public final class LaneFeeds {
     postponed.remove(lane);
     requireNonNull(alarms.get(lane)).cancel();
     boolean runs = leading && (busy.contains(lane) || lane.isAlwaysConnected());
-    of(lane).follow(term, runs ? Optional.of(log.head()) : Optional.empty(), catalog.current());
+    of(lane).follow(term, runs ? Optional.of(log.head()) : Optional.empty(), fleet);
   }
 
   private void receive(String from, byte[] body) {

@@ -16,6 +16,7 @@ import dev.tallymark.tally.exchange.Mostly;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -125,26 +126,26 @@ public final class RowIntake {
    * @param arrangements the cuts of the arrangements, by id
    */
   public Mostly<Cut> restrict(Mostly<Cut> programs, Mostly<Cut> arrangements) {
-    var restricted = new Mostly<>(programs.usual(), new TreeMap<>(programs.exceptions()));
+    var lowered = new HashMap<Long, Cut>();
     Map<Cut, Map<Cut, Cut>> meets = new IdentityHashMap<>();
+    Map<Cut, Boolean> holdsBack = new IdentityHashMap<>();
     for (SharedArrangement one : store.all()) {
       Cut reached = arrangements.of(one.id);
       one.cut = reached;
-      Map<Cut, Cut> known = meets.computeIfAbsent(reached, _ -> new IdentityHashMap<>());
-      boolean isLevel =
-          known.computeIfAbsent(programs.usual(), reached::meet).equals(programs.usual());
-      for (int i = 0;
-          i < one.readers.size() && !(isLevel && restricted.exceptions().isEmpty());
-          i++) {
-        long program = one.readers.get(i).name.program();
-        if (!isLevel || restricted.exceptions().containsKey(program)) {
-          restricted
-              .exceptions()
-              .put(program, known.computeIfAbsent(restricted.of(program), reached::meet));
+      if (holdsBack.computeIfAbsent(
+          reached, _ -> !programs.values().stream().allMatch(reached::includes))) {
+        Map<Cut, Cut> known = meets.computeIfAbsent(reached, _ -> new IdentityHashMap<>());
+        for (Binding reader : one.readers) {
+          long program = reader.name.program();
+          Cut before = lowered.getOrDefault(program, programs.of(program));
+          Cut after = known.computeIfAbsent(before, cut -> cut.meet(reached));
+          if (!after.equals(before)) {
+            lowered.put(program, after);
+          }
         }
       }
     }
-    return restricted;
+    return programs.with(lowered);
   }
 
   /**

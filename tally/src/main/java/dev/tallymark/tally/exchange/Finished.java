@@ -6,6 +6,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -35,9 +36,8 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
           return rows.computeIfAbsent(row, _ -> rows.size());
         };
     Out tail = programs.write(new Out()).natural(rowOf.applyAsLong(cuts.usual()));
-    tail.list(
-        cuts.exceptions().entrySet(),
-        (one, out) -> out.natural(one.getKey()).natural(rowOf.applyAsLong(one.getValue())));
+    tail.natural(cuts.listed().size());
+    cuts.forEachListed((program, own) -> tail.natural(program).natural(rowOf.applyAsLong(own)));
     return new Out()
         .list(distinct.keySet(), (cut, out) -> write(cut, founders, out))
         .list(rows.keySet(), (row, out) -> out.list(row, (cut, o) -> o.natural(cut)))
@@ -59,10 +59,11 @@ public record Finished(ProgramSet programs, Mostly<StageCuts> cuts) {
             });
     ProgramSet programs = ProgramSet.read(in, before.programs);
     var cuts = new Mostly<>(In.among(rows, in.index()));
+    var exceptions = new HashMap<Long, StageCuts>();
     for (int left = in.index(); left > 0; left--) {
-      cuts.exceptions().put(in.natural(), In.among(rows, in.index()));
+      exceptions.put(in.natural(), In.among(rows, in.index()));
     }
-    return new Finished(programs, cuts);
+    return new Finished(programs, cuts.with(exceptions));
   }
 
   private static void write(Cut cut, Roster founders, Out out) {

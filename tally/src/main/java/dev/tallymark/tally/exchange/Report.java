@@ -6,8 +6,6 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * What a twin states to the answers. Progress is a time: it has sent every answer of its shard that
@@ -23,13 +21,16 @@ public record Report(
     long writeOffRound,
     boolean current,
     List<Group> groups,
-    SortedMap<Long, Long> exceptions,
+    List<Group> exceptions,
     List<Suspended> suspended) {
-  public static final Report NOTHING =
-      new Report(0, 0, false, List.of(), new TreeMap<>(), List.of());
+  public static final Report NOTHING = new Report(0, 0, false, List.of(), List.of(), List.of());
 
   /** Programs that read the same streams mostly have the same progress. */
-  public record Group(ProgramSet programs, long through) {}
+  public record Group(ProgramSet programs, long through) {
+    private void write(Out out) {
+      programs.write(out).signed(through);
+    }
+  }
 
   /** Takes one program's progress. */
   @FunctionalInterface
@@ -41,16 +42,23 @@ public record Report(
    * Hands over the progress of at least those programs for which the earlier report had another.
    */
   public void since(Report before, Progress news) {
-    exceptions.forEach(news::accept);
+    for (Group group : exceptions) {
+      if (!before.exceptions.contains(group)) {
+        group.programs.forEach(program -> news.accept(program, group.through));
+      }
+    }
+    ProgramSet excepted = excepted();
+    ProgramSet returned = before.excepted().without(excepted);
     for (int i = 0; i < groups.size(); i++) {
       Group group = groups.get(i);
       boolean same = i < before.groups.size() && group.equals(before.groups.get(i));
-      for (long program : same ? before.exceptions.keySet() : group.programs) {
-        if (!exceptions.containsKey(program) && (!same || group.programs.has(program))) {
-          news.accept(program, group.through);
-        }
-      }
+      (same ? returned.intersection(group.programs) : group.programs.without(excepted))
+          .forEach(program -> news.accept(program, group.through));
     }
+  }
+
+  private ProgramSet excepted() {
+    return exceptions.stream().map(Group::programs).reduce(ProgramSet.NONE, ProgramSet::union);
   }
 
   public byte[] encode() {
@@ -58,32 +66,33 @@ public record Report(
         .natural(version)
         .natural(writeOffRound)
         .flag(current)
-        .list(groups, (group, out) -> group.programs.write(out).signed(group.through))
-        .list(exceptions.entrySet(), (one, out) -> out.natural(one.getKey()).signed(one.getValue()))
+        .list(groups, Group::write)
+        .list(exceptions, Group::write)
         .list(suspended, Suspended::write)
         .toBytes();
   }
 
   /** {@code before} is what the same twin stated last. */
   public static Report read(In in, Report before) {
-    long version = in.natural();
-    long writeOffRound = in.natural();
-    boolean current = in.flag();
+    return new Report(
+        in.natural(),
+        in.natural(),
+        in.flag(),
+        readGroups(in, before.groups),
+        readGroups(in, before.exceptions),
+        in.list(Suspended::read));
+  }
+
+  private static List<Group> readGroups(In in, List<Group> before) {
     var groups = new ArrayList<Group>();
     for (int i = 0, count = in.index(), programs = 0; i < count; i++) {
-      ProgramSet likely =
-          i < before.groups.size() ? before.groups.get(i).programs : ProgramSet.NONE;
+      ProgramSet likely = i < before.size() ? before.get(i).programs : ProgramSet.NONE;
       groups.add(new Group(ProgramSet.read(in, likely), in.signed()));
       programs += groups.getLast().programs.size();
       if (programs > ProgramSet.MOST) {
         throw new In.Malformed("too many programs");
       }
     }
-    var exceptions = new TreeMap<Long, Long>();
-    for (int left = in.index(); left > 0; left--) {
-      exceptions.put(in.natural(), in.signed());
-    }
-    return new Report(
-        version, writeOffRound, current, groups, exceptions, in.list(Suspended::read));
+    return groups;
   }
 }

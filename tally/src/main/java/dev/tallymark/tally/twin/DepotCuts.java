@@ -1,7 +1,5 @@
 package dev.tallymark.tally.twin;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.Grouping;
 import dev.tallymark.node.link.ProgramSet;
@@ -57,16 +55,14 @@ final class DepotCuts {
   Mostly<Cut> of(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
     regroup(coverages);
     var closes = new Closes(roster, coverages, writtenOff);
-    var cuts = new Mostly<>(closes.cutOf(new int[coverages.size()]));
+    Cut usual = closes.cutOf(new int[coverages.size()]);
     var equal = new HashMap<Cut, Cut>();
-    equal.put(cuts.usual(), cuts.usual());
+    equal.put(usual, usual);
     for (Peers some : distinct) {
       some.cut = equal.computeIfAbsent(closes.cutOf(some.groups), made -> made);
     }
-    for (int i = 0; i < peers.length; i++) {
-      cuts.exceptions().put(programs.id(i), requireNonNull(peers[i].cut));
-    }
-    return cuts;
+    ProgramSet.Cursor cursor = programs.cursor();
+    return Mostly.listing(usual, programs, id -> cursor.has(id) ? peers[cursor.index()].cut : null);
   }
 
   private void regroup(List<Coverage> coverages) {

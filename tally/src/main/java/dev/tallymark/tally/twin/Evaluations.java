@@ -24,13 +24,13 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -64,6 +64,9 @@ final class Evaluations {
 
   /** Those that have come to rest since the last cut, and may wait for something else now. */
   private final Set<Long> unfiled = new LinkedHashSet<>();
+
+  /** Those that have started since the last cut, which says nothing of them. */
+  private final Set<Long> uncut = new HashSet<>();
 
   private final Arrangements arrangements;
   private final ExtractRouter extracts = new ExtractRouter();
@@ -173,26 +176,22 @@ final class Evaluations {
       atRest(program).ifPresent(evaluation -> sleepers.file(program, evaluation.dues()));
     }
     unfiled.clear();
-    SortedSet<Long> reached = sleepers.reachedBy(newer.usual());
-    reached.addAll(newer.exceptions().keySet());
-    for (long program : reached) {
+    for (long program : sleepers.reachedBy(newer)) {
       atRest(program).filter(one -> one.awaits(newer.of(program))).ifPresent(this::rouse);
     }
     inputs = newer;
+    uncut.clear();
   }
 
   /** The cuts for which each program has sent all that follows. */
   Mostly<StageCuts> finished() {
-    var finished = new Mostly<>(inputs.usual(), new TreeMap<>(inputs.exceptions()));
-    awake.all().forEach(program -> finished.exceptions().put(program, finished(program)));
-    return finished;
+    return inputs.with(
+        ProgramSet.of(Stream.concat(awake.all(), uncut.stream()).toList()), this::finished);
   }
 
   /** The same, for one program that runs. */
   StageCuts finished(long program) {
-    return awake.has(program)
-        ? requireNonNull(running.get(program)).finished()
-        : inputs.of(program);
+    return awake.has(program) ? requireNonNull(running.get(program)).finished() : inputOf(program);
   }
 
   Stream<Long> awake() {
@@ -206,6 +205,10 @@ final class Evaluations {
    */
   boolean work(boolean crowded) {
     return awake.turn(program -> !crowded || !mustWait(program), this::slice);
+  }
+
+  private StageCuts inputOf(long program) {
+    return uncut.contains(program) ? StageCuts.NONE : inputs.of(program);
   }
 
   private boolean mustWait(long program) {
@@ -327,7 +330,7 @@ final class Evaluations {
         id,
         new Evaluation(
             plans.apply(program), leash, outlet, saved, arrangements, extracts, new Keeper()));
-    inputs.exceptions().put(id, StageCuts.NONE);
+    uncut.add(id);
     awake.add(id);
     leash.stopped().ifPresent(reason -> suspend(id, reason));
   }
@@ -342,14 +345,14 @@ final class Evaluations {
   private void rouse(Evaluation evaluation) {
     long program = evaluation.program().id();
     if (awake.add(program)) {
-      evaluation.sleptThrough(inputs.of(program));
+      evaluation.sleptThrough(inputOf(program));
     }
   }
 
   private long slice(long program) {
     Evaluation evaluation = requireNonNull(running.get(program));
     long before = evaluation.leash().work();
-    if (evaluation.work(inputs.of(program))) {
+    if (evaluation.work(inputOf(program))) {
       awake.remove(program);
       unfiled.add(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {

@@ -677,7 +677,7 @@ final class Frontier {
       }
       cutsAreOld = true;
       if (onlyHistory) {
-        int behind = cuts == null ? 0 : cuts.exceptions().size();
+        int behind = cuts == null ? 0 : cuts.listed().size();
         historyMoved.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
       } else {
         receiver.moved();

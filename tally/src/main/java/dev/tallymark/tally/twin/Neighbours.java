@@ -9,13 +9,11 @@ import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the depots' cuts it works out the cut that each stage here may be given.
  */
 final class Neighbours {
-  private record Pair(StageCuts known, StageCuts stated) {}
 
   /** {@code unnamed} are the programs that run here, and of which it says nothing. */
-  private record Heard(Finished statement, List<Long> unnamed) {}
+  private record Heard(Finished statement, ProgramSet unnamed) {}
 
   private final Roster founders;
   private final List<Mostly<StageCuts>> byShard = new ArrayList<>();
@@ -43,13 +40,12 @@ final class Neighbours {
 
   /** {@code staged} are the programs with several stages here, the last at most {@code deepest}. */
   void follow(ProgramSet staged, int deepest) {
-    List<Long> added = staged.without(programs);
+    ProgramSet added = staged.without(programs);
     programs = staged;
     lastFeeder = deepest - 1;
-    for (Mostly<StageCuts> known : byShard) {
-      known.exceptions().keySet().retainAll(staged);
-      added.forEach(program -> known.exceptions().put(program, StageCuts.NONE));
-    }
+    byShard.replaceAll(
+        known ->
+            known.with(known.listed().without(staged), _ -> null).with(added, _ -> StageCuts.NONE));
     heard.replaceAll((_, last) -> note(last.statement));
     if (!added.isEmpty()) {
       // Its tuples were refused until now, but a program need not have had any.
@@ -71,18 +67,24 @@ final class Neighbours {
 
   /** The cuts under which each stage has been given all its tuples. */
   Mostly<StageCuts> inputs(Mostly<Cut> depots) {
-    var inputs = new Mostly<>(meet(depots.usual(), byShard.stream().map(Mostly::usual).toList()));
-    var made = new HashMap<List<Object>, StageCuts>();
-    Function<Long, StageCuts> make =
-        program -> {
-          Cut cut = depots.of(program);
-          List<StageCuts> shards = byShard.stream().map(known -> known.of(program)).toList();
-          return made.computeIfAbsent(List.of(cut, shards), _ -> meet(cut, shards));
-        };
-    Stream.concat(Stream.of(depots), byShard.stream())
-        .flatMap(mostly -> mostly.exceptions().keySet().stream())
-        .forEach(program -> inputs.exceptions().computeIfAbsent(program, make));
-    return inputs;
+    Mostly<List<StageCuts>> shards = new Mostly<>(List.of());
+    for (Mostly<StageCuts> known : byShard) {
+      shards =
+          shards.combine(
+              known, (before, one) -> Stream.concat(before.stream(), Stream.of(one)).toList());
+    }
+    // A program with one stage hears nothing from the shards, and so needs no meet with them.
+    Mostly<StageCuts> direct = depots.map(cut -> StageCuts.of(1, _ -> cut));
+    Mostly<StageCuts> staged =
+        Mostly.listing(depots.usual(), depots.listed().intersection(programs), depots.cursor())
+            .combine(shards, this::meet);
+    LongFunction<StageCuts> ofDirect = direct.cursor();
+    LongFunction<StageCuts> ofStaged = staged.cursor();
+    ProgramSet.Cursor hasStages = programs.cursor();
+    return Mostly.listing(
+        staged.usual(),
+        direct.listed().union(staged.listed()),
+        program -> (hasStages.has(program) ? ofStaged : ofDirect).apply(program));
   }
 
   private Heard note(Finished statement) {
@@ -90,26 +92,17 @@ final class Neighbours {
   }
 
   private void learn(int shard, Heard last) {
-    Mostly<StageCuts> known = byShard.get(shard);
-    Finished statement = last.statement;
-    var next = new Mostly<>(newer(known.usual(), statement.cuts().usual()));
-    var unusual = new TreeSet<>(known.exceptions().keySet());
-    unusual.addAll(statement.cuts().exceptions().keySet());
-    unusual.addAll(last.unnamed);
-    unusual.removeIf(program -> !programs.has(program));
-    var chosen = new HashMap<Pair, Optional<StageCuts>>();
-    for (long program : unusual) {
-      StageCuts stated =
-          statement.programs().has(program) ? statement.cuts().of(program) : StageCuts.NONE;
-      chosen
-          .computeIfAbsent(
-              new Pair(known.of(program), stated),
-              pair ->
-                  Optional.of(newer(pair.known, pair.stated))
-                      .filter(cuts -> !cuts.agreesThrough(lastFeeder, next.usual())))
-          .ifPresent(cuts -> next.exceptions().put(program, cuts));
-    }
-    byShard.set(shard, next);
+    Mostly<StageCuts> stated = last.statement.cuts().with(last.unnamed, _ -> StageCuts.NONE);
+    Mostly<StageCuts> next = byShard.get(shard).combine(stated, this::newer);
+    LongFunction<Optional<StageCuts>> unusual =
+        next.map(own -> Optional.of(own).filter(_ -> !own.agreesThrough(lastFeeder, next.usual())))
+            .cursor();
+    byShard.set(
+        shard,
+        Mostly.listing(
+            next.usual(),
+            next.listed().intersection(programs),
+            id -> unusual.apply(id).orElse(null)));
   }
 
   private StageCuts newer(StageCuts known, StageCuts stated) {

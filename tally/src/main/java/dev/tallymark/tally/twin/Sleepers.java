@@ -2,11 +2,12 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.engine.Due;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.StageCuts;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,7 +24,7 @@ final class Sleepers {
   }
 
   private final TreeSet<Alarm> alarms = new TreeSet<>();
-  private final Map<Long, List<Alarm>> byProgram = new HashMap<>();
+  private final Long2ObjectMap<List<Alarm>> byProgram = new Long2ObjectOpenHashMap<>();
 
   /** {@code dues} has one for each stage, from stage 1 on. */
   void file(long program, List<Due> dues) {
@@ -51,16 +52,28 @@ final class Sleepers {
   }
 
   /** Every program that these cuts could move, the oldest first. */
-  SortedSet<Long> reachedBy(StageCuts cuts) {
+  SortedSet<Long> reachedBy(Mostly<StageCuts> all) {
     var reached = new TreeSet<Long>();
+    all.forEachListed(
+        (program, own) -> {
+          for (Alarm alarm : byProgram.getOrDefault(program, List.of())) {
+            if (own.at(alarm.stage) instanceof Cut cut
+                && Due.reading(cut, alarm.dial) >= alarm.time) {
+              reached.add(program);
+            }
+          }
+        });
+    StageCuts cuts = all.usual();
     for (int stage = 1; stage <= cuts.last(); stage++) {
       Cut cut = cuts.at(stage);
       for (int dial = 0; cut != null && dial < Due.dials(cut.streams()); dial++) {
-        alarms
-            .subSet(
-                new Alarm(stage, dial, Long.MIN_VALUE, Long.MIN_VALUE),
-                new Alarm(stage, dial, Due.reading(cut, dial), Long.MAX_VALUE))
-            .forEach(alarm -> reached.add(alarm.program));
+        var first = new Alarm(stage, dial, Long.MIN_VALUE, Long.MIN_VALUE);
+        var last = new Alarm(stage, dial, Due.reading(cut, dial), Long.MAX_VALUE);
+        for (Alarm alarm : alarms.subSet(first, last)) {
+          if (!all.listed().has(alarm.program)) {
+            reached.add(alarm.program);
+          }
+        }
       }
     }
     return reached;

@@ -8,20 +8,22 @@ import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.Mostly;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.StageCuts;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
 
 /** Words what a twin has finished, for the other shards and for the answers. */
 final class Statements {
   private final Roster founders;
   private final Map<Gauge, ProgramSet> groups = new LinkedHashMap<>();
-  private final Map<Long, Gauge> gauges = new HashMap<>();
+  private final Long2ObjectMap<Gauge> gauges = new Long2ObjectOpenHashMap<>();
   private ProgramSet staged = ProgramSet.NONE;
   private int deepest = 1;
   private Mostly<StageCuts> finished = new Mostly<>(StageCuts.NONE);
@@ -74,15 +76,14 @@ final class Statements {
   }
 
   byte[] toShards() {
-    var cuts = new Mostly<>(finished.usual());
-    finished
-        .exceptions()
-        .forEach(
-            (program, own) -> {
-              if (gauges.get(program) instanceof Gauge gauge
-                  && !own.agreesThrough(gauge.lastStage() - 1, cuts.usual())) {
-                cuts.exceptions().put(program, own);
-              }
+    StageCuts usual = finished.usual();
+    Mostly<StageCuts> cuts =
+        Mostly.listing(
+            usual,
+            finished.listed().intersection(staged),
+            program -> {
+              StageCuts own = finished.of(program);
+              return own.agreesThrough(gauges.get(program).lastStage() - 1, usual) ? null : own;
             });
     return new Finished(staged, cuts).encode(deepest - 1, founders);
   }
@@ -94,23 +95,29 @@ final class Statements {
       boolean current,
       Map<Long, Long> limits,
       List<Suspended> suspended) {
-    var usual = new HashMap<Gauge, Long>();
     var stated = new ArrayList<Report.Group>();
+    var others = new TreeMap<Long, List<Long>>();
+    ProgramSet unusual = finished.listed().union(ProgramSet.of(limits.keySet()));
     groups.forEach(
         (gauge, programs) -> {
-          stated.add(new Report.Group(programs, gauge.read(finished.usual())));
-          usual.put(gauge, stated.getLast().through());
+          long usual = gauge.read(finished.usual());
+          stated.add(new Report.Group(programs, usual));
+          var read = new IdentityHashMap<StageCuts, Long>();
+          LongFunction<StageCuts> cuts = finished.cursor();
+          for (Long program : programs.intersection(unusual)) {
+            long through =
+                Math.min(
+                    read.computeIfAbsent(cuts.apply(program), gauge::read),
+                    limits.getOrDefault(program, Time.FOR_EVER));
+            if (through != usual) {
+              others.computeIfAbsent(through, _ -> new ArrayList<>()).add(program);
+            }
+          }
         });
-    var exceptions = new TreeMap<Long, Long>();
-    Stream.concat(finished.exceptions().keySet().stream(), limits.keySet().stream())
-        .forEach(
-            program -> {
-              long through =
-                  Math.min(reached(program), limits.getOrDefault(program, Time.FOR_EVER));
-              if (usual.get(gauges.get(program)) instanceof Long ofGroup && through != ofGroup) {
-                exceptions.put(program, through);
-              }
-            });
+    List<Report.Group> exceptions =
+        others.entrySet().stream()
+            .map(one -> new Report.Group(ProgramSet.of(one.getValue()), one.getKey()))
+            .toList();
     return new Report(version, writeOffRound, current, stated, exceptions, suspended).encode();
   }
 }

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.twin;
 
+import static java.util.function.Predicate.not;
+
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -70,19 +72,20 @@ final class SwitchedOffDepots {
 
   /** Raises the cuts of the programs that are behind the others, where they are owed nothing. */
   Mostly<Cut> raise(Mostly<Cut> cuts) {
-    if (logs.isEmpty() || cuts.exceptions().isEmpty()) {
+    if (logs.isEmpty()) {
       return cuts;
     }
-    var raised = new Mostly<>(cuts.usual(), new TreeMap<>(cuts.exceptions()));
-    var made = new IdentityHashMap<Cut, Map<Long, Cut>>();
-    raised
-        .exceptions()
-        .replaceAll(
-            (program, cut) ->
-                made.computeIfAbsent(cut, _ -> new HashMap<>())
-                    .computeIfAbsent(since(program), since -> raise(cut, since)));
-    raised.exceptions().values().removeIf(cuts.usual()::equals);
-    return raised;
+    var made = new IdentityHashMap<Cut, Map<Long, Optional<Cut>>>();
+    return cuts.with(
+        cuts.listed(),
+        program -> {
+          Cut cut = cuts.of(program);
+          return made.computeIfAbsent(cut, _ -> new HashMap<>())
+              .computeIfAbsent(
+                  since(program),
+                  since -> Optional.of(raise(cut, since)).filter(not(cuts.usual()::equals)))
+              .orElse(null);
+        });
   }
 
   private long since(long id) {

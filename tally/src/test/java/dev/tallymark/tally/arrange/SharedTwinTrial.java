@@ -390,12 +390,12 @@ final class SharedTwinTrial {
     for (long id : reaches.keySet()) {
       int[] positions = new int[depots];
       Arrays.setAll(positions, other -> (int) intake.coverage(nameOf(other)).of(id).position());
-      ofRows.exceptions().put(id, logs.cut(positions));
+      ofRows = ofRows.with(Map.of(id, logs.cut(positions)));
     }
     var ofPrograms = new Mostly<>(nothing);
     for (Running one : running.values()) {
       one.sealed[depot] = one.sent[depot];
-      ofPrograms.exceptions().put(one.planned.id(), logs.cut(one.sealed));
+      ofPrograms = ofPrograms.with(Map.of(one.planned.id(), logs.cut(one.sealed)));
     }
     Mostly<Cut> cuts = intake.restrict(ofPrograms, ofRows);
     arrangements.poll();
