@@ -315,7 +315,7 @@ final class LogReader implements Outlink.Cursor {
   /** Moves it past the entries before its since, and says whether it has moved. */
   private boolean place(Stray stray, Program program) {
     stray.placed = true;
-    fuel.spend(Fuel.A_SEARCH);
+    fuel.spend(program.hasFoundFirst() ? 1 : Fuel.A_SEARCH);
     long first = Math.min(program.first(), dispatcher.passed());
     // Programs that will need a backfill stay together, so that a seal can name them as one.
     if (first <= stray.position || (isBackfill(first) && first < pack.position())) {

@@ -81,6 +81,11 @@ final class Program implements Berth {
     return stateful == null || stateful.needsAFact();
   }
 
+  /** Whether {@link #first} needs no search of the log. */
+  boolean hasFoundFirst() {
+    return first >= works.log().start();
+  }
+
   /** It derives nothing from the entries before this one. */
   long first() {
     if (reads.isEmpty() && stateful == null) {

@@ -23,6 +23,15 @@ public record Reach(
     return marks.isEmpty() ? Mark.NONE : marks.get(stream);
   }
 
+  /** The facts that its closes count. */
+  public long closedFacts() {
+    long facts = 0;
+    for (Mark mark : marks) {
+      facts += mark.count();
+    }
+    return facts;
+  }
+
   public boolean isAfter(Reach other) {
     return position > other.position;
   }

@@ -24,6 +24,20 @@ class CoverageTest {
     assertThat(coverage(5, Map.of()).follows(earlier, 2)).isFalse();
   }
 
+  @Test
+  void aBackfillMovesTheProgramsThatItNamesAndNoOthers() {
+    Coverage before = coverage(10, Map.of(1L, at(0), 2L, at(0), 3L, at(0), 4L, at(7)));
+
+    assertThat(before.advance(ProgramSet.of(List.of(1L, 2L)), Coverage.level(at(5))).exceptions())
+        .isEqualTo(Map.of(1L, at(5), 2L, at(5), 3L, at(0), 4L, at(7)));
+    assertThat(
+            before.advance(ProgramSet.of(List.of(1L, 2L, 4L)), Coverage.level(at(5))).exceptions())
+        .isEqualTo(Map.of(1L, at(5), 2L, at(5), 3L, at(0), 4L, at(7)));
+    assertThat(before.advance(ProgramSet.of(List.of(1L, 2L, 3L)), Coverage.level(at(5))).grouping())
+        .as("a whole group moves without being listed again")
+        .isSameAs(before.grouping());
+  }
+
   private static Coverage coverage(long usual, Map<Long, Reach> exceptions) {
     return new Coverage(at(usual), new TreeMap<>(exceptions));
   }

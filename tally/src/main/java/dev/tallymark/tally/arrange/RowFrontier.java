@@ -14,6 +14,7 @@ import dev.tallymark.tally.Meters;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -50,7 +51,7 @@ final class RowFrontier {
     final Set<Chunk> unsealed = new HashSet<>();
   }
 
-  private final Map<String, Source> sources = new TreeMap<>();
+  private final Map<String, Source> sources = new LinkedHashMap<>();
 
   Coverage coverage(String depot) {
     return source(depot).coverage;

@@ -66,14 +66,15 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   private static final long WORK_A_TUPLE = 200;
 
-  /** Weighing visits every member, so it waits a millisecond for so many. */
-  private static final int MEMBERS_A_MILLI = 2;
+  /** Weighing visits every member and flow, so it waits a millisecond for so many. */
+  private static final int VISITS_A_MILLI = 2;
 
   private final Context context;
   private final long number;
-  private final BackfillScheduler.Kind kind;
+  private final CohortPlanner.Kind kind;
   private final Map<Long, Outset> members = new TreeMap<>();
   private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
+  private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>();
   private final Map<Long, List<Reader>> readers = new HashMap<>();
 
   /** The extracts that some program outside the cohort reads too. */
@@ -89,9 +90,10 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   private long surveyedVersion = -1;
   private long stateBytes;
+  private long factsLeft;
   private long weighDue;
 
-  BackfillCohort(Context context, long number, BackfillScheduler.Kind kind, Set<Long> programs) {
+  BackfillCohort(Context context, long number, CohortPlanner.Kind kind, Set<Long> programs) {
     this.context = context;
     this.number = number;
     this.kind = kind;
@@ -106,8 +108,13 @@ final class BackfillCohort implements BackfillFlow.Owner {
     return number;
   }
 
-  BackfillScheduler.Kind kind() {
+  CohortPlanner.Kind kind() {
     return kind;
+  }
+
+  /** At the depot where it has most to read, as of a moment ago. */
+  long factsLeft() {
+    return factsLeft;
   }
 
   ProgramSet members() {
@@ -135,7 +142,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       }
       wanted = wanted.union(flow.members());
       flow.publish();
-      flow.stop();
+      stop(flow);
     }
     var route = new Route(context.place.lane(), Route.DEPOT, context.place.shard(), number);
     flows.put(depot, new BackfillFlow(context.host, route, context.frontier, this, depot, wanted));
@@ -170,7 +177,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       BackfillFlow flow = requireNonNull(flows.get(depot));
       flow.publish();
       if (flow.isOver() || flow.members().isEmpty()) {
-        flow.stop();
+        stop(flow);
         context.frontier.reopen(depot);
         flows.remove(depot);
         passEnded.accept(depot);
@@ -180,7 +187,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
     if (now < weighDue) {
       return List.of();
     }
-    weighDue = now + members.size() / MEMBERS_A_MILLI;
+    weighDue = now + (members.size() + flows.size()) / VISITS_A_MILLI;
+    factsLeft = flows.values().stream().mapToLong(BackfillFlow::factsLeft).max().orElse(0);
     stateBytes =
         members.keySet().stream()
             .flatMap(id -> context.evaluations.get(id).stream())
@@ -202,7 +210,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
         var _ = steps.remove().getAsInt();
       }
       flow.publish();
-      flow.stop();
+      stop(flow);
     }
   }
 
@@ -230,6 +238,11 @@ final class BackfillCohort implements BackfillFlow.Owner {
         });
   }
 
+  private void stop(BackfillFlow flow) {
+    flow.stop();
+    oldestFirst.forget(flow);
+  }
+
   private void dropRemoved() {
     if (!running.equals(context.frontier.programs())) {
       running = context.frontier.programs();
@@ -247,7 +260,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
 
   private boolean takeMessage() {
     Optional<BackfillFlow> next =
-        OldestFirst.among(flows.values(), stateBytes, context.host.clock().steadyMillis())
+        oldestFirst
+            .next(flows.values(), stateBytes, context.host.clock().steadyMillis())
             .filter(this::hasMemoryFor);
     try {
       next.ifPresent(BackfillFlow::takeNext);

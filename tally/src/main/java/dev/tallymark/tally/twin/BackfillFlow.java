@@ -96,6 +96,13 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     return ended || (queue.isEmpty() && clock.steadyMillis() - heardAt > SILENT_MILLIS);
   }
 
+  long factsLeft() {
+    Coverage coverage = frontier.coverage(depot);
+    return members.isEmpty()
+        ? 0
+        : coverage.usual().closedFacts() - coverage.of(members.id(0)).closedFacts();
+  }
+
   void stop() {
     link.stop();
   }

@@ -75,6 +75,7 @@ final class DepotIntake {
   /** The depots whose flows are far behind their logs. */
   private final Set<Depot> late = new LinkedHashSet<>();
 
+  private final OldestFirst<Depot> oldestFirst = new OldestFirst<>();
   private final Set<String> withoutCredit = new LinkedHashSet<>();
 
   private long backlog;
@@ -184,7 +185,7 @@ final class DepotIntake {
     }
     boolean took = false;
     for (boolean data = false; !data && hasRoom(maxBacklog / 2); took = true) {
-      Optional<Depot> next = OldestFirst.among(late, stateBytes, now());
+      Optional<Depot> next = oldestFirst.next(late, stateBytes, now());
       if (next.isEmpty()) {
         break;
       }
@@ -218,6 +219,7 @@ final class DepotIntake {
       late.add(depot);
     } else {
       if (late.remove(depot)) {
+        oldestFirst.forget(depot);
         turn.within(0); // The others may have been waiting for it.
       }
       if (!depot.queue.isEmpty()) {

@@ -1,14 +1,18 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.seal.Time;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.Optional;
 
 /**
  * Chooses among flows that are far behind their depots' logs. The one at the earliest close goes
  * first, since a twin can forget nothing until the slowest depot has passed it (I6).
  */
-final class OldestFirst {
+final class OldestFirst<F extends OldestFirst.Flow> {
   interface Flow {
     FlowQueue queue();
 
@@ -22,22 +26,38 @@ final class OldestFirst {
   /** Programs that keep less than this between them need not have their depots in step. */
   private static final long SMALL_STATE_BYTES = 16 << 20;
 
-  private OldestFirst() {}
+  /** Choosing visits every flow, so it takes the oldest of so many at once. */
+  private static final int FLOWS_A_CHOICE = 16;
+
+  private final Deque<F> chosen = new ArrayDeque<>();
 
   /** The flow whose next message should be taken, if there is one. */
-  static <F extends Flow> Optional<F> among(Collection<F> flows, long stateBytes, long now) {
-    F oldest = null;
+  Optional<F> next(Collection<F> flows, long stateBytes, long now) {
+    while (chosen.poll() instanceof F flow) {
+      if (!flow.queue().isEmpty()) {
+        return Optional.of(flow);
+      }
+    }
+    var ready = new ArrayList<F>();
     long slowest = Time.FOR_EVER;
     for (F flow : flows) {
       if (flow.queue().isActive(now)) {
         slowest = Math.min(slowest, flow.horizon());
       }
-      if (!flow.queue().isEmpty() && (oldest == null || flow.horizon() < oldest.horizon())) {
-        oldest = flow;
+      if (!flow.queue().isEmpty()) {
+        ready.add(flow);
       }
     }
     long limit = stateBytes > SMALL_STATE_BYTES ? leadOf(slowest) : Time.FOR_EVER;
-    return Optional.ofNullable(oldest).filter(flow -> flow.horizon() <= limit);
+    ready.removeIf(flow -> flow.horizon() > limit);
+    ready.sort(Comparator.comparingLong(Flow::horizon));
+    chosen.addAll(ready.subList(0, Math.ceilDiv(ready.size(), FLOWS_A_CHOICE)));
+    return Optional.ofNullable(chosen.poll());
+  }
+
+  /** It is no longer among the flows. */
+  void forget(F flow) {
+    chosen.remove(flow);
   }
 
   /** The close up to which other depots may go while the slowest is at this one. */

@@ -92,12 +92,14 @@ final class SwitchedOffDepots {
     if (!(programs.get(id) instanceof Deployment program)) {
       return Time.NEVER;
     }
-    return sinceById.computeIfAbsent(
-        id,
-        _ ->
-            sendsOnlyForFacts(plans.apply(program).plan().stages().getFirst())
-                ? program.since()
-                : Time.NEVER);
+    return sinceById.computeIfAbsent(id, _ -> owedFrom(plans.apply(program)));
+  }
+
+  /** The part of a log with only earlier facts owes the program nothing. */
+  static long owedFrom(Planned planned) {
+    return sendsOnlyForFacts(planned.plan().stages().getFirst())
+        ? planned.program().since()
+        : Time.NEVER;
   }
 
   private Cut raise(Cut cut, long since) {

@@ -30,16 +30,16 @@ class FlowQueueTest {
   @Test
   void theFlowAtTheEarliestCloseGoesFirst() {
     Depot early = waitingAt(10);
-    assertThat(OldestFirst.among(List.of(waitingAt(20), early), 0, 0)).contains(early);
+    assertThat(new OldestFirst<Depot>().next(List.of(waitingAt(20), early), 0, 0)).contains(early);
   }
 
   @Test
   void withMuchStateNoFlowRunsFarAheadOfOneThatIsStillSending() {
     Depot ahead = waitingAt(OldestFirst.LEAD_MILLIS + 1);
     List<Depot> flows = List.of(ahead, new Depot(new FlowQueue(0), 0));
-    assertThat(OldestFirst.among(flows, 0, 0)).contains(ahead);
-    assertThat(OldestFirst.among(flows, LARGE_STATE, 0)).isEmpty();
-    assertThat(OldestFirst.among(flows, LARGE_STATE, 5_000)).contains(ahead);
+    assertThat(new OldestFirst<Depot>().next(flows, 0, 0)).contains(ahead);
+    assertThat(new OldestFirst<Depot>().next(flows, LARGE_STATE, 0)).isEmpty();
+    assertThat(new OldestFirst<Depot>().next(flows, LARGE_STATE, 5_000)).contains(ahead);
   }
 
   private static Depot waitingAt(long horizon) {
