@@ -47,6 +47,11 @@ final class Extracts {
 
   private final List<BitSet> byStream;
 
+  /** The slots of the extracts that have a reader which is not set aside. */
+  private final BitSet packed = new BitSet();
+
+  private final ExtractCosts costs = new ExtractCosts();
+
   /** For each slot, the generation in which its extract last gained a reader. */
   private final LongArrayList changedIn = new LongArrayList();
 
@@ -79,6 +84,7 @@ final class Extracts {
       setInUse(extract, true);
     }
     extract.add(reader);
+    packed.set(extract.slot());
     changedIn.size(Math.max(changedIn.size(), extract.slot() + 1));
     changedIn.set(extract.slot(), ++generation);
     return Optional.of(extract);
@@ -86,6 +92,7 @@ final class Extracts {
 
   void remove(SharedExtract extract, Program reader) {
     extract.remove(reader);
+    updatePacked(extract);
     if (extract.readers().isEmpty()) {
       byForm.remove(extract.form());
       index.remove(extract.guard(), extract);
@@ -99,12 +106,23 @@ final class Extracts {
     }
   }
 
-  /** The slots of all extracts. Not to be changed. */
-  BitSet all() {
-    return all;
+  /** The slots of the extracts that a pack is sent. Not to be changed. */
+  BitSet packed() {
+    return packed;
   }
 
-  /** Changes whenever an extract gains a reader. */
+  /** Takes a program's extracts out of the packs unless others read them, or puts them back. */
+  void setAside(Program program, boolean aside) {
+    program.isSetAside = aside;
+    program.reads().forEach(read -> updatePacked(read.extract));
+    generation++;
+  }
+
+  ExtractCosts costs() {
+    return costs;
+  }
+
+  /** Changes whenever an extract gains a reader, or a program is set aside or put back. */
   long generation() {
     return generation;
   }
@@ -139,8 +157,12 @@ final class Extracts {
     if (harvest.generation() != generation) {
       harvest.advance(generation, changedSince(harvest.generation()));
     }
+    boolean forPack = wanted.equals(packed);
+    if (forPack) {
+      harvest.confinePass(packed);
+    }
     while (harvest.passFor(shard, wanted) instanceof Harvest.Pass pass) {
-      if (!evaluate(pass, (Entry.Facts) works.log().read(harvest.position()), fuel)) {
+      if (!evaluate(pass, (Entry.Facts) works.log().read(harvest.position()), forPack, fuel)) {
         return Optional.empty();
       }
       harvest.finish(pass);
@@ -164,7 +186,7 @@ final class Extracts {
   }
 
   /** Goes on with a pass, and says whether it is complete. */
-  private boolean evaluate(Harvest.Pass pass, Entry.Facts entry, Fuel fuel) {
+  private boolean evaluate(Harvest.Pass pass, Entry.Facts entry, boolean forPack, Fuel fuel) {
     FactBatch facts = FactBatch.of(entry.rows());
     Relation stream = works.genesis().schema().streams().get(entry.stream());
     int clock = stream.indexOf(Column.Role.CLOCK);
@@ -181,8 +203,15 @@ final class Extracts {
         long time = fact.number(clock);
         int publicBytes = fact.sizeWithout(privateColumns);
         for (int i = 0; i < matched.size(); i++) {
+          long start = extractor.work();
           matched.get(i).apply(extractor, pass, publicBytes, time);
+          if (forPack) {
+            costs.charge(matched.get(i), WORK_A_MATCH + extractor.work() - start);
+          }
         }
+      }
+      if (forPack) {
+        costs.countFact();
       }
       fuel.spend(WORK_A_FACT + WORK_A_MATCH * matched.size() + extractor.work() - before);
       matched.clear();
@@ -230,6 +259,10 @@ final class Extracts {
       changed.set(slot, changedIn.getLong(slot) > earlier);
     }
     return changed;
+  }
+
+  private void updatePacked(SharedExtract extract) {
+    packed.set(extract.slot(), extract.readers().stream().anyMatch(one -> !one.isSetAside));
   }
 
   private void setInUse(SharedExtract extract, boolean inUse) {

@@ -92,6 +92,17 @@ final class Harvest {
     }
   }
 
+  /** Drops all other extracts from the pass that is under way. They will get a new one. */
+  void confinePass(BitSet kept) {
+    if (pass != null) {
+      int before = pass.slots.cardinality();
+      pass.slots.and(kept);
+      if (pass.slots.cardinality() < before) {
+        pass.outputs.keySet().removeIf(extract -> !kept.get(extract.slot()));
+      }
+    }
+  }
+
   /** The pass that has to end before the shard has those extracts, or null if it has them all. */
   @Nullable Pass passFor(int shard, BitSet wanted) {
     var missing = (BitSet) wanted.clone();

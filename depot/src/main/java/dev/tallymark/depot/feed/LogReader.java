@@ -169,6 +169,9 @@ final class LogReader implements Outlink.Cursor {
     while (true) {
       long position = pack.position();
       pack.admit(stray -> (stray.placed || !isBackfill(position)) && isFit(stray));
+      if (position >= dispatcher.passed() && pack.size() > 0) {
+        parts.extracts().costs().clear();
+      }
       if (position >= dispatcher.passed()
           || pack.size() == 0
           || !fuel.isLeft()
@@ -212,13 +215,15 @@ final class LogReader implements Outlink.Cursor {
 
   private boolean share(long position, int stream, FlowWriter writer) {
     Extracts extracts = parts.extracts();
-    if (!extracts.reads(extracts.all(), stream)) {
+    parts.costly().review();
+    parts.costly().setAside().forEach(program -> pack.expel(program.id()));
+    if (!extracts.reads(extracts.packed(), stream)) {
       return true;
     }
     Harvest harvest = extracts.harvest(position, begun);
     begun = harvest;
     List<Harvest.Result> results =
-        extracts.gather(harvest, shard, extracts.all(), fuel).orElse(null);
+        extracts.gather(harvest, shard, extracts.packed(), fuel).orElse(null);
     if (results == null) {
       return false;
     }
@@ -236,7 +241,7 @@ final class LogReader implements Outlink.Cursor {
         trail.withhold(result.extract(), position);
       }
     }
-    extracts.release(harvest, shard, extracts.all());
+    extracts.release(harvest, shard, extracts.packed());
     return true;
   }
 
@@ -400,6 +405,7 @@ final class LogReader implements Outlink.Cursor {
     return stray.sent == 0
         && stray.begun == null
         && parts.running(stray.program) instanceof Program program
+        && !program.isSetAside
         && allows(stray.program, stray.position)
         && (stray.position >= dispatcher.passed() || hasEvaluated(program, stray.position));
   }

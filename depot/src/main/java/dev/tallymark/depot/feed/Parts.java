@@ -49,6 +49,7 @@ final class Parts {
   private final LongConsumer lost;
   private final Kennel kennel;
   private final Extracts extracts;
+  private final CostlyPrograms costly;
   private final Carries carries;
   private final Dispatcher dispatcher;
   private final Long2ObjectLinkedOpenHashMap<Program> running =
@@ -73,6 +74,7 @@ final class Parts {
     this.lost = lost;
     this.kennel = kennel;
     extracts = new Extracts(works);
+    costly = new CostlyPrograms(works.host().clock(), extracts, running.values());
     carries = new Carries(works);
     dispatcher = new Dispatcher(works, again);
   }
@@ -132,6 +134,10 @@ final class Parts {
 
   Works works() {
     return works;
+  }
+
+  CostlyPrograms costly() {
+    return costly;
   }
 
   Dispatcher dispatcher() {
@@ -290,6 +296,7 @@ final class Parts {
       dispatcher.remove(part);
     }
     program.release();
+    costly.forget(program);
     leashed.remove(program);
     awake.remove(program);
     lost.accept(program.id());

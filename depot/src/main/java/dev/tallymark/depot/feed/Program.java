@@ -30,6 +30,9 @@ final class Program implements Berth {
     }
   }
 
+  /** Whether it is kept out of the packs for its cost. Only {@link Extracts} changes this. */
+  boolean isSetAside;
+
   private final Deployment deployment;
   private final Works works;
   private final Parts parts;
@@ -66,6 +69,10 @@ final class Program implements Berth {
   @Override
   public long since() {
     return deployment.since();
+  }
+
+  String author() {
+    return deployment.author();
   }
 
   List<Read> reads() {

@@ -23,6 +23,9 @@ final class SharedExtract {
   private static final int TUPLE_OVERHEAD_BYTES = 16;
   private static final int MOST_ENTRIES_UNTRIED = 1_024;
 
+  /** Its part of the {@link ExtractCosts}. */
+  long chargedWork;
+
   private final Works works;
   private final int slot;
   private final Form form;

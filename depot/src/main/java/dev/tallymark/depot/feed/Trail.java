@@ -36,7 +36,9 @@ final class Trail {
 
   /** Whether the extract's tuples for the entries from this one to the end have been shared. */
   boolean has(SharedExtract extract, long position) {
-    return covers(position) && withheld.getOrDefault(extract, -1L) < position;
+    return covers(position)
+        && extracts.packed().get(extract.slot())
+        && withheld.getOrDefault(extract, -1L) < position;
   }
 
   /** The same for all of a program's extracts. */

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.CommittedLog;
@@ -136,6 +137,50 @@ class LogReaderTest {
         .as("the program that is unknown here")
         .isEqualTo(Map.of(9L, Reach.START));
     assertThat(items()).hasSize(CLOSES + 50).allMatch(Item.Shared.class::isInstance);
+  }
+
+  @Test
+  void aCostlyProgramIsLeftOutOfThePackAndStillSentAllItsTuples() {
+    assertThat(fillWithCostlyProgramOf("somebody else").coverage().of(3).horizon())
+        .isEqualTo(CLOSES);
+    assertThat(privateTuples()).isEqualTo(NEAR);
+    assertThat(items().filter(Item.Shared.class::isInstance)).hasSize(NEAR);
+  }
+
+  @Test
+  void aLoneAuthorsCostlyProgramStaysInThePack() {
+    fillWithCostlyProgramOf(fleet(SEEN).programs().firstEntry().getValue().author());
+    assertThat(privateTuples()).isZero();
+  }
+
+  @Test
+  void extractsAreChargedToTheirReadersUntilThePackHasCaughtUp() {
+    ExtractCosts costs = parts.extracts().costs();
+    flow.receive(new Reply.Ack(FLOW, 0, 0, List.of(), true, Pace.FREE.encode()), 0);
+    for (int turn = 0; turn < 20 && costs.work() == 0; turn++) {
+      parts.work();
+      reader.fill(flow, now += 100);
+    }
+    assertThat(costs.facts()).isBetween(1L, CLOSES - 1L);
+    assertThat(costs.byProgram().values()).containsExactly(costs.work() / 2, costs.work() / 2);
+
+    fill(Pace.FREE);
+    assertThat(costs.work()).isZero();
+  }
+
+  private DepotClaim fillWithCostlyProgramOf(String author) {
+    var costly = new Change.AddProgram("costly", LATER, 0, true, author);
+    parts.follow(Transition.of(fleet(SEEN, SEEN), costly).fleet());
+    while (parts.running(3) == null) {
+      parts.work();
+    }
+    SharedExtract extract = requireNonNull(parts.running(3)).reads().getFirst().extract;
+    parts.extracts().costs().charge(extract, Integer.MAX_VALUE);
+    var have = new Coverage(Sealer.reach(new Ticking(), 2 * (CLOSES - NEAR)), new TreeMap<>());
+    reader =
+        new LogReader(
+            new Ticking(), parts, 0, new Order(List.of(1L, 3L), Reigns.NONE, have), _ -> {});
+    return fill(Pace.FREE);
   }
 
   private static Pace stop(long program, long close) {
