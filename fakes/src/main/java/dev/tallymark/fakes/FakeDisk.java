@@ -1,5 +1,7 @@
 package dev.tallymark.fakes;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
@@ -39,6 +41,7 @@ public final class FakeDisk {
   private long maxSyncMillis = 3;
   private boolean full;
   private boolean corrupt;
+  private @Nullable Predicate<byte[]> corruptKeys;
   private long scratchCapacity = 1L << 30;
   private @Nullable FakeScratch scratch;
 
@@ -72,14 +75,22 @@ public final class FakeDisk {
     corrupt = true;
   }
 
+  /** The same for what is stored under these keys alone. It lies in wait until one is read. */
+  public void corruptKeys(Predicate<byte[]> damaged) {
+    corruptKeys = damaged;
+  }
+
   /** For an onlooker that reads through the node. A corrupt block goes on lying in wait. */
   public void readUnharmed(Runnable look) {
     boolean was = corrupt;
+    Predicate<byte[]> keys = corruptKeys;
     corrupt = false;
+    corruptKeys = null;
     try {
       look.run();
     } finally {
       corrupt = was;
+      corruptKeys = keys;
     }
   }
 
@@ -90,7 +101,7 @@ public final class FakeDisk {
 
   /** Whether a corrupt block lies in wait. */
   public boolean isCorrupt() {
-    return corrupt;
+    return corrupt || corruptKeys != null;
   }
 
   /** Shows each batch as it is written. */
@@ -178,6 +189,7 @@ public final class FakeDisk {
     items = new TreeMap<>(contents);
     unsynced.clear();
     corrupt = false;
+    corruptKeys = null;
   }
 
   Disk open(Clock clock) {
@@ -196,15 +208,16 @@ public final class FakeDisk {
 
       @Override
       public byte @Nullable [] get(byte[] key) {
-        checkReadable();
         byte[] value = items.get(key);
+        checkReadable(value == null ? Stream.empty() : Stream.of(key));
         return value == null ? null : value.clone();
       }
 
       @Override
       public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
-        checkReadable();
-        return first(range(from, to), maxItems, maxBytes);
+        List<Item> found = first(range(from, to), maxItems, maxBytes);
+        checkReadable(found.stream().map(Item::key));
+        return found;
       }
 
       @Override
@@ -244,8 +257,8 @@ public final class FakeDisk {
     return found;
   }
 
-  private void checkReadable() {
-    if (corrupt) {
+  private void checkReadable(Stream<byte[]> keys) {
+    if (corrupt || (corruptKeys != null && keys.anyMatch(corruptKeys))) {
       world.count(Fault.CORRUPT_BLOCK);
       throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "a block fails its checksum");
     }

@@ -27,11 +27,13 @@ public record RocksPlace(Path data, RocksSettings settings) implements Store.Pla
       createDurably(store);
       keepPrivate(store);
       keepPrivate(data);
+      RecordHeaders.screen(store);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, e.toString());
     }
     RocksStore opened = RocksStore.open(store, settings);
     try {
+      opened.requireNoHole();
       opened.requireFormat(store);
       return opened;
     } catch (Failure | Store.Foreign refusal) {

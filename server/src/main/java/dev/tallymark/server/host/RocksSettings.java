@@ -54,6 +54,7 @@ public record RocksSettings(
           new Options()
               .setCreateIfMissing(true)
               .setTableFormatConfig(tables)
+              .setMergeOperatorName(WriteCounter.MERGE_OPERATOR)
               .setWriteBufferSize(memtableBytes)
               .setMaxWriteBufferNumber(4)
               .setArenaBlockSize(memtableBytes / 8)

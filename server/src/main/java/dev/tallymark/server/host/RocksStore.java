@@ -37,6 +37,7 @@ final class RocksStore implements Store {
   private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
 
+  private final WriteCounter counter;
   private final MappedScratch scratch;
   private final Pace pace = new Pace();
   private final Litter litter = new Litter();
@@ -48,6 +49,7 @@ final class RocksStore implements Store {
     scratch = new MappedScratch(directory);
     this.options = options;
     this.db = db;
+    counter = new WriteCounter(db);
   }
 
   static RocksStore open(Path directory, RocksSettings settings) {
@@ -68,6 +70,15 @@ final class RocksStore implements Store {
           options, RocksDB.openReadOnly(options, directory.toString()), settings, directory);
     } catch (RocksDBException e) {
       options.close();
+      throw failure(e);
+    }
+  }
+
+  /** Condemns a store that lacks writes from before its last. */
+  void requireNoHole() {
+    try {
+      counter.check();
+    } catch (RocksDBException e) {
       throw failure(e);
     }
   }
@@ -143,7 +154,7 @@ final class RocksStore implements Store {
       if (pace.changesWith(edits.getDataSize(), System.nanoTime() / 1_000_000)) {
         resizeMemtable();
       }
-      db.write(unsynced, edits);
+      counter.write(unsynced, edits);
       written.addAndGet(edits.getDataSize());
       for (Batch.Edit edit : batch.edits()) {
         if (edit instanceof Batch.DeleteRange(var from, var to)

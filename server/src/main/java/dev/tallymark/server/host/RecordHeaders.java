@@ -1,0 +1,64 @@
+package dev.tallymark.server.host;
+
+import dev.tallymark.node.Disk.Failure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Keeps from RocksDB the one kind of damage on which it never returns from opening a store: a
+ * record whose type has become that of a recycled file, which no store of ours has. See
+ * https://github.com/facebook/rocksdb/issues/13333.
+ */
+final class RecordHeaders {
+  private static final int BLOCK_BYTES = 32 << 10;
+
+  /** A checksum of four bytes, a length of two, and the type. */
+  private static final int HEADER_BYTES = 7;
+
+  private static final Set<Integer> RECYCLED_TYPES = Set.of(5, 6, 7, 8, 11, 131);
+
+  private RecordHeaders() {}
+
+  /** A write-ahead log ends at such a record, as at any other that is torn. A manifest is lost. */
+  static void screen(Path store) throws IOException {
+    try (Stream<Path> files = Files.list(store)) {
+      for (Path file : files.toList()) {
+        String name = String.valueOf(file.getFileName());
+        if (name.startsWith("MANIFEST-") && firstRecycled(file).isPresent()) {
+          throw new Failure(Failure.Kind.CORRUPT, name + " has a record of an unknown type");
+        }
+        OptionalLong end = name.endsWith(".log") ? firstRecycled(file) : OptionalLong.empty();
+        if (end.isPresent()) {
+          try (var log = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            log.truncate(end.getAsLong());
+          }
+        }
+      }
+    }
+  }
+
+  private static OptionalLong firstRecycled(Path file) throws IOException {
+    byte[] block = new byte[BLOCK_BYTES];
+    try (InputStream in = Files.newInputStream(file)) {
+      for (long start = 0; ; start += BLOCK_BYTES) {
+        int size = in.readNBytes(block, 0, BLOCK_BYTES);
+        for (int at = 0; at + HEADER_BYTES <= size; ) {
+          if (RECYCLED_TYPES.contains(block[at + 6] & 0xff)) {
+            return OptionalLong.of(start + at);
+          }
+          at += HEADER_BYTES + (block[at + 4] & 0xff | (block[at + 5] & 0xff) << Byte.SIZE);
+        }
+        if (size < BLOCK_BYTES) {
+          return OptionalLong.empty();
+        }
+      }
+    }
+  }
+}
