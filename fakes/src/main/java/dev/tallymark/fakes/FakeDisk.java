@@ -1,7 +1,5 @@
 package dev.tallymark.fakes;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
@@ -16,7 +14,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A disk in memory. It remembers how to undo each batch until that has been synced. */

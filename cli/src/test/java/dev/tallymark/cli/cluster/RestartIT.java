@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -31,6 +32,8 @@ class RestartIT {
     INTACT,
     DELETED,
     DAMAGED,
+    TORN_LOG,
+    TORN_MANIFEST,
     OLD
   }
 
@@ -56,6 +59,8 @@ class RestartIT {
     "t1, DELETED",
     "d000-a, DAMAGED",
     "t0, DAMAGED",
+    "d000-a, TORN_LOG",
+    "d000-b, TORN_MANIFEST",
     "d000-a, OLD",
     "d000-b, OLD",
     "t1, OLD"
@@ -139,6 +144,16 @@ class RestartIT {
     }
   }
 
+  /** Cuts off the last third of the files of one kind, though it had been synced. */
+  private static void tear(Path data, String kind) throws Exception {
+    try (Stream<Path> files = Files.list(data.resolve("store"))) {
+      for (Path file : files.filter(one -> one.toFile().getName().contains(kind)).toList()) {
+        byte[] whole = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(whole, whole.length * 2 / 3));
+      }
+    }
+  }
+
   private static void harm(Path data, Disk disk) throws Exception {
     switch (disk) {
       case INTACT -> {}
@@ -147,6 +162,8 @@ class RestartIT {
         Shell.succeed(Shell.run("rm", "-r", data));
         Files.move(Path.of(data + ".old"), data);
       }
+      case TORN_LOG -> tear(data, ".log");
+      case TORN_MANIFEST -> tear(data, "MANIFEST-");
       case DAMAGED -> {
         try (Stream<Path> files = Files.list(data.resolve("store"))) {
           for (Path file : files.toList()) {

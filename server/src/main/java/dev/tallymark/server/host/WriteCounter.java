@@ -38,7 +38,8 @@ final class WriteCounter {
     long count = decode(db.get(COUNT));
     if (count != last) {
       throw new Failure(
-          Failure.Kind.CORRUPT, "the store has only %d of its first %d writes".formatted(count, last));
+          Failure.Kind.CORRUPT,
+          "the store has only %d of its first %d writes".formatted(count, last));
     }
   }
 

@@ -3,17 +3,14 @@ package dev.tallymark.server.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,8 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +86,8 @@ class DamagedFilesTest {
   @ParameterizedTest
   @ValueSource(strings = {".log", "MANIFEST"})
   void noTypeOfRecordKeepsAStoreFromOpening(String kind) throws IOException {
-    Path file = files().stream().filter(one -> nameOf(one).contains(kind)).findFirst().orElseThrow();
+    Path file =
+        files().stream().filter(one -> nameOf(one).contains(kind)).findFirst().orElseThrow();
     byte[] content = Files.readAllBytes(file);
     int second = 7 + ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getChar(4);
     for (int type : TYPES) {
