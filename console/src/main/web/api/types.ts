@@ -133,6 +133,7 @@ export type Estimate = {
   memory_bytes: number;
   shared_bytes: number;
   depot_bytes: number;
+  local_work: "depots" | "shards";
   growth_bytes_per_day: number;
   backfill_facts: number;
   backfill_ms: number;

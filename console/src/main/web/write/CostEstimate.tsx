@@ -23,6 +23,12 @@ export function CostEstimate({ source, query }: { source: string; query: string 
         {bytes(data.memory_bytes + data.depot_bytes)} of its own and {bytes(data.shared_bytes)} that
         other programs can share, and grow by {bytes(data.growth_bytes_per_day)} a day.
       </p>
+      {data.local_work === "shards" && (
+        <p className="muted">
+          Its state would crowd a depot, so the shards would do the depots' own joins and counts.
+          The rows that it reads would then leave the depots.
+        </p>
+      )}
       {data.advice && <Notice tone="bad">{data.advice}</Notice>}
     </>
   );

@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.arrange;
 
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * set of what has been counted. It is handed one row of each group with the group's count, instead.
  *
  * @param depotColumn present if a count waits only for the depot in this column of its rows
+ * @param filter present if the members have conditions. It sends a tuple for each row that meets
+ *     them.
  * @param counted the table that receives those: the arranged table's columns, and then the count
  * @param replaced the three steps that the engine would count with
  * @param replacement the step that derives the same results from {@code counted}
@@ -37,6 +40,7 @@ import java.util.stream.Stream;
 public record WindowedCount(
     Members members,
     OptionalInt depotColumn,
+    Optional<Stage> filter,
     Table counted,
     List<Step> replaced,
     Step.Join replacement) {
@@ -47,20 +51,23 @@ public record WindowedCount(
   /**
    * Which rows are counted, and by what they are grouped.
    *
+   * @param hasConditions whether a row must also meet conditions that only an engine can evaluate
    * @param groups the arranged table's columns that, with the window, make a group
    * @param windowColumn where the rule's head has the window
    */
-  public record Members(List<Test> tests, List<Integer> groups, long width, int windowColumn) {}
-
-  /** A group's columns must fit one word together: two symbols, or one value of any type. */
-  private static final int MOST_GROUP_SYMBOLS = 2;
+  public record Members(
+      List<Test> tests,
+      boolean hasConditions,
+      List<Integer> groups,
+      long width,
+      int windowColumn) {}
 
   /** No window ends beyond the range of a number, since clocks lie within this of zero too. */
   private static final long WIDEST = 1L << 53;
 
   /**
-   * Empty unless the rule selects rows of the arranged table by equalities and inequalities with
-   * constants, and keeps their key, their window and a few other columns.
+   * Empty unless the rule selects rows of the arranged table by comparisons and static relations,
+   * and keeps their key, their window and some other columns.
    *
    * @param ofKey variables that the rule computes from the key alone
    */
@@ -82,11 +89,15 @@ public record WindowedCount(
     }
     Term window = null;
     long width = 0;
+    boolean hasConditions = false;
     for (Literal literal : rule.body().subList(1, rule.body().size())) {
       if (!(literal instanceof Comparison(Operator operator, Term left, Term right, _))) {
-        return Optional.empty();
-      }
-      if (window == null
+        if (!(literal instanceof Atom atom)
+            || schema.statics().stream().noneMatch(one -> one.name().equals(atom.relation()))) {
+          return Optional.empty();
+        }
+        hasConditions = true;
+      } else if (window == null
           && operator == Operator.EQUAL
           && !columns.contains(left)
           && widthOf(right, clock) > 0) {
@@ -95,10 +106,11 @@ public record WindowedCount(
       } else if ((operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
           && columns.contains(left)
           && left instanceof Variable
+          && !left.equals(key)
           && isConstant(right)) {
         tests.add(new Test(columns.indexOf(left), operator == Operator.EQUAL, right));
       } else if (!ofKey.contains(left)) {
-        return Optional.empty();
+        hasConditions = true;
       }
     }
     var others = new ArrayList<>(rule.head().arguments());
@@ -110,16 +122,12 @@ public record WindowedCount(
         || others.contains(key)) {
       return Optional.empty();
     }
-    boolean fits =
-        others.size() <= 1
-            || (others.size() <= MOST_GROUP_SYMBOLS
-                && others.stream().allMatch(term -> term.type() == Type.SYMBOL));
-    return fits
-            && tests.stream()
-                .allMatch(test -> test.column != spec.keyIndex() && isConstant(test.constant))
+    return tests.stream()
+            .allMatch(test -> test.column != spec.keyIndex() && isConstant(test.constant))
         ? Optional.of(
             new Members(
                 tests,
+                hasConditions,
                 others.stream().map(columns::indexOf).toList(),
                 width,
                 rule.head().arguments().indexOf(window)))
@@ -169,9 +177,27 @@ public record WindowedCount(
                 new WindowedCount(
                     members,
                     depotColumn,
+                    members.hasConditions()
+                        ? Optional.of(filter(rule, arranged, stage))
+                        : Optional.empty(),
                     new Table(relation, true, row, arranged.complete(), List.of()),
                     Stream.concat(Stream.of(rule), counting.stream()).toList(),
                     new Step.Join(decide.get().head(), body)));
+  }
+
+  private static Stage filter(Step.Join rule, Table arranged, Stage stage) {
+    List<String> read = Steps.inputs(rule);
+    var tables =
+        new ArrayList<>(
+            List.of(new Table(arranged.relation(), true, List.of(), List.of(), List.of())));
+    for (Table table : stage.tables()) {
+      String name = table.relation().name();
+      if (!table.equals(arranged) && (read.contains(name) || name.equals(rule.head().relation()))) {
+        tables.add(new Table(table.relation(), false, List.of(), List.of(), List.of()));
+      }
+    }
+    return new Stage(
+        tables, List.of(List.of(rule)), List.of(new Send.Answer(rule.head().relation(), 0)), true);
   }
 
   /** The stage as an engine runs it when the operator does this count. */

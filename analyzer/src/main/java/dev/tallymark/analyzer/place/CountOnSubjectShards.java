@@ -93,6 +93,9 @@ final class CountOnSubjectShards {
     Atom whole = names.whole(send.relation());
     var rule = new Step.Join(whole, selection.unfold(whole, "", spec, names));
     return WindowedCount.membersOf(rule, spec, names.schema(), List.of())
+        // Other conditions may spare the depots most rows, unless the shards were asked to do their
+        // work.
+        .filter(members -> !members.hasConditions() || localWork == LocalWork.ON_SHARDS)
         .map(
             members ->
                 new Counted(send, selection, subject, members.windowColumn(), members.width()));

@@ -10,7 +10,9 @@ import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Chooses the steps that leave the depots under {@link LocalWork#ON_SHARDS}: those that keep a row
@@ -45,14 +47,28 @@ final class OffloadedSteps {
       case Step.Join join -> join.body().stream().filter(one -> !feeds.fixed(one)).count() > 1;
       case Step.Decide decide ->
           !(decide.point() instanceof Literal.Aggregate aggregate)
-              || namesSubject(decide.candidate())
+              || groupsBySubject(step, aggregate.outer())
               || isDistinctCount(aggregate);
-      case Step.Rank rank -> namesSubject(rank.head());
+      case Step.Rank rank -> groupsBySubject(step, Steps.group(rank));
     };
   }
 
-  private boolean namesSubject(Atom groups) {
-    return groups.arguments().stream().anyMatch(term -> Partitioner.isSubject(term, groups, names));
+  private boolean groupsBySubject(Step step, List<Variable> group) {
+    return Steps.atoms(step).stream()
+        .filter(atom -> !feeds.fixed(atom))
+        .anyMatch(atom -> group.stream().anyMatch(variable -> isSubject(variable, atom)));
+  }
+
+  /** The author of a selection may have given the subject's column another name. */
+  private boolean isSubject(Variable variable, Atom atom) {
+    int column = atom.arguments().indexOf(variable);
+    return Partitioner.isSubject(variable, atom, names)
+        || (column >= 0
+            && selectionOf(atom).filter(one -> one.subjectInHead() == column).isPresent());
+  }
+
+  private Optional<StreamSelection> selectionOf(Atom atom) {
+    return StreamSelection.of(atom.relation(), steps, feeds, names);
   }
 
   /** A member that has its fact's clock can be forgotten at the next close. Others cannot. */
@@ -61,7 +77,7 @@ final class OffloadedSteps {
         && aggregate.fold() != Literal.Fold.MAX
         && Literals.atoms(aggregate.body()).stream()
             .filter(atom -> !feeds.fixed(atom))
-            .map(atom -> StreamSelection.of(atom.relation(), steps, feeds, names))
+            .map(this::selectionOf)
             .allMatch(selection -> selection.filter(members -> !members.hasClock()).isPresent());
   }
 }

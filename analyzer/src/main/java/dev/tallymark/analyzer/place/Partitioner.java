@@ -10,7 +10,6 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
-import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
@@ -118,8 +117,8 @@ final class Partitioner {
   }
 
   /** A projection keeps the name of the subject's column. */
-  static boolean isSubject(Term term, Atom atom, Namespace names) {
-    int column = atom.arguments().indexOf(term);
+  static boolean isSubject(Variable variable, Atom atom, Namespace names) {
+    int column = atom.arguments().indexOf(variable);
     return column >= 0
         && names.schema().streams().stream()
             .filter(stream -> StreamSelection.subjectOf(stream) >= 0)

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,13 @@ public final class DeployCommand extends RemoteCommand {
       description = "Its lane: critical (for the admin), normal or background. Default: normal.")
   private @Nullable String priority;
 
+  @Option(
+      names = "--local-work",
+      paramLabel = "WHERE",
+      description =
+          "Where the joins and counts of one depot run: depots or shards. Default: on the shards if they would crowd a depot.")
+  private @Nullable String localWork;
+
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     if (name == null && file.equals("-")) {
@@ -84,6 +92,7 @@ public final class DeployCommand extends RemoteCommand {
           say(chosen + " is deployed, for " + answers(added) + ".");
           reads(added).forEach(line -> say("  it reads " + line));
           outputs(added).forEach(line -> say("  " + line));
+          placement(added).ifPresent(line -> say("  " + line));
           say("Watch it with `tallymark tail " + chosen + "`.");
         });
   }
@@ -98,6 +107,9 @@ public final class DeployCommand extends RemoteCommand {
     }
     if (priority != null) {
       query.add("priority=" + priority);
+    }
+    if (localWork != null) {
+      query.add("local_work=" + localWork);
     }
     return query.toString();
   }
@@ -122,6 +134,13 @@ public final class DeployCommand extends RemoteCommand {
                         ? "all of " + stream
                         : stream + " from " + Times.show(from.asLong())));
     return lines;
+  }
+
+  /** Present if more leaves the depots than `explain` shows for the source alone. */
+  static Optional<String> placement(JsonNode program) {
+    return Optional.of(
+            "the shards do the depots' own joins and counts, so the rows that it reads leave the depots")
+        .filter(_ -> program.path("local_work").asString("").equals("shards"));
   }
 
   /** What each output waits for. */

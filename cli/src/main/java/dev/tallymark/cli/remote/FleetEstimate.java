@@ -65,6 +65,7 @@ public final class FleetEstimate {
                 size(estimate, "shared_bytes"),
                 size(estimate, "depot_bytes")));
     lines.add("  growth    %s a day".formatted(size(estimate, "growth_bytes_per_day")));
+    DeployCommand.placement(estimate).ifPresent(line -> lines.add("  " + line));
     estimate.path("advice").stringValueOpt().ifPresent(advice -> lines.add("  " + advice));
     return lines;
   }

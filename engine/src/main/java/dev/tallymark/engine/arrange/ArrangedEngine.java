@@ -129,7 +129,7 @@ public final class ArrangedEngine implements Engine {
       return new RecomputedInput(schema, read, table, batch.limits, wiring.start);
     }
     return read.count().isPresent()
-        ? new CountedInput(schema, read, table, batch.limits)
+        ? new CountedInput(wiring.setup, read, table, batch.limits)
         : new SiftedInput(schema, read, wiring.tables, engine, batch.limits, history, wallMillis);
   }
 

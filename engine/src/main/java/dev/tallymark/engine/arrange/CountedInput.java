@@ -6,7 +6,6 @@ import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * been folded in.
  */
 final class CountedInput extends ArrangedInput {
+  private final Engine.Setup setup;
   private final WindowedCount count;
   private final ArrangementLimits limits;
   private final int stream;
@@ -35,12 +35,14 @@ final class CountedInput extends ArrangedInput {
   /** The totals of all earlier rows have been handed over, so one that comes now is a repeat. */
   private long firstUncounted = Time.NEVER;
 
-  CountedInput(Schema schema, ArrangedRead read, ArrangedTable table, ArrangementLimits limits) {
-    super(schema, read, table);
+  CountedInput(
+      Engine.Setup setup, ArrangedRead read, ArrangedTable table, ArrangementLimits limits) {
+    super(setup.schema(), read, table);
+    this.setup = setup;
     this.limits = limits;
     count = read.count().orElseThrow();
     stream = read.spec().stream();
-    counter = new WindowCounter(table, count, limits);
+    counter = new WindowCounter(setup, table, count, limits);
   }
 
   @Override
@@ -59,9 +61,14 @@ final class CountedInput extends ArrangedInput {
   }
 
   @Override
+  long undefinedResults() {
+    return counter.undefinedResults();
+  }
+
+  @Override
   void open() {
     counter.close();
-    counter = new WindowCounter(table(), count, limits);
+    counter = new WindowCounter(setup, table(), count, limits);
     firstUncounted = floor();
     queueNewRows();
   }

@@ -5,22 +5,20 @@ import dev.tallymark.analyzer.arrange.WindowedCount.Members;
 import dev.tallymark.analyzer.arrange.WindowedCount.Test;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.CountedWindow.Partition;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Out;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,43 +35,6 @@ final class WindowCounter {
 
   private static final int BYTES_PER_GROUP = 40;
 
-  private static final class Window {
-    final long end;
-
-    /** No row of this window lies before this position. */
-    final long firstPosition;
-
-    /** By the id of their depot. There is only one if the counts wait for every depot. */
-    final Int2ObjectOpenHashMap<Partition> partitions = new Int2ObjectOpenHashMap<>(1);
-
-    /** Those that still have totals to give. */
-    final Set<Partition> pending = new LinkedHashSet<>();
-
-    /** The groups of each key that has too many rows here for its links to be walked. */
-    final Int2ObjectOpenHashMap<LongOpenHashSet> crowdedKeys = new Int2ObjectOpenHashMap<>(0);
-
-    Window(long end, long firstPosition) {
-      this.end = end;
-      this.firstPosition = firstPosition;
-    }
-  }
-
-  /** The groups of one window that the same closes make final. */
-  private static final class Partition {
-    final Window window;
-    final Depots owners;
-    final LongArrayList counts = new LongArrayList();
-    final LongArrayList positions = new LongArrayList();
-
-    /** The index of each group's count. Null once a total is out, since later rows are repeats. */
-    @Nullable Long2IntOpenHashMap groups = new Long2IntOpenHashMap(1);
-
-    Partition(Window window, Depots owners) {
-      this.window = window;
-      this.owners = owners;
-    }
-  }
-
   private final Arrangement rows;
   private final int stream;
 
@@ -87,17 +48,22 @@ final class WindowCounter {
   private final long[] testValues;
   private final boolean[] testsEqual;
   private final int clockField;
+  private final @Nullable RowFilter filter;
+
+  /** Whether a group is one value or two symbols, and so fits a word as it is. */
+  private final boolean groupsFit;
+
   private final IntArrayList constants = new IntArrayList();
 
   /** By their starts. */
-  private final TreeMap<Long, Window> windows = new TreeMap<>();
+  private final TreeMap<Long, CountedWindow> windows = new TreeMap<>();
 
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
 
   /** Until there is a new partition, none but those that are due is closed by this cut. */
   private @Nullable Cut searchedUnder;
 
-  private @Nullable Window recent;
+  private @Nullable CountedWindow recent;
   private long recentStart;
 
   /** Every earlier position has been folded in. */
@@ -105,7 +71,8 @@ final class WindowCounter {
 
   private long groups;
 
-  WindowCounter(ArrangedTable table, WindowedCount count, ArrangementLimits limits) {
+  WindowCounter(
+      Engine.Setup setup, ArrangedTable table, WindowedCount count, ArrangementLimits limits) {
     Members members = count.members();
     rows = table.arrangement();
     stream = rows.spec().stream();
@@ -117,6 +84,21 @@ final class WindowCounter {
         members.groups().stream()
             .mapToInt(column -> Arrangement.fieldOf(table.arrangedColumn(column)))
             .toArray();
+    List<Type> types = rows.spec().types(setup.schema());
+    groupsFit =
+        groupFields.length <= 1
+            || (groupFields.length == 2
+                && members.groups().stream()
+                    .allMatch(column -> types.get(table.arrangedColumn(column)) == Type.SYMBOL));
+    filter =
+        count
+            .filter()
+            .map(
+                stage ->
+                    new RowFilter(
+                        new Engine.Setup(setup.schema(), stage, setup.statics(), Time.NEVER),
+                        table))
+            .orElse(null);
     List<Test> tests = members.tests();
     testFields =
         tests.stream()
@@ -134,7 +116,11 @@ final class WindowCounter {
   }
 
   long bytes() {
-    return groups * BYTES_PER_GROUP;
+    return groups * BYTES_PER_GROUP + (filter == null ? 0 : filter.bytes());
+  }
+
+  long undefinedResults() {
+    return filter == null ? 0 : filter.undefinedResults();
   }
 
   /**
@@ -152,10 +138,19 @@ final class WindowCounter {
     int last = (int) Math.min(segment.size(), end - position + first);
     boolean skips = segment.latest() < from;
     last = skips ? last : Math.min(last, first + batch.limits.batchRows());
+    if (filter != null
+        && !skips
+        && !filter.test(
+            position,
+            position + last - first,
+            at -> passesTests(segment, rows.rowOf(at), from),
+            batch)) {
+      return 0;
+    }
     for (int row = first; row < last && !skips; row++) {
-      long clock = segment.get(row, clockField);
-      if (clock >= from && passes(segment, row)) {
-        batch.work += 1 + fold(position + row - first, groupOf(segment, row), clock, from);
+      long at = position + row - first;
+      if (passesTests(segment, row, from) && (filter == null || filter.hasPassed(at))) {
+        batch.work += 1 + fold(at, segment.get(row, clockField), from);
       }
     }
     boolean ended = last == segment.size() && segment.isPacked();
@@ -165,7 +160,7 @@ final class WindowCounter {
 
   /** The last time of the earliest window that has a total to give. */
   OptionalLong firstEnd() {
-    for (Window window : windows.values()) {
+    for (CountedWindow window : windows.values()) {
       if (!window.pending.isEmpty()) {
         return OptionalLong.of(window.end);
       }
@@ -176,7 +171,7 @@ final class WindowCounter {
   /** The depots that have yet to close a window which has a total to give. */
   List<Engine.Holdup> holdups(Cut cut) {
     var first = new LinkedHashMap<String, Engine.Holdup>();
-    for (Window window : windows.values()) {
+    for (CountedWindow window : windows.values()) {
       for (Partition partition : window.pending) {
         List<String> depots =
             cut.resolve(partition.owners) instanceof Depots.Named named
@@ -218,7 +213,7 @@ final class WindowCounter {
   }
 
   /** Only {@link FutureRows} lets the rows of an open window leave their positions. */
-  private boolean hasMoved(Window window) {
+  private boolean hasMoved(CountedWindow window) {
     return window.firstPosition < rows.tail();
   }
 
@@ -242,9 +237,16 @@ final class WindowCounter {
    * in.
    */
   void forgetBefore(long time) {
+    int before = windows.size();
     while (!windows.isEmpty() && windows.firstEntry().getValue().end < time) {
       windows.pollFirstEntry();
       recent = null;
+    }
+    if (filter != null && windows.size() < before) {
+      filter.forgetBefore(
+          windows.values().stream()
+              .mapToLong(window -> window.firstPosition)
+              .reduce(position, Math::min));
     }
   }
 
@@ -254,11 +256,12 @@ final class WindowCounter {
   }
 
   /** Returns how many links it walked. */
-  private int fold(long at, long group, long clock, long from) {
-    Window window = windowOf(clock, at);
+  private int fold(long at, long clock, long from) {
+    CountedWindow window = windowOf(clock, at);
     if (hasMoved(window)) {
       return 0;
     }
+    long group = groupOf(at, window);
     LongOpenHashSet seen = window.crowdedKeys.isEmpty() ? null : window.crowdedKeys.get(keyAt(at));
     int links = 0;
     for (long earlier = rows.previous(at);
@@ -267,8 +270,7 @@ final class WindowCounter {
       if (++links > mostLinks) {
         seen = groupsBefore(at, window, from);
         window.crowdedKeys.put(keyAt(at), seen);
-      } else if (isMember(earlier, from)
-          && groupOf(rows.segmentAt(earlier), rows.rowOf(earlier)) == group) {
+      } else if (isMember(earlier, from) && groupOf(earlier, window) == group) {
         return links;
       }
     }
@@ -278,19 +280,19 @@ final class WindowCounter {
     return links;
   }
 
-  private LongOpenHashSet groupsBefore(long at, Window window, long from) {
+  private LongOpenHashSet groupsBefore(long at, CountedWindow window, long from) {
     var seen = new LongOpenHashSet();
     for (long earlier = rows.previous(at);
         earlier >= window.firstPosition;
         earlier = rows.previous(earlier)) {
       if (isMember(earlier, from)) {
-        seen.add(groupOf(rows.segmentAt(earlier), rows.rowOf(earlier)));
+        seen.add(groupOf(earlier, window));
       }
     }
     return seen;
   }
 
-  private void count(Window window, long group, long at) {
+  private void count(CountedWindow window, long group, long at) {
     Partition partition = partitionOf(window, at);
     if (partition.groups == null) {
       return;
@@ -306,7 +308,7 @@ final class WindowCounter {
     }
   }
 
-  private Partition partitionOf(Window window, long at) {
+  private Partition partitionOf(CountedWindow window, long at) {
     int depot = depotColumn < 0 ? 0 : (int) rows.get(at, depotColumn);
     Partition partition = window.partitions.get(depot);
     if (partition == null) {
@@ -328,33 +330,40 @@ final class WindowCounter {
   private boolean isMember(long at, long from) {
     Segment segment = rows.segmentAt(at);
     long clock = segment.get(rows.rowOf(at), clockField);
-    return clock >= Math.max(from, recentStart)
+    return clock >= recentStart
         && clock - recentStart < width
-        && passes(segment, rows.rowOf(at));
+        && passesTests(segment, rows.rowOf(at), from)
+        && (filter == null || filter.hasPassed(at));
   }
 
-  private Window windowOf(long clock, long at) {
+  private CountedWindow windowOf(long clock, long at) {
     if (recent == null || clock < recentStart || clock - recentStart >= width) {
       recentStart = clock - Math.floorMod(clock, width);
-      recent = windows.computeIfAbsent(recentStart, start -> new Window(start + width - 1, at));
+      recent =
+          windows.computeIfAbsent(recentStart, start -> new CountedWindow(start + width - 1, at));
     }
     return recent;
   }
 
-  private boolean passes(Segment segment, int row) {
+  private boolean passesTests(Segment segment, int row, long from) {
     for (int i = 0; i < testFields.length; i++) {
       if ((segment.get(row, testFields[i]) == testValues[i]) != testsEqual[i]) {
         return false;
       }
     }
-    return true;
+    return segment.get(row, clockField) >= from;
   }
 
-  /** Two columns are both symbols, whose ids have 32 bits. */
-  private long groupOf(Segment segment, int row) {
+  /** A word that names the row's group within its window. The ids of symbols have 32 bits. */
+  private long groupOf(long at, CountedWindow window) {
+    Segment segment = rows.segmentAt(at);
     long group = 0;
     for (int field : groupFields) {
-      group = group << Integer.SIZE | segment.get(row, field);
+      long value = segment.get(rows.rowOf(at), field);
+      group =
+          groupsFit
+              ? group << Integer.SIZE | value
+              : window.idOf(group) << Integer.SIZE | window.idOf(value);
     }
     return group;
   }

@@ -6,7 +6,9 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
@@ -15,6 +17,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CountedInputTest {
@@ -32,20 +35,18 @@ class CountedInputTest {
       .output out
       out(w, n) :- seen(_, w), n = count : { seen(_, w) }.""";
 
+  private static final String PARCELS_BY_DEPOT =
+      """
+      .decl seen(p: symbol, d: symbol, w: time)
+      seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 10).
+      .decl out(d: symbol, w: time, n: number)
+      .output out
+      out(d, w, n) :- seen(_, d, w), n = count : { seen(_, d, w) }.""";
+
   @Test
   void aRowThatComesAgainAfterItsWindowWasCountedGivesNoSecondTotal() {
-    Stage stage =
-        Compiler.compile(SCHEMA, new Source("p", PARCELS_BY_WINDOW), new Layout.Fleet(1))
-            .orElseThrow()
-            .stages()
-            .get(1);
-    ArrangedRead read = ArrangedReads.of(SCHEMA, stage).getFirst();
-    ArrangementLimits limits = ArrangementLimits.DEFAULT;
-    var rows =
-        new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, SpillPages.NONE), limits);
-    var input =
-        new CountedInput(SCHEMA, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits);
-    input.open();
+    CountedInput input = inputOf(PARCELS_BY_WINDOW);
+    Arrangement rows = input.table().arrangement();
     rows.append(Values.encode(List.of("a", 1L)));
     rows.append(Values.encode(List.of("b", 2L)));
     input.aimAt(Cut.level(new Roster(List.of("d0")), 1, 9));
@@ -53,6 +54,38 @@ class CountedInputTest {
 
     rows.append(Values.encode(List.of("a", 1L)));
     assertThat(totalsOf(input)).isEmpty();
+  }
+
+  @Test
+  void eachDepotsTotalComesWithItsOwnCloseAndOnlyOnce() {
+    CountedInput input = inputOf(PARCELS_BY_DEPOT);
+    Arrangement rows = input.table().arrangement();
+    rows.append(Values.encode(List.of("a", "d0", 1L)));
+    rows.append(Values.encode(List.of("b", "d0", 2L)));
+    rows.append(Values.encode(List.of("a", "d1", 3L)));
+    Cut open = Cut.level(new Roster(List.of("d0", "d1")), 1, 0);
+    input.aimAt(open.after(0, "d0", 9));
+    assertThat(totalsOf(input)).containsExactly(2L);
+
+    rows.append(Values.encode(List.of("a", "d0", 1L)));
+    assertThat(totalsOf(input)).isEmpty();
+    input.aimAt(open.after(0, "d0", 9).after(0, "d1", 9));
+    assertThat(totalsOf(input)).containsExactly(1L);
+  }
+
+  private static CountedInput inputOf(String program) {
+    var layout = new Layout.Fleet(1, LocalWork.ON_SHARDS);
+    Stage stage =
+        Compiler.compile(SCHEMA, new Source("p", program), layout).orElseThrow().stages().get(1);
+    ArrangedRead read = ArrangedReads.of(SCHEMA, stage).getFirst();
+    ArrangementLimits limits = ArrangementLimits.DEFAULT;
+    var rows =
+        new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, SpillPages.NONE), limits);
+    var setup = new Engine.Setup(SCHEMA, stage, Map.of(), 0);
+    var input =
+        new CountedInput(setup, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits);
+    input.open();
+    return input;
   }
 
   private static List<Object> totalsOf(CountedInput input) {

@@ -84,7 +84,11 @@ public final class Variants {
           """
           .decl left(p: symbol, d: symbol, w: time)
           left(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 4), !{ move{parcel: p, depot: d, at: u}, t < u, u <= t + # }.
-          out(cat(d, to_string(n)), w) :- left(_, d, w), n = count : { left(_, d, w) }.""");
+          out(cat(d, to_string(n)), w) :- left(_, d, w), n = count : { left(_, d, w) }.""",
+          """
+          .decl seen(p: symbol, d: symbol, t: time, w: time)
+          seen(p, d, t, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 2 + #).
+          out(cat(p, d), w) :- seen(p, d, _, w), count : { seen(p, d, _, w) } >= 2.""");
 
   /** Counts of one depot's distinct parcels by window, for the same plans. */
   public static final List<String> LOCAL_COUNTS =
@@ -110,7 +114,15 @@ public final class Variants {
           """
           .decl seen(p: symbol, d: symbol, w: time)
           seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, #).
-          out(cat(d, "/", to_string(n)), w) :- seen(_, d, w), n = count : { seen(_, "d001", w) }.""");
+          out(cat(d, "/", to_string(n)), w) :- seen(_, d, w), n = count : { seen(_, "d001", w) }.""",
+          """
+          .decl seen(p: symbol, d: symbol, w: time)
+          seen(p, d, w) :- scan{parcel: p, depot: d, at: t, weight: k}, 6 / k < t, p != "b", w = bucket(t, #).
+          out(cat(d, "/", to_string(n)), w) :- seen(_, d, w), n = count : { seen(_, d, w) }.""",
+          """
+          .decl seen(p: symbol, d: symbol, k: number, w: time)
+          seen(p, d, k, w) :- scan{parcel: p, depot: d, at: t, weight: k}, region(d, _), w = bucket(t, #).
+          out(cat(d, to_string(k), "/", to_string(n)), w) :- seen(_, d, k, w), n = count : { seen(_, d, k, w) }.""");
 
   /** Recursions whose rows keep their key and the time of the first. */
   public static final List<String> LINEAGES =

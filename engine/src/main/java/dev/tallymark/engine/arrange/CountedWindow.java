@@ -1,0 +1,55 @@
+package dev.tallymark.engine.arrange;
+
+import dev.tallymark.seal.Depots;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link WindowCounter} keeps of one window. */
+final class CountedWindow {
+  /** The groups of one window that the same closes make final. */
+  static final class Partition {
+    final CountedWindow window;
+    final Depots owners;
+    final LongArrayList counts = new LongArrayList();
+    final LongArrayList positions = new LongArrayList();
+
+    /** The index of each group's count. Null once a total is out, since later rows are repeats. */
+    @Nullable Long2IntOpenHashMap groups = new Long2IntOpenHashMap(1);
+
+    Partition(CountedWindow window, Depots owners) {
+      this.window = window;
+      this.owners = owners;
+    }
+  }
+
+  final long end;
+
+  /** No row of this window lies before this position. */
+  final long firstPosition;
+
+  /** By the id of their depot. There is only one if the counts wait for every depot. */
+  final Int2ObjectOpenHashMap<Partition> partitions = new Int2ObjectOpenHashMap<>(1);
+
+  /** Those that still have totals to give. */
+  final Set<Partition> pending = new LinkedHashSet<>();
+
+  /** The groups of each key that has too many rows here for its links to be walked. */
+  final Int2ObjectOpenHashMap<LongOpenHashSet> crowdedKeys = new Int2ObjectOpenHashMap<>(0);
+
+  /** Short names for the values of wide groups, and for their first columns together. */
+  final Long2IntOpenHashMap ids = new Long2IntOpenHashMap(0);
+
+  CountedWindow(long end, long firstPosition) {
+    this.end = end;
+    this.firstPosition = firstPosition;
+  }
+
+  long idOf(long word) {
+    return ids.computeIfAbsent(word, _ -> ids.size());
+  }
+}
