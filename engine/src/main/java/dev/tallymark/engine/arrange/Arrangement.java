@@ -100,7 +100,7 @@ public final class Arrangement {
   }
 
   public long diskBytes() {
-    return diskBytes + keys.longStrings().diskBytes();
+    return diskBytes + keys.diskBytes();
   }
 
   /**
@@ -150,7 +150,7 @@ public final class Arrangement {
 
   /** Gives back its pages. It may not be used again, and its symbols stay in the dictionary. */
   public void abandon() {
-    keys.longStrings().abandon();
+    keys.abandon();
     for (; tail < head; tail = segmentEnd(tail)) {
       segmentAt(tail).release(values.disk());
     }
@@ -168,11 +168,15 @@ public final class Arrangement {
   }
 
   public void spillLongStrings() {
-    keys.longStrings().spill();
+    keys.spillLongStrings();
   }
 
-  /** Moves one segment to the disk, and says whether it could. The oldest go first. */
+  /** Moves a little to the disk, and says whether it could: old rows, and then cold keys. */
   public boolean spillOne() {
+    return spillSegment() || keys.spillColdPage();
+  }
+
+  private boolean spillSegment() {
     for (nextToSpill = Math.max(nextToSpill, tail);
         nextToSpill < head && segmentAt(nextToSpill).isPacked();
         nextToSpill = segmentEnd(nextToSpill)) {

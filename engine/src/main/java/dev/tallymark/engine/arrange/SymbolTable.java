@@ -17,9 +17,6 @@ final class SymbolTable {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final int PAGE_BITS = 12;
-  private static final int PAGE_IDS = 1 << PAGE_BITS;
-
   /** An entry is the caller's word, a byte for the form and length, and the string. */
   private static final int HEADER_BYTES = Long.BYTES;
 
@@ -40,16 +37,15 @@ final class SymbolTable {
   private final long seed;
   private final HashSlots slots = new HashSlots();
   private final byte[] scratch = new byte[LONGEST_INLINE];
-  private byte[][] pages = {};
-  private byte[] strides = {};
+  private final EntryPages entries;
   private final TextPages longStrings;
   private final IntArrayList freeIds = new IntArrayList();
   private int idsIssued;
-  private long bytes;
 
   /** A random seed keeps a scanner from choosing strings that collide. */
   SymbolTable(long seed, SpillPages disk) {
     longStrings = new TextPages(disk);
+    entries = new EntryPages(disk);
     this.seed = seed;
   }
 
@@ -58,14 +54,29 @@ final class SymbolTable {
   }
 
   long heapBytes() {
-    return bytes
+    return entries.heapBytes()
         + slots.heapBytes()
         + longStrings.heapBytes()
         + (long) Integer.BYTES * freeIds.size();
   }
 
-  TextPages longStrings() {
-    return longStrings;
+  long diskBytes() {
+    return entries.diskBytes() + longStrings.diskBytes();
+  }
+
+  void spillLongStrings() {
+    longStrings.spill();
+  }
+
+  /** Moves a page of entries that are no longer written to the disk, and says whether it could. */
+  boolean spillColdPage() {
+    return entries.spillOne();
+  }
+
+  /** Gives back its pages of the disk. It may not be used again. */
+  void abandon() {
+    entries.abandon();
+    longStrings.abandon();
   }
 
   long hash(byte[] text, int from, int length) {
@@ -143,7 +154,9 @@ final class SymbolTable {
   }
 
   void setWord(int id, long word) {
-    LONGS.set(pageOf(id), offsetOf(id), (header(id) & ~WORD_MASK) | word);
+    long header = (header(id) & ~WORD_MASK) | word;
+    LONGS.set(entries.arrayOf(id), entries.offsetOf(id), header);
+    entries.written(id);
   }
 
   void write(int id, Out out) {
@@ -176,80 +189,53 @@ final class SymbolTable {
           && Arrays.equals(readApart(id), other.readApart(otherId));
     }
     int length = formOf(id) & ~PACKED;
-    int from = offsetOf(id) + HEADER_BYTES;
-    int otherFrom = other.offsetOf(otherId) + HEADER_BYTES;
+    int from = entries.offsetOf(id) + HEADER_BYTES;
+    int otherFrom = other.entries.offsetOf(otherId) + HEADER_BYTES;
     return Arrays.equals(
-        pageOf(id), from, from + length, other.pageOf(otherId), otherFrom, otherFrom + length);
+        entries.arrayOf(id),
+        from,
+        from + length,
+        other.entries.arrayOf(otherId),
+        otherFrom,
+        otherFrom + length);
   }
 
   private void store(int id, byte[] text, int from, int length) {
     if (length > LONGEST_INLINE) {
       int at = beginEntry(id, REFERENCE_BYTES, KEPT_APART);
-      LONGS.set(pageOf(id), at, longStrings.add(text, from, length));
-      LONGS.set(pageOf(id), at + Long.BYTES, (long) length);
+      LONGS.set(entries.arrayOf(id), at, longStrings.add(text, from, length));
+      LONGS.set(entries.arrayOf(id), at + Long.BYTES, (long) length);
       return;
     }
     int packed = DigitPairs.pack(text, from, length, scratch);
     if (packed >= 0 && packed < length) {
       int at = beginEntry(id, packed, PACKED + packed);
-      System.arraycopy(scratch, 0, pageOf(id), at, packed);
+      System.arraycopy(scratch, 0, entries.arrayOf(id), at, packed);
     } else {
       int at = beginEntry(id, length, length);
-      System.arraycopy(text, from, pageOf(id), at, length);
+      System.arraycopy(text, from, entries.arrayOf(id), at, length);
     }
   }
 
   /** Returns where the entry's string goes. */
   private int beginEntry(int id, int length, int form) {
-    makeRoom(id, HEADER_BYTES + length);
-    LONGS.set(pageOf(id), offsetOf(id), (long) form << Byte.SIZE * LENGTH_AT);
-    return offsetOf(id) + HEADER_BYTES;
-  }
-
-  /** All entries of a page are as wide as its widest. The first page starts small. */
-  private void makeRoom(int id, int width) {
-    int number = id >>> PAGE_BITS;
-    if (number == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * number + 1);
-      Arrays.fill(pages, number, pages.length, new byte[0]);
-      strides = Arrays.copyOf(strides, pages.length);
-    }
-    byte[] old = pages[number];
-    int oldStride = strides[number];
-    int held = oldStride == 0 ? 0 : old.length / oldStride;
-    int slot = id & (PAGE_IDS - 1);
-    if (width <= oldStride && slot < held) {
-      return;
-    }
-    int stride = Math.max(width, oldStride);
-    int capacity = number > 0 ? PAGE_IDS : Math.max(held, 2 * Integer.highestOneBit(slot | 4));
-    byte[] page = new byte[capacity * stride];
-    for (int i = 0; i < held; i++) {
-      System.arraycopy(old, i * oldStride, page, i * stride, oldStride);
-    }
-    bytes += page.length - old.length;
-    pages[number] = page;
-    strides[number] = (byte) stride;
-  }
-
-  private byte[] pageOf(int id) {
-    return pages[id >>> PAGE_BITS];
-  }
-
-  private int offsetOf(int id) {
-    return (id & (PAGE_IDS - 1)) * strides[id >>> PAGE_BITS];
+    entries.makeRoom(id, HEADER_BYTES + length);
+    entries.written(id);
+    LONGS.set(entries.arrayOf(id), entries.offsetOf(id), (long) form << Byte.SIZE * LENGTH_AT);
+    return entries.offsetOf(id) + HEADER_BYTES;
   }
 
   private long header(int id) {
-    return (long) LONGS.get(pageOf(id), offsetOf(id));
+    return (long) LONGS.get(entries.arrayOf(id), entries.offsetOf(id));
   }
 
   private int formOf(int id) {
-    return Byte.toUnsignedInt(pageOf(id)[offsetOf(id) + LENGTH_AT]);
+    return Byte.toUnsignedInt(entries.arrayOf(id)[entries.offsetOf(id) + LENGTH_AT]);
   }
 
   private long reference(int id, int word) {
-    return (long) LONGS.get(pageOf(id), offsetOf(id) + HEADER_BYTES + Long.BYTES * word);
+    return (long)
+        LONGS.get(entries.arrayOf(id), entries.offsetOf(id) + HEADER_BYTES + Long.BYTES * word);
   }
 
   private boolean isApart(int id) {
@@ -263,11 +249,11 @@ final class SymbolTable {
   /** Leaves the string in the scratch array, and returns its length. */
   private int readInline(int id) {
     int form = formOf(id);
-    int from = offsetOf(id) + HEADER_BYTES;
+    int from = entries.offsetOf(id) + HEADER_BYTES;
     if (form >= PACKED) {
-      return DigitPairs.unpack(pageOf(id), from, form - PACKED, scratch);
+      return DigitPairs.unpack(entries.arrayOf(id), from, form - PACKED, scratch);
     }
-    System.arraycopy(pageOf(id), from, scratch, 0, form);
+    System.arraycopy(entries.arrayOf(id), from, scratch, 0, form);
     return form;
   }
 

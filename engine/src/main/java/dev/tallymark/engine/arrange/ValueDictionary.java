@@ -28,16 +28,21 @@ public final class ValueDictionary {
   }
 
   public long diskBytes() {
-    return symbols.longStrings().diskBytes();
+    return symbols.diskBytes();
   }
 
   public void spillLongStrings() {
-    symbols.longStrings().spill();
+    symbols.spillLongStrings();
+  }
+
+  /** Moves some symbols that no new row has had for long to the disk, and says whether it could. */
+  public boolean spillOne() {
+    return symbols.spillColdPage();
   }
 
   /** Gives back its pages. It may not be used again. */
   public void abandon() {
-    symbols.longStrings().abandon();
+    symbols.abandon();
   }
 
   SpillPages disk() {

@@ -119,6 +119,35 @@ class ArrangementTest {
     assertThat(rows.heapBytes() / count).isLessThanOrEqualTo(14);
   }
 
+  @Test
+  void keysThatAreNoLongerWrittenMoveToTheDiskAndStillWork() {
+    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
+    int keys = 100_000;
+    for (long i = 0; i < keys; i++) {
+      rows.append(Values.encode(List.of("NG" + i, "item " + i, i, 1L)));
+    }
+    long before = rows.heapBytes() + values.heapBytes();
+    while (rows.spillOne() || values.spillOne()) {}
+    assertThat(before - rows.heapBytes() - values.heapBytes()).isGreaterThan(25L * keys);
+
+    List<Object> later = List.of("NG77", "item 78", (long) keys, 2L);
+    rows.append(Values.encode(later));
+    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
+    search.start(Values.encode(List.of("NG77")), 0, keys);
+    assertThat(drain(search)).containsExactly(later, List.of("NG77", "item 77", 77L, 1L));
+
+    rows.dropOldest();
+    List<Object> reusing = List.of("a longer key", "a longer item", 0L, 3L);
+    rows.append(Values.encode(reusing));
+    for (List<Object> row : List.of(later, reusing)) {
+      search.start(Values.encode(row.subList(0, 1)), 0, keys);
+      assertThat(drain(search)).containsExactly(row);
+    }
+    rows.abandon();
+    values.abandon();
+    assertThat(pagesTaken).isZero();
+  }
+
   /** A hot key, ordinary ones that come and go, and long ones. */
   private static String key(SplittableRandom random, long now) {
     long serial = now / 10 + random.nextInt(100);

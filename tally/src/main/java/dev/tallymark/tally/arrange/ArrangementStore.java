@@ -13,6 +13,7 @@ import dev.tallymark.seal.Out;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -109,7 +110,7 @@ final class ArrangementStore {
       if (rows.dropOldest()) {
         left--;
       } else {
-        dismantling.remove();
+        dismantling.remove().abandon();
       }
     }
     for (SharedArrangement one : live.values()) {
@@ -121,7 +122,10 @@ final class ArrangementStore {
     return left == 0;
   }
 
-  /** Moves long strings and then old rows to the disk, while memory is short. */
+  /**
+   * While memory is short, moves to the disk what is likely to be read least: long strings, then
+   * cold symbols, and then the arrangements that have the fewest readers.
+   */
   void makeRoom() {
     account();
     if (!memory.mustSpill()) {
@@ -130,7 +134,12 @@ final class ArrangementStore {
     values.spillLongStrings();
     live.values().forEach(one -> one.rows.spillLongStrings());
     account();
-    for (SharedArrangement one : live.values()) {
+    while (memory.mustSpill() && values.spillOne()) {
+      account();
+    }
+    var leastRead = new ArrayList<>(live.values());
+    leastRead.sort(Comparator.comparingInt(one -> one.readers.size()));
+    for (SharedArrangement one : leastRead) {
       while (memory.mustSpill() && one.rows.spillOne()) {
         account();
       }
