@@ -17,6 +17,8 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -134,6 +136,26 @@ class BackfillTest {
   }
 
   @Test
+  void aProgramThatNeedsNoHistoryIsLiveAtOnceThoughACrowdCameWithIt() {
+    fleet.catalog.apply(new Change.RemoveProgram(live.origin()));
+    fleet.settle();
+    var _ = fleet.world.network().lose(one -> isBackfill(one) && !isSeal(one));
+    IntStream.range(0, 40)
+        .forEach(i -> fleet.catalog.apply(new Change.AddProgram("old" + i, SEEN, 0, true)));
+    fleet.catalog.apply(new Change.AddProgram("new", SEEN, 100 * HOUR, true));
+    Deployment fresh = requireNonNull(fleet.catalog.fleet().programs().get("new"));
+    fleet.scan("later", "d000", 100 * HOUR, "arrive");
+    fleet.close(100 * HOUR, "d000", "d001");
+    fleet.world.run(900);
+
+    assertThat(ScriptedFleet.rowsOf(fleet.events("t0", fresh, Optional.empty())))
+        .containsExactly(List.of("later"));
+    assertThat(tuples(message -> !isBackfill(message)))
+        .as("no history comes on the live flow")
+        .isEqualTo(1);
+  }
+
+  @Test
   void whatADepotDerivesItselfIsBackfilledToo() {
     Deployment quiet = add("quiet", ScriptedFleet.QUIET);
     assertThat(fleet.answers("t0", quiet)).hasSize(HOURS - 1);
@@ -160,12 +182,17 @@ class BackfillTest {
   }
 
   private long backfilledTuples() {
+    return tuples(BackfillTest::isBackfill);
+  }
+
+  private long tuples(Predicate<Envelope> which) {
     long tuples = 0;
     for (Envelope message : sent) {
       var in = new In(message.body());
       if (message.to().equals("t0")
-          && isBackfill(message)
-          && Route.read(in).isBackfill()
+          && isFlow(message)
+          && which.test(message)
+          && Route.read(in).from() == Route.DEPOT
           && Forward.read(in) instanceof Forward.Data data) {
         for (Item item : Item.readAll(Squeeze.unpack(data.body()))) {
           tuples += item instanceof Item.Shared shared ? shared.tuples().size() : 1;

@@ -41,9 +41,6 @@ final class LogReader implements Outlink.Cursor {
   /** A hub writes many times that between two closes, and is live if it is within two. */
   private static final int BUSIEST = 32;
 
-  /** So many that start together in an idle lane become the pack, however far behind they are. */
-  private static final int CROWD = 32;
-
   private final CommittedLog log;
   private final Parts parts;
   private final Dispatcher dispatcher;
@@ -116,7 +113,7 @@ final class LogReader implements Outlink.Cursor {
       }
       moveStrays(flow, writer);
       more |= !fuel.isLeft();
-      more |= regroup(0, recent);
+      more |= regroup();
     }
     fuel = parts.fuel(LIVE_WORK_A_TURN);
     sealer.rowsPassed(rows.fill(flow, writer, fuel, dispatcher.passed(), recent));
@@ -131,21 +128,20 @@ final class LogReader implements Outlink.Cursor {
   private void muster() {
     mustered = true;
     parts.absent(pack.programs()).forEach(pack::expel);
-    if (pack.size() == 0) {
-      regroup(CROWD, 0);
-    }
+
     if (pack.size() > 0 && isBackfill(pack.position())) {
       pack.moveTo(Math.max(pack.position(), Math.min(parts.first(), dispatcher.passed())));
     }
   }
 
   /** The largest group is the pack, so that the most is shared and the fewest are exceptions. */
-  private boolean regroup(int least, long from) {
-    long most = Math.max(least, pack.size());
+  private boolean regroup() {
+    long most = pack.size();
     Long where = null;
-    for (var group : pack.strays().tailMap(from, true).entrySet()) {
+    for (var group : pack.strays().tailMap(recent, true).entrySet()) {
       boolean hopeful = group.getValue().size() > most && !pack.isStuck(group.getKey());
-      long fit = hopeful ? countFit(group.getValue(), least) : 0;
+      long fit =
+          hopeful ? group.getValue().stream().filter(one -> one.placed && isFit(one)).count() : 0;
       if (fit > most) {
         most = fit;
         where = group.getKey();
@@ -155,10 +151,6 @@ final class LogReader implements Outlink.Cursor {
       pack.regroupAt(where, this::isFit);
     }
     return where != null;
-  }
-
-  private long countFit(List<Stray> group, int least) {
-    return group.stream().filter(stray -> (stray.placed || least > 0) && isFit(stray)).count();
   }
 
   private void movePack(Outflow flow, FlowWriter writer) {
@@ -274,6 +266,7 @@ final class LogReader implements Outlink.Cursor {
                 stepStray(stray, writer);
                 furthest[0] = Math.max(furthest[0], stray.position);
               }
+              parkIfStranded(stray);
             });
         boolean allTried = fuel.isLeft() && flow.hasRoom();
         pack.stickIfAll(at, stray -> isBarred(stray) || (allTried && isBackfill(at)));
@@ -340,7 +333,18 @@ final class LogReader implements Outlink.Cursor {
           if (!stray.placed && fuel.isLeft() && !isBarred(stray)) {
             place(stray, requireNonNull(parts.running(stray.program)));
           }
+          parkIfStranded(stray);
         });
+  }
+
+  /** Neither the pack nor its trail will come by, so only a backfill can move it. */
+  private void parkIfStranded(Stray stray) {
+    long position = stray.position;
+    stray.parked =
+        stray.placed
+            && isBackfill(position)
+            && position < pack.position()
+            && !trail.covers(position);
   }
 
   /** Moves a stray along the trail, as far as its stateful part has nothing to send. */

@@ -35,6 +35,9 @@ final class Pack {
     /** Whether it has been moved past the entries that are before its {@code since}. */
     boolean placed;
 
+    /** Whether it will never move in this flow, and so is not visited again. */
+    boolean parked;
+
     Stray(long program, long position, boolean placed) {
       this.program = program;
       this.position = position;
@@ -46,6 +49,9 @@ final class Pack {
 
   private final Long2ObjectMap<Stray> strays = new Long2ObjectOpenHashMap<>();
   private final TreeMap<Long, List<Stray>> straysAt = new TreeMap<>();
+
+  private final TreeMap<Long, List<Stray>> parkedAt = new TreeMap<>();
+  private int parked;
 
   /** The positions where no stray can move, and which are not worth a visit. */
   private final Set<Long> stuck = new HashSet<>();
@@ -105,9 +111,19 @@ final class Pack {
     return programs.stream().filter(program -> stray(program) == null);
   }
 
-  /** Not to be changed. */
+  /** Those that may still move. Not to be changed. */
   NavigableMap<Long, List<Stray>> strays() {
     return straysAt;
+  }
+
+  int unparkedCount() {
+    return strays.size() - parked;
+  }
+
+  /** The strays before a position, parked or not, in groups that are each at one position. */
+  Stream<List<Stray>> straysBefore(long end) {
+    return Stream.concat(
+        parkedAt.headMap(end).values().stream(), straysAt.headMap(end).values().stream());
   }
 
   /** Leaves the program where the pack is now, if it is in the pack. */
@@ -172,6 +188,11 @@ final class Pack {
   }
 
   private void file(Stray stray) {
+    if (stray.parked) {
+      parked++;
+      parkedAt.computeIfAbsent(stray.position, _ -> new ArrayList<>()).add(stray);
+      return;
+    }
     stuck.remove(stray.position);
     straysAt.computeIfAbsent(stray.position, _ -> new ArrayList<>()).add(stray);
   }

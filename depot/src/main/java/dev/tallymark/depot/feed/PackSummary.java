@@ -15,8 +15,8 @@ final class PackSummary {
   /** All that the strays' places depend on. One that is at the pack's position is not listed. */
   private record PlacesKey(long revision, long unlistedAt) {}
 
-  /** All that decides who is far behind. {@code last} is the last old position that has strays. */
-  private record BehindKey(long revision, @Nullable Long last, long starts, int running) {}
+  /** All that decides who is far behind. {@code groups} counts the old groups of strays. */
+  private record BehindKey(long revision, long groups, long starts, int running) {}
 
   private final CommittedLog log;
   private final Parts parts;
@@ -38,9 +38,9 @@ final class PackSummary {
     if (!key.equals(placesKey)) {
       placesKey = key;
       var reaches = new Long2ObjectOpenHashMap<Reach>();
-      for (long position : pack.strays().keySet()) {
-        reaches.put(position, Sealer.reach(log, position));
-      }
+      pack.straysBefore(Long.MAX_VALUE)
+          .map(group -> group.getFirst().position)
+          .forEach(position -> reaches.put((long) position, Sealer.reach(log, position)));
       reaches.remove(usual);
       coverage =
           Coverage.listing(
@@ -53,11 +53,11 @@ final class PackSummary {
 
   /** The strays that run here, and are before {@code recent}. */
   ProgramSet backfilling(long recent) {
-    Long last = pack.strays().lowerKey(recent);
-    if (last == null) {
+    long groups = pack.straysBefore(recent).count();
+    if (groups == 0) {
       return ProgramSet.NONE;
     }
-    var key = new BehindKey(pack.revision(), last, parts.starts(), parts.runningCount());
+    var key = new BehindKey(pack.revision(), groups, parts.starts(), parts.runningCount());
     if (!key.equals(behindKey)) {
       behindKey = key;
       // Until a new program has been placed, nobody can tell how far behind it is.

@@ -90,7 +90,7 @@ final class Sealer {
     pressing = false;
     ProgramSet backfilling = summary.backfilling(recent);
     boolean late = pack.size() > 0 && pack.position() < recent;
-    lookDue = now + pack.strayCount() / PROGRAMS_A_MILLI;
+    lookDue = now + pack.unparkedCount() / PROGRAMS_A_MILLI;
     boolean current =
         (sealed != null && sealed.current())
             || (!rows.isBefore(log.length()) && awaitedBefore(log.length()).findAny().isEmpty());
@@ -168,12 +168,9 @@ final class Sealer {
             .toList();
   }
 
-  private Stream<Pack.Stray> straysBefore(long position) {
-    return pack.strays().headMap(position).values().stream().flatMap(List::stream);
-  }
-
   private Stream<Long> awaitedBefore(long position) {
-    Stream<Long> strays = straysBefore(position).map(stray -> stray.program);
+    Stream<Long> strays =
+        pack.straysBefore(position).flatMap(List::stream).map(stray -> stray.program);
     return (pack.position() < position ? Stream.concat(pack.members(), strays) : strays)
         .filter(id -> parts.running(id) instanceof Program program && program.isAwaited());
   }

@@ -55,7 +55,7 @@ final class Trail {
     return to;
   }
 
-  private boolean covers(long position) {
+  boolean covers(long position) {
     return from <= position && position < to && generation == extracts.generation();
   }
 }

@@ -12,6 +12,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** How much of each depot's log each arrangement of a twin has the rows of. */
 final class RowFrontier {
@@ -53,12 +55,16 @@ final class RowFrontier {
 
   private final Map<String, Source> sources = new LinkedHashMap<>();
 
+  /** Of all depots together. Null after a change. */
+  private @Nullable Set<Long> backfilling;
+
   Coverage coverage(String depot) {
     return source(depot).coverage;
   }
 
   /** A new arrangement has nothing of any log. */
   void add(long arrangement) {
+    backfilling = null;
     for (Source source : sources.values()) {
       source.coverage = source.coverage.with(ProgramSet.of(List.of(arrangement)), Reach.START);
       if (!source.fenced) {
@@ -68,11 +74,13 @@ final class RowFrontier {
   }
 
   void fence(String depot) {
+    backfilling = null;
     source(depot).fenced = true;
     source(depot).backfilling.clear();
   }
 
   void retain(Collection<Long> arrangements) {
+    backfilling = null;
     for (Source source : sources.values()) {
       source.coverage = source.coverage.retain(ProgramSet.of(arrangements));
       source.backfilling.retainAll(arrangements);
@@ -102,6 +110,7 @@ final class RowFrontier {
         newer.follows(source.coverage, arrangements.size()),
         "an arrangement's seals never go back");
     source.coverage = newer;
+    backfilling = null;
     source.backfilling.removeIf(id -> id <= source.orderedThrough);
     claim.backfilling().stream().filter(arrangements::contains).forEach(source.backfilling::add);
     source.length = whole.length();
@@ -133,9 +142,12 @@ final class RowFrontier {
   }
 
   Set<Long> backfilling() {
-    var all = new HashSet<Long>();
-    sources.values().forEach(source -> all.addAll(source.backfilling));
-    return all;
+    if (backfilling == null) {
+      var all = new HashSet<Long>();
+      sources.values().forEach(source -> all.addAll(source.backfilling));
+      backfilling = Collections.unmodifiableSet(all);
+    }
+    return backfilling;
   }
 
   /** The earliest close among the depots that are heard, and are far behind for the arrangement. */

@@ -67,7 +67,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private static final long WORK_A_TUPLE = 200;
 
   /** Weighing visits every member and flow, so it waits a millisecond for so many. */
-  private static final int VISITS_A_MILLI = 2;
+  private static final int VISITS_A_MILLI = 1;
 
   private final Context context;
   private final long number;
