@@ -239,7 +239,7 @@ paths:
     post:
       operationId: resumeProgram
       tags: [programs]
-      summary: 'Evaluate a suspended program again'
+      summary: 'Let a suspended program go on from its last progress'
       description: Takes its author's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
@@ -693,6 +693,7 @@ components:
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
@@ -725,6 +726,7 @@ components:
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}
@@ -934,6 +936,7 @@ components:
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
         priority: {$ref: '#/components/schemas/Priority'}

@@ -78,8 +78,10 @@ final class Forms {
                       .flag(c.exactSince())
                       .text(c.author()));
       case Change.RemoveProgram c -> out.octet(1).natural(c.id());
-      case Change.ResumeProgram c -> out.octet(7).natural(c.id()).natural(c.quotas());
-      case Change.SetPriority c -> c.priority().write(out.octet(50).natural(c.id()));
+      case Change.ResumeProgram c ->
+          writeCompiled(c.compiled(), out.octet(61).natural(c.id()).natural(c.quotas()));
+      case Change.SetPriority c ->
+          writeCompiled(c.compiled(), c.priority().write(out.octet(62).natural(c.id())));
       case Change.ReplanProgram c -> c.compiled().write(out.octet(60).natural(c.id()));
       case Change.EndPreviousRun c -> out.octet(51).natural(c.id());
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
@@ -157,6 +159,8 @@ final class Forms {
               Survival.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
+      case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));
+      case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));
       case 51 -> new Change.EndPreviousRun(in.natural());
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
@@ -167,6 +171,15 @@ final class Forms {
       case 31 -> new Change.RevokeToken(in.text());
       default -> throw new In.Malformed("not a change");
     };
+  }
+
+  private static void writeCompiled(Optional<CompiledProgram> compiled, Out out) {
+    out.flag(compiled.isPresent());
+    compiled.ifPresent(it -> it.write(out));
+  }
+
+  private static Optional<CompiledProgram> readCompiled(In in) {
+    return in.flag() ? Optional.of(CompiledProgram.read(in)) : Optional.empty();
   }
 
   private static Change readIssue(In in) {

@@ -166,7 +166,8 @@ class SurveyTest {
             Optional.of(PLAN),
             Lane.NORMAL,
             Optional.empty(),
-            LocalWork.AT_DEPOTS);
+            LocalWork.AT_DEPOTS,
+            Optional.empty());
     return new Change.AddProgram(name, "source of " + name, 0, true).with(options);
   }
 

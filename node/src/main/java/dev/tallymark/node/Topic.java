@@ -21,5 +21,8 @@ public enum Topic {
   /** Between tally nodes: how each is doing, when somebody looks. */
   VIEW,
   /** Between a depot's owner and the tally nodes: how the site is doing, and the time of day. */
-  SITE
+  SITE,
+
+  /** Between tally nodes: how far each has saved a program's answers. */
+  PROGRESS
 }

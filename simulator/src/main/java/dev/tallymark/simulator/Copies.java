@@ -86,6 +86,14 @@ final class Copies {
         program);
   }
 
+  /** Some node has found no other with the answers from before a program's present run. */
+  void checkAnswersLost(Deployment program) {
+    Violation.check(
+        !cluster.expiresFacts() && (mayAllBeLost || searchedInVain),
+        "a run goes on only from answers that are saved twice",
+        program);
+  }
+
   /** Depots hold only a plan's digest, so the plan is lost if the catalog is salvaged from them. */
   boolean mayHaveLostPlans() {
     return mayAllBeLost;

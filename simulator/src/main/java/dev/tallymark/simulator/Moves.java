@@ -33,6 +33,8 @@ final class Moves {
   private static final String TWINS = "twins copied";
   private static final String ANSWERS = "answer stores copied";
   private static final String REBUILT = "lost programs rebuilt";
+  private static final String RESUMED = "runs that go on from a progress";
+  private static final String WENT_BACK = "runs that derive lost answers again";
 
   private final Cluster cluster;
   private final SortedMap<String, Long> counts = new TreeMap<>();
@@ -42,7 +44,7 @@ final class Moves {
     this.cluster = cluster;
     cluster.watch(this::checkHandover);
     cluster.watch(this::countRebuilt);
-    Stream.of(HANDOVERS, TWINS, ANSWERS).forEach(what -> counts.put(what, 0L));
+    Stream.of(HANDOVERS, TWINS, ANSWERS, RESUMED).forEach(what -> counts.put(what, 0L));
     cluster.world().network().tap(this::countCopy);
   }
 
@@ -111,9 +113,16 @@ final class Moves {
   /** A program gets a new id only with other quotas, another priority or another plan. */
   private void countRebuilt(Fleet before, Fleet after) {
     for (Deployment now : after.programs().values()) {
-      if (now.id() == after.version()
-          && before.programs().get(now.name()) instanceof Deployment was
-          && was.quotas() == now.quotas()
+      if (now.id() != after.version()
+          || !(before.programs().get(now.name()) instanceof Deployment was)) {
+        continue;
+      }
+      if (now.resumedFrom() > was.resumedFrom()) {
+        counts.merge(RESUMED, 1L, Long::sum);
+      } else if (now.resumedFrom() < was.resumedFrom()) {
+        cluster.copies().checkAnswersLost(was);
+        counts.merge(WENT_BACK, 1L, Long::sum);
+      } else if (was.quotas() == now.quotas()
           && was.priority() == now.priority()
           && was.options().plan().equals(now.options().plan())) {
         cluster.copies().checkLoss("it is evaluated afresh", was);

@@ -3,10 +3,17 @@ package dev.tallymark.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.seal.Time;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the catalog as a client would: at any tally node, again and again until it is sure. */
@@ -37,19 +44,61 @@ final class Operator {
     cluster.world().after(millis, () -> attempt(change, then, tooLate));
   }
 
+  /**
+   * Evaluates a program afresh from its last progress. Unlike the HTTP interface it mostly does so
+   * even if that spares no fact, since few random programs have bounded windows.
+   */
+  void restart(
+      long millis,
+      Deployment program,
+      Function<Optional<CompiledProgram>, Change> change,
+      Consumer<Fleet> then,
+      Consumer<Fleet> tooLate) {
+    underWay++;
+    var asked = new AtomicBoolean();
+    Consumer<Long> from =
+        progress -> {
+          if (!asked.getAndSet(true)) {
+            Optional<CompiledProgram> later =
+                progress <= program.startPoint().start()
+                    ? Optional.empty()
+                    : CompiledProgram.compile(
+                            program, cluster.genesis(), program.startAfter(progress))
+                        .filter(it -> program.readsMoreThan(it) || dice.percent(70));
+            attempt(change.apply(later), then, tooLate);
+          }
+        };
+    World world = cluster.world();
+    world.after(
+        millis,
+        () -> {
+          Machine<Node.AtTally> machine = dice.among(cluster.tallies());
+          world.after(machine.isUp() ? PATIENCE_MILLIS : 0, () -> from.accept(Time.NEVER));
+          machine.call(
+              node ->
+                  node.tally()
+                      .savedProgress(
+                          program, progress -> world.after(0, () -> from.accept(progress))));
+        });
+  }
+
   private static boolean needsExpiredFacts(Change change, Fleet fleet) {
     return switch (change) {
       case Change.AddProgram add -> !fleet.retention().hasAllSince(add.since());
-      case Change.ResumeProgram resume -> cannotStartAfresh(resume.id(), fleet);
-      case Change.ReplanProgram replan -> cannotStartAfresh(replan.id(), fleet);
-      case Change.SetPriority set -> cannotStartAfresh(set.id(), fleet);
+      case Change.ResumeProgram resume -> cannotStartAfresh(resume.id(), resume.compiled(), fleet);
+      case Change.ReplanProgram replan ->
+          cannotStartAfresh(replan.id(), Optional.of(replan.compiled()), fleet);
+      case Change.SetPriority set -> cannotStartAfresh(set.id(), set.compiled(), fleet);
       default -> false;
     };
   }
 
-  private static boolean cannotStartAfresh(long id, Fleet fleet) {
+  private static boolean cannotStartAfresh(
+      long id, Optional<CompiledProgram> compiled, Fleet fleet) {
     return fleet.programs().values().stream()
-        .noneMatch(one -> one.id() == id && fleet.retention().hasAllSince(one.since()));
+        .filter(one -> one.id() == id)
+        .map(one -> compiled.map(it -> it.lookBack().earliest()).orElse(one.since()))
+        .noneMatch(fleet.retention()::hasAllSince);
   }
 
   private void attempt(Change change, Consumer<Fleet> then, @Nullable Consumer<Fleet> tooLate) {

@@ -40,9 +40,10 @@ final class Priorities {
       return;
     }
     Lane lane = dice.among(Lane.BY_PRIORITY);
-    operator.after(
+    operator.restart(
         dice.upToOneOf(100, shape.millis() / 3),
-        new Change.SetPriority(program.id(), lane),
+        program,
+        later -> new Change.SetPriority(program.id(), lane, later),
         fleet -> {
           Deployment now = requireNonNull(fleet.programs().get(program.name()));
           tell.accept("%s is %s, with id %d".formatted(now.name(), now.priority(), now.id()));

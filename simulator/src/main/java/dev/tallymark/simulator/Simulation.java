@@ -285,9 +285,10 @@ public final class Simulation {
 
   /** A tally node may give the program another id meanwhile, and then the call is made again. */
   private void setQuotas(long delay, Deployment program, int quotas, Consumer<Deployment> then) {
-    operator.after(
+    operator.restart(
         delay,
-        new Change.ResumeProgram(program.id(), quotas),
+        program,
+        later -> new Change.ResumeProgram(program.id(), quotas, later),
         fleet -> {
           Deployment now = requireNonNull(fleet.programs().get(program.name()));
           if (now.quotas() == quotas) {

@@ -61,7 +61,7 @@ class IsolationTest {
     fleet.scan("p", "d001", HOUR, "odd");
     fleet.settle();
     assertThat(fleet.tally("t2").node().suspended(program).orElseThrow())
-        .contains("can be resumed until")
+        .contains("can be resumed while")
         .endsWith("closed through " + 72 * HOUR);
   }
 

@@ -142,7 +142,11 @@ class StoredPlansTest {
         .filter(item -> Space.CATALOG.has(item.getKey()))
         .forEach(item -> withDigests.put(item.getKey(), item.getValue()));
     fleet.tally("t1").restore(new FakeDisk.Copy(withDigests));
-    Runnable allowCopies = fleet.world.network().lose(Moves::isPiece);
+    Runnable allowCopies =
+        fleet
+            .world
+            .network()
+            .lose(message -> Moves.isPiece(message) || message.topic() == Topic.PROGRESS);
     fleet.tally("t1").start();
     fleet.world.run(45_000);
     assertThat(fleet.member("d000-a").node().log().start()).isZero();

@@ -4,16 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Trails;
+import dev.tallymark.tally.exchange.Verdict;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a lane's answers and evidence from another node, when the twins have trimmed what this one
- * lacks. The copy is merged with what is here, so it can break off anywhere, and subscribers can
- * stay.
+ * lacks, or a program has gone on from a progress that this one had not reached. The copy is merged
+ * with what is here, so it can break off anywhere, and subscribers can stay.
  */
 final class AnswerMender {
   private static final Logger LOG = LoggerFactory.getLogger(AnswerMender.class);
@@ -33,11 +39,14 @@ final class AnswerMender {
   private final Catalog catalog;
   private final AnswerLane answers;
   private final LaneShard place;
+  private final ProgramRestarts restarts;
   private final Search search;
+  private List<Deployment> withGaps = List.of();
   private @Nullable Fetch fetch;
   private long looks;
 
-  AnswerMender(Host host, Catalog catalog, AnswerLane answers) {
+  AnswerMender(Host host, Catalog catalog, AnswerLane answers, ProgramRestarts restarts) {
+    this.restarts = restarts;
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
@@ -56,13 +65,14 @@ final class AnswerMender {
       case Note.Ask(long name) -> {
         var places = new Out();
         answers.inbox().write(places);
+        places.list(
+            answers.progress().entrySet(),
+            (one, out) -> out.natural(one.getKey()).signed(one.getValue()));
         new Note.Offer(name, catalog.current().version(), false, places.toBytes())
             .send(host, from, place);
       }
       case Note.Offer offer -> {
-        if (search.heard(from, offer)
-            && fetch == null
-            && answers.inbox().isHelpedBy(Trails.read(new In(offer.summary())))) {
+        if (search.heard(from, offer) && fetch == null && isHelpful(offer)) {
           LOG.info("copying answers and evidence from {}", from);
           fetch = new Fetch(host, place, from, answers.loan().borrower(this::ended));
         }
@@ -73,12 +83,48 @@ final class AnswerMender {
     }
   }
 
+  private boolean isHelpful(Note.Offer offer) {
+    var in = new In(offer.summary());
+    Trails places = Trails.read(in);
+    var progress = new HashMap<Long, Long>();
+    for (int left = in.index(); left > 0; left--) {
+      progress.put(in.natural(), in.signed());
+    }
+    return answers.inbox().isHelpedBy(places)
+        || withGaps.stream()
+            .anyMatch(one -> progress.getOrDefault(one.origin(), Time.NEVER) >= one.resumedFrom());
+  }
+
+  /** Answers that no node has any more are derived again, if their facts are still there. */
+  private void fillGaps(Fleet fleet) {
+    List<Deployment> before = withGaps;
+    withGaps = answers.withGaps();
+    if (withGaps.isEmpty() || fetch != null) {
+      return;
+    }
+    if (!new HashSet<>(before).containsAll(withGaps)) {
+      search.restart();
+    }
+    Verdict verdict = search.verdict(fleet);
+    for (Deployment program : withGaps) {
+      // A node that has not heard of the run may keep its log in another lane.
+      if (verdict == Verdict.NOBODY_HAS_IT
+          && search.offers().values().stream().allMatch(offer -> offer.version() >= program.id())) {
+        restarts.goBack(program, () -> answers.loseEarlierAnswers(program.id()));
+      } else if (verdict == Verdict.TIMED_OUT && fleet.isReplayable()) {
+        restarts.goBack(program, () -> {});
+      }
+    }
+    search.ask(fleet.tallies());
+  }
+
   private void ended(boolean whole) {
     LOG.info(
         "the copy of answers {} after {} bytes",
         whole ? "is whole" : "broke off",
         requireNonNull(fetch).bytes());
     fetch = null;
+    withGaps = List.of();
     search.restart();
   }
 
@@ -91,6 +137,7 @@ final class AnswerMender {
       search.ask(fleet.tallies());
     }
     if (++looks % LOOKS_A_CURE == 0) {
+      fillGaps(fleet);
       Losses.cures(fleet, answers.lost()).forEach(cure -> catalog.propose(cure, _ -> {}));
     }
     host.clock().after(LOOK_MILLIS, this::look);

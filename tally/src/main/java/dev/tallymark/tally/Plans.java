@@ -2,9 +2,9 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
-import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +38,7 @@ final class Plans {
 
   private final Host host;
   private final Genesis genesis;
-  private final Replanner replanner;
+  private final Consumer<Map<Long, CompiledProgram>> replacing;
   private final Clock node;
   private final Clock compiler;
   private final List<Clock> helpers = new ArrayList<>();
@@ -45,8 +46,9 @@ final class Plans {
   private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
-  Plans(Host host, Genesis genesis, Catalog catalog) {
-    replanner = new Replanner(host.clock(), catalog);
+  /** {@code replacing} is given new plans, by id, for all programs whose stored ones cannot run. */
+  Plans(Host host, Genesis genesis, Consumer<Map<Long, CompiledProgram>> replacing) {
+    this.replacing = replacing;
     this.host = host;
     this.genesis = genesis;
     node = host.clock();
@@ -98,6 +100,18 @@ final class Plans {
     helpers.forEach(helper -> helper.after(0, () -> help(helper, wanted)));
   }
 
+  /** Plans the program for another start, and calls back on the node's thread. */
+  void compile(
+      Deployment program, StartPoint startPoint, Consumer<Optional<CompiledProgram>> done) {
+    compiler.after(
+        0,
+        () -> {
+          Optional<CompiledProgram> compiled =
+              CompiledProgram.compile(program, genesis, startPoint);
+          node.after(0, () -> done.accept(compiled));
+        });
+  }
+
   private void help(Clock helper, Queue<Deployment> wanted) {
     if (wanted.poll() instanceof Deployment program) {
       var _ = of(program);
@@ -120,7 +134,7 @@ final class Plans {
         0,
         () -> {
           compiled.accept(fleet);
-          replanner.follow(replacements);
+          replacing.accept(replacements);
         });
   }
 }

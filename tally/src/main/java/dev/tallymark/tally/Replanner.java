@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -20,14 +21,21 @@ final class Replanner {
 
   private final Clock clock;
   private final Catalog catalog;
+  private final ProgramRestarts restarts;
+  private final Alarm retry;
   private final SortedMap<Long, CompiledProgram> waiting = new TreeMap<>();
 
-  /** Under way, done, or refused because the facts have expired, which is final. */
+  /** Under way, done, or refused. */
   private final Set<Long> proposed = new HashSet<>();
+
+  /** Those whose first facts have expired. They may still go on from their last progress. */
+  private final Set<Long> refused = new HashSet<>();
 
   private int underWay;
 
-  Replanner(Clock clock, Catalog catalog) {
+  Replanner(Clock clock, Catalog catalog, ProgramRestarts restarts) {
+    this.restarts = restarts;
+    retry = new Alarm(clock, this::restartRefused);
     this.clock = clock;
     this.catalog = catalog;
   }
@@ -35,6 +43,7 @@ final class Replanner {
   /** Takes the new plans for all the programs that need one now, by id. */
   void follow(Map<Long, CompiledProgram> replacements) {
     proposed.retainAll(replacements.keySet());
+    refused.retainAll(proposed);
     waiting.clear();
     waiting.putAll(replacements);
     waiting.keySet().removeAll(proposed);
@@ -57,9 +66,22 @@ final class Replanner {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             clock.after(RETRY_MILLIS, () -> propose(change));
           } else {
+            if (outcome == Catalog.Outcome.REFUSED && proposed.contains(change.id())) {
+              refused.add(change.id());
+              retry.within(RETRY_MILLIS);
+            }
             underWay--;
             proposeMore();
           }
         });
+  }
+
+  private void restartRefused() {
+    if (!refused.isEmpty()) {
+      catalog.current().programs().values().stream()
+          .filter(program -> refused.contains(program.id()))
+          .forEach(restarts::replan);
+      retry.within(RETRY_MILLIS);
+    }
   }
 }

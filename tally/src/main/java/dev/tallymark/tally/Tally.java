@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
 import java.util.List;
@@ -109,6 +110,14 @@ public interface Tally {
 
   /** Calls back once. */
   void usage(Deployment program, Consumer<Usage> done);
+
+  /**
+   * Calls back once, with a progress whose answers two tally nodes have saved, or {@link
+   * Time#NEVER}. A new run of the program may start there.
+   */
+  default void savedProgress(Deployment program, Consumer<Long> done) {
+    done.accept(Time.NEVER);
+  }
 
   /** Why the program's answers have stopped, if they have. */
   Optional<String> suspended(Deployment program);

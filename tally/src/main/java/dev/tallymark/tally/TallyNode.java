@@ -9,6 +9,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -57,6 +58,9 @@ public final class TallyNode implements Tally {
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
+  private final ProgressPoll progressPoll;
+  private final ProgramRestarts restarts;
+  private final Replanner replanner;
   private final Map<Lane, AnswerMender> menders = new EnumMap<>(Lane.class);
   private final SiteReports sites;
   private final Lookout lookout;
@@ -72,7 +76,7 @@ public final class TallyNode implements Tally {
     this.host = host;
     this.catalog = catalog;
 
-    plans = new Plans(host, genesis, catalog);
+    plans = new Plans(host, genesis, this::replacePlans);
     plans.hasten(catalog.current());
     this.heapBytes = heapBytes;
     diskQuotaBytes = genesis.quotas().diskBytes();
@@ -89,8 +93,11 @@ public final class TallyNode implements Tally {
       }
     }
     inquiries = new Inquiries(host, catalog, this::askTwin);
+    progressPoll = new ProgressPoll(host, catalog, answers);
+    restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll);
+    replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(
-        lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane))));
+        lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
     sites = new SiteReports(host, catalog);
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
@@ -130,6 +137,11 @@ public final class TallyNode implements Tally {
     inquiries.meters(
         program,
         meters -> done.accept(new Usage(answers.count(program), lane.stops(program.id()), meters)));
+  }
+
+  @Override
+  public void savedProgress(Deployment program, Consumer<Long> done) {
+    progressPoll.start(program, done::accept);
   }
 
   @Override
@@ -208,6 +220,7 @@ public final class TallyNode implements Tally {
   private void follow(Fleet fleet) {
 
     answers.follow(fleet);
+    restarts.follow(fleet);
     plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
   }
 
@@ -217,6 +230,10 @@ public final class TallyNode implements Tally {
         .caughtUpInNewLanes()
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));
     host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
+  }
+
+  private void replacePlans(Map<Long, CompiledProgram> replacements) {
+    replanner.follow(replacements);
   }
 
   private void suspendHere(Suspended one) {

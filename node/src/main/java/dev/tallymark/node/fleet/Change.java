@@ -50,8 +50,15 @@ public sealed interface Change {
   /**
    * Evaluates it afresh under a new id. Nothing happens if it no longer has this one. Refused if
    * its facts may have expired.
+   *
+   * @param compiled for another start, which must be the requested one, or a progress that two
+   *     tally nodes have saved. Without it, the program keeps its plan and its start.
    */
-  record ResumeProgram(long id, int quotas) implements Change {}
+  record ResumeProgram(long id, int quotas, Optional<CompiledProgram> compiled) implements Change {
+    public ResumeProgram(long id, int quotas) {
+      this(id, quotas, Optional.empty());
+    }
+  }
 
   /** The same with another plan, for a program whose stored plan some node cannot run. */
   record ReplanProgram(long id, CompiledProgram compiled) implements Change {}
@@ -60,8 +67,14 @@ public sealed interface Change {
    * Evaluates it afresh under a new id, in another lane. The old lane goes on until {@link
    * EndPreviousRun}. Nothing happens if it no longer has this id. Refused if its facts may have
    * expired.
+   *
+   * @param compiled as for {@link ResumeProgram}
    */
-  record SetPriority(long id, Lane priority) implements Change {}
+  record SetPriority(long id, Lane priority, Optional<CompiledProgram> compiled) implements Change {
+    public SetPriority(long id, Lane priority) {
+      this(id, priority, Optional.empty());
+    }
+  }
 
   /** The program with this id has caught up in its new lane, so its old lane may stop it. */
   record EndPreviousRun(long id) implements Change {}

@@ -16,6 +16,7 @@ import dev.tallymark.language.core.Span;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * All that one node's compiler made of a program, for the catalog to keep. The three parts are
@@ -48,6 +49,12 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
       Schema schema, Layout.Fleet layout, Source source, StartPoint startPoint) {
     return Compiler.compile(schema, source, layout, startPoint)
         .then(compiled -> of(source, compiled.plan(), compiled.lookBack()));
+  }
+
+  /** This build's plan for a deployed program and a start point, unless its compiler refuses. */
+  public static Optional<CompiledProgram> compile(
+      Deployment program, Genesis genesis, StartPoint startPoint) {
+    return new PlanLoader(program, genesis).compile(startPoint).value();
   }
 
   public void write(Out out) {

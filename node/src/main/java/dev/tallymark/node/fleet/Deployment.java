@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ public record Deployment(
     String author,
     long reign,
     ProgramOptions options) {
+  /** No fact has a later clock, but progress may be for ever. */
+  private static final long LATEST_START = 1L << 53;
+
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
   }
@@ -45,9 +49,30 @@ public record Deployment(
     return options.outline();
   }
 
-  /** What its author asked for. */
+  /** Where this run begins. One that goes on from an earlier run begins later than requested. */
   public StartPoint startPoint() {
     return options.startPoint(since);
+  }
+
+  /** What its author asked for. */
+  public StartPoint requestedStart() {
+    return options.requested().orElseGet(this::startPoint);
+  }
+
+  /** The progress of earlier runs that this run goes on from, or {@link Time#NEVER}. */
+  public long resumedFrom() {
+    return startPoint().start() > requestedStart().start() ? startPoint().start() : Time.NEVER;
+  }
+
+  /** Where a run begins that is to give the answers which a progress does not cover. */
+  public StartPoint startAfter(long progress) {
+    StartPoint asked = requestedStart();
+    return new StartPoint(Math.max(asked.start(), Math.min(progress, LATEST_START)), asked.since());
+  }
+
+  /** Whether a run with that plan would be spared some of the facts that this one reads. */
+  public boolean readsMoreThan(CompiledProgram later) {
+    return since < later.lookBack().earliest();
   }
 
   /** Equal to this one, but smaller. Depots need only the outline of a plan. */
@@ -82,12 +107,12 @@ public record Deployment(
                     run.id(),
                     name,
                     source,
-                    since,
+                    run.since(),
                     origin,
                     run.quotas(),
                     author,
                     run.reign(),
-                    options.withPrevious(Optional.empty()).withPriority(run.lane())));
+                    run.options()));
   }
 
   /**

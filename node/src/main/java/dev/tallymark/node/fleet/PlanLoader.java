@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
@@ -45,7 +46,7 @@ final class PlanLoader {
     if (plan.isPresent()) {
       return runnable(plan.get(), program.outline().get());
     }
-    Result<CompiledProgram> again = compileAgain();
+    Result<CompiledProgram> again = compile(program.startPoint());
     if (again.value().isEmpty()) {
       return unusable(Planned.Unusable.REFUSED + firstError(again), Optional.empty());
     }
@@ -63,13 +64,11 @@ final class PlanLoader {
     return runnable(plan, FindExtracts.in(plan));
   }
 
-  private Result<CompiledProgram> compileAgain() {
+  Result<CompiledProgram> compile(StartPoint startPoint) {
     try {
       return new CompileBudget()
           .limit(
-              source,
-              () ->
-                  CompiledProgram.compile(genesis.schema(), layout, source, program.startPoint()));
+              source, () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
       LOG.error("the compiler failed on {}", program.name(), bug);
       return Result.refused(List.of());

@@ -2,21 +2,28 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.function.UnaryOperator;
 
 /**
- * A program as it ran before its priority was changed. It goes on answering in its old lane until
- * the new lane has caught up.
+ * A program as it ran before its priority was changed. It goes on answering in its old lane, with
+ * its own plan and start, until the new lane has caught up.
  */
-public record PreviousRun(long id, long reign, int quotas, Lane lane) {
+public record PreviousRun(long id, long reign, int quotas, long since, ProgramOptions options) {
   static PreviousRun of(Deployment program) {
-    return new PreviousRun(program.id(), program.reign(), program.quotas(), program.priority());
+    Deployment run = program.currentRun();
+    return new PreviousRun(run.id(), run.reign(), run.quotas(), run.since(), run.options());
+  }
+
+  PreviousRun mapPlans(UnaryOperator<StoredPlan> change) {
+    return new PreviousRun(id, reign, quotas, since, options.mapPlans(change));
   }
 
   void write(Out out) {
-    lane.write(out.natural(id).fixed(reign).natural(quotas));
+    options.write(out.natural(id).fixed(reign).natural(quotas).signed(since));
   }
 
   static PreviousRun read(In in) {
-    return new PreviousRun(in.natural(), in.fixed(), in.index(), Lane.read(in));
+    return new PreviousRun(
+        in.natural(), in.fixed(), in.index(), in.signed(), ProgramOptions.readOfPreviousRun(in));
   }
 }

@@ -20,6 +20,7 @@ import java.util.function.UnaryOperator;
  * @param plan what every tally node runs
  * @param previous set by the catalog while a change of priority is under way
  * @param localWork what the plan was made for, and what any later plan of the program is made for
+ * @param requested the start point that its author gave, once it has been evaluated from another
  */
 public record ProgramOptions(
     Optional<Outline> outline,
@@ -27,7 +28,8 @@ public record ProgramOptions(
     Optional<StoredPlan> plan,
     Lane priority,
     Optional<PreviousRun> previous,
-    LocalWork localWork) {
+    LocalWork localWork,
+    Optional<StartPoint> requested) {
   public static final ProgramOptions DEFAULT =
       new ProgramOptions(
           Optional.empty(),
@@ -35,7 +37,8 @@ public record ProgramOptions(
           Optional.empty(),
           Lane.NORMAL,
           Optional.empty(),
-          LocalWork.AT_DEPOTS);
+          LocalWork.AT_DEPOTS,
+          Optional.empty());
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -47,38 +50,52 @@ public record ProgramOptions(
   private static final int LOOK_BACK_TAG = 3;
   private static final int PLAN_TAG = 4;
   private static final int LOCAL_WORK_TAG = 5;
-  private static final int PREVIOUS_TAG = 20;
+  private static final int REQUESTED_TAG = 6;
+  private static final int PREVIOUS_TAG = 21;
 
-  /** It ends any previous run, which had another plan. */
   public ProgramOptions withCompiled(CompiledProgram compiled) {
     return new ProgramOptions(
         Optional.of(compiled.outline()),
         Optional.of(compiled.lookBack()),
         Optional.of(compiled.plan()),
         priority,
-        Optional.empty(),
-        localWork);
+        previous,
+        localWork,
+        requested);
+  }
+
+  ProgramOptions withRequested(StartPoint asked) {
+    return new ProgramOptions(
+        outline, lookBack, plan, priority, previous, localWork, Optional.of(asked));
   }
 
   /** As version 1 of the store had it: with an outline, but no plan. */
   public ProgramOptions withOutline(Outline made) {
-    return new ProgramOptions(Optional.of(made), lookBack, plan, priority, previous, localWork);
+    return new ProgramOptions(
+        Optional.of(made), lookBack, plan, priority, previous, localWork, requested);
   }
 
   ProgramOptions mapPlans(UnaryOperator<StoredPlan> change) {
-    return new ProgramOptions(outline, lookBack, plan.map(change), priority, previous, localWork);
+    return new ProgramOptions(
+        outline,
+        lookBack,
+        plan.map(change),
+        priority,
+        previous.map(run -> run.mapPlans(change)),
+        localWork,
+        requested);
   }
 
   public ProgramOptions withPriority(Lane lane) {
-    return new ProgramOptions(outline, lookBack, plan, lane, previous, localWork);
+    return new ProgramOptions(outline, lookBack, plan, lane, previous, localWork, requested);
   }
 
   public ProgramOptions withLocalWork(LocalWork where) {
-    return new ProgramOptions(outline, lookBack, plan, priority, previous, where);
+    return new ProgramOptions(outline, lookBack, plan, priority, previous, where, requested);
   }
 
   ProgramOptions withPrevious(Optional<PreviousRun> run) {
-    return new ProgramOptions(outline, lookBack, plan, priority, run, localWork);
+    return new ProgramOptions(outline, lookBack, plan, priority, run, localWork, requested);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -93,6 +110,7 @@ public record ProgramOptions(
         .putIfPresent(LOOK_BACK_TAG, lookBack, LookBack::write)
         .putIfPresent(PLAN_TAG, plan, StoredPlan::write)
         .put(LOCAL_WORK_TAG, localWork, (where, o) -> o.octet(where.ordinal()))
+        .putIfPresent(REQUESTED_TAG, requested, StartPoint::write)
         .putIfPresent(PREVIOUS_TAG, previous, PreviousRun::write)
         .write(out.octet(TAGGED));
   }
@@ -101,9 +119,20 @@ public record ProgramOptions(
     return switch (in.octet()) {
       case UNTAGGED_EMPTY -> DEFAULT;
       case UNTAGGED_OUTLINE -> DEFAULT.withOutline(Outline.read(in));
-      case TAGGED -> of(TaggedFields.read(in));
+      case TAGGED -> {
+        TaggedFields fields = TaggedFields.read(in);
+        yield of(fields).withPrevious(fields.get(PREVIOUS_TAG, PreviousRun::read));
+      }
       default -> throw new In.Malformed("not a program's options");
     };
+  }
+
+  /** A previous run has none of its own, so no input can nest them deeply. */
+  static ProgramOptions readOfPreviousRun(In in) {
+    if (in.octet() != TAGGED) {
+      throw new In.Malformed("not a run's options");
+    }
+    return of(TaggedFields.read(in));
   }
 
   private static ProgramOptions of(TaggedFields fields) {
@@ -112,9 +141,10 @@ public record ProgramOptions(
         fields.get(LOOK_BACK_TAG, LookBack::read),
         fields.get(PLAN_TAG, StoredPlan::read),
         fields.get(PRIORITY_TAG, Lane::read).orElse(Lane.NORMAL),
-        fields.get(PREVIOUS_TAG, PreviousRun::read),
+        Optional.empty(),
         fields
             .get(LOCAL_WORK_TAG, in -> in.constant(LocalWork.values()))
-            .orElse(LocalWork.AT_DEPOTS));
+            .orElse(LocalWork.AT_DEPOTS),
+        fields.get(REQUESTED_TAG, StartPoint::read));
   }
 }

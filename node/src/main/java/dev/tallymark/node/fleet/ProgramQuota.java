@@ -62,7 +62,14 @@ public final class ProgramQuota {
 
   private static long size(Deployment program) {
     long text = program.name().length() + program.author().length() + program.source().length();
-    long outline = program.outline().map(Outline::bytes).orElse(0);
-    return Math.max(LEAST_SIZE, text + outline + program.planBytes() / MAX_BYTES_PER_CHAR);
+    long compiled =
+        program
+            .runs()
+            .mapToLong(
+                run ->
+                    run.outline().map(Outline::bytes).orElse(0)
+                        + run.planBytes() / MAX_BYTES_PER_CHAR)
+            .sum();
+    return Math.max(LEAST_SIZE, text + compiled);
   }
 }

@@ -38,16 +38,18 @@ public record Retention(OptionalLong factsMillis, OptionalLong answersMillis, lo
 
   /** Until when a suspended program can be resumed, to follow its reason. Empty if for ever. */
   public String resumable(long since) {
+    if (isReplayable()) {
+      return "";
+    }
+    String rule =
+        "can be resumed while the depots still have its look-back from its last `progress`";
     if (!hasAllSince(since)) {
-      return ". It cannot be resumed, for facts that it reads have expired: add it again with a later `start`, or with a `since`";
+      return ". The first facts that it read have expired, but it " + rule;
     }
-    if (since == Time.NEVER && factsMillis.isPresent()) {
-      return ". It reads all facts, so it can be resumed only until the first of them expire";
-    }
-    return factsMillis.isEmpty()
-        ? ""
-        : ". It can be resumed until facts that it reads expire, which may be once a depot has closed through "
-            + (since + factsMillis.getAsLong());
+    return since == Time.NEVER || factsMillis.isEmpty()
+        ? ". It " + rule
+        : ". It %s, which is at least until one has closed through %d"
+            .formatted(rule, since + factsMillis.getAsLong());
   }
 
   /** Whether the depots have every fact, and are not about to drop any. */

@@ -83,7 +83,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       return unchanged(
           fleet,
           held.source().equals(add.source())
-              && (!add.exactSince() || held.startPoint().asksTheSameAs(add.startPoint())));
+              && (!add.exactSince() || held.requestedStart().asksTheSameAs(add.startPoint())));
     }
     if (!fleet.retention().hasAllSince(add.since())) {
       return unchanged(fleet, false);
@@ -108,7 +108,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
 
   private static Transition resumeProgram(Fleet fleet, Change.ResumeProgram resume, long reign) {
     return withId(fleet, resume.id())
-        .map(held -> evaluateAfresh(fleet, held, resume.quotas(), held.options(), reign))
+        .map(
+            held ->
+                evaluateAfresh(
+                    fleet, held, resume.quotas(), optionsOf(held, resume.compiled()), reign))
         .orElse(unchanged(fleet, true));
   }
 
@@ -121,7 +124,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
                     fleet,
                     held,
                     held.quotas(),
-                    held.options().withCompiled(replan.compiled()),
+                    // The node that asks cannot run a previous run's plan either.
+                    optionsOf(held, Optional.of(replan.compiled())).withPrevious(Optional.empty()),
                     reign))
         .orElse(unchanged(fleet, true));
   }
@@ -129,17 +133,26 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition setPriority(Fleet fleet, Change.SetPriority set, long reign) {
     return withId(fleet, set.id())
         .filter(held -> held.priority() != set.priority())
-        .map(
-            held ->
-                evaluateAfresh(fleet, held, held.quotas(), movedTo(set.priority(), held), reign))
+        .map(held -> evaluateAfresh(fleet, held, held.quotas(), moved(held, set), reign))
         .orElse(unchanged(fleet, true));
   }
 
   /** If it is moved again before it has caught up, the run that is answering stays, if it can. */
-  private static ProgramOptions movedTo(Lane lane, Deployment held) {
+  private static ProgramOptions moved(Deployment held, Change.SetPriority set) {
     PreviousRun previous =
-        held.options().previous().filter(run -> run.lane() != lane).orElse(PreviousRun.of(held));
-    return held.options().withPriority(lane).withPrevious(Optional.of(previous));
+        held.options()
+            .previous()
+            .filter(run -> run.options().priority() != set.priority())
+            .orElse(PreviousRun.of(held));
+    return optionsOf(held, set.compiled())
+        .withPriority(set.priority())
+        .withPrevious(Optional.of(previous));
+  }
+
+  private static ProgramOptions optionsOf(Deployment held, Optional<CompiledProgram> compiled) {
+    return compiled
+        .map(it -> held.options().withRequested(held.requestedStart()).withCompiled(it))
+        .orElse(held.options());
   }
 
   private static Transition endPreviousRun(Fleet fleet, long id) {

@@ -109,7 +109,8 @@ public final class Api {
     Consumer<Exchange> raise = gate.forAdmin(programs::resume);
     routes.add(
         "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
-    routes.add("PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies)::put));
+    routes.add(
+        "PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies, programs)::put));
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", HELD, gate.forAnalysts(answers::held));

@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
@@ -14,8 +13,10 @@ final class PriorityCalls {
 
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
+  private final ProgramCalls programs;
 
-  PriorityCalls(Supervisor<Tally> supervisor, Bodies bodies) {
+  PriorityCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls programs) {
+    this.programs = programs;
     this.supervisor = supervisor;
     this.bodies = bodies;
   }
@@ -51,7 +52,7 @@ final class PriorityCalls {
   }
 
   /** If the program gets another id meanwhile, the change does nothing, and is made again. */
-  private static void move(Session<Tally> session, Lane lane) {
+  private void move(Session<Tally> session, Lane lane) {
     ProgramCalls.find(
         session,
         program -> {
@@ -61,25 +62,13 @@ final class PriorityCalls {
             session.exchange().reply(200, ProgramCalls.summary(session, program));
             return;
           }
-          session.<Catalog.Outcome>await(
-              (machines, done) ->
-                  machines.catalog().propose(new Change.SetPriority(program.id(), lane), done),
-              outcome -> {
-                switch (outcome) {
-                  case CHANGED, ALREADY_SO -> move(session, lane);
-                  case UNKNOWN -> throw Problem.noQuorum();
-                  case REFUSED -> refuse(session, program);
-                }
-              });
+          programs.restart(
+              session,
+              program,
+              later -> new Change.SetPriority(program.id(), lane, later),
+              "Another lane would evaluate it afresh, so it keeps its priority. Add it again under another name, with the priority that you want.",
+              () -> move(session, lane));
         });
-  }
-
-  private static void refuse(Session<Tally> session, Deployment program) {
-    RetentionCalls.requireFactsSince(
-        session,
-        program.since(),
-        "Another lane would evaluate it afresh, so it keeps its priority. Add it again under another name, with the priority that you want.");
-    throw new Problem(409, "The catalog refused the change, and the program keeps its priority.");
   }
 
   private static void requireAdminFor(Exchange exchange, Lane lane) {

@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramQuota;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -235,7 +237,7 @@ final class ProgramCalls {
           exchange.response().putHeader("Location", "/v1/programs/" + program.name());
           int status = outcome == Catalog.Outcome.CHANGED ? 201 : 200;
           ObjectNode body = summary(session, program);
-          if (sameWork && program.startPoint().equals(change.startPoint())) {
+          if (sameWork && program.requestedStart().equals(change.startPoint())) {
             exchange.reply(status, body.setAll(analysis));
           } else {
             replyWithAnalysis(exchange, program, body);
@@ -256,7 +258,7 @@ final class ProgramCalls {
     examine(
         exchange,
         new Source(program.name() + ".dl", program.source()),
-        program.startPoint(),
+        program.requestedStart(),
         Optional.of(program.options().localWork()),
         FleetProfile.UNKNOWN,
         accepted -> exchange.reply(200, body.setAll(accepted.analysis())),
@@ -299,14 +301,20 @@ final class ProgramCalls {
         session,
         (program, usage) -> {
           requireAuthor(exchange, program);
-          var change = new Change.ResumeProgram(program.id(), quotas.orElse(program.quotas()));
+          int multiple = quotas.orElse(program.quotas());
           ObjectNode body = summary(session, program);
-          if (usage.stops().isEmpty()
-              && !body.has("suspended")
-              && change.quotas() == program.quotas()) {
+          if (usage.stops().isEmpty() && !body.has("suspended") && multiple == program.quotas()) {
             exchange.reply(200, body);
           } else {
-            resume(session, program, change, body.without("suspended"));
+            restart(
+                session,
+                program,
+                later -> new Change.ResumeProgram(program.id(), multiple, later),
+                "Add it again with a later `start`, or with a `since`, instead.",
+                () -> {
+                  Deployment now = programs(session).getOrDefault(program.name(), program);
+                  exchange.reply(200, summary(session, now).without("suspended"));
+                });
           }
         });
   }
@@ -321,21 +329,54 @@ final class ProgramCalls {
                 usage -> then.accept(program, usage)));
   }
 
-  private static void resume(
-      Session<Tally> session, Deployment program, Change.ResumeProgram change, ObjectNode body) {
-    session.<Catalog.Outcome>await(
-        (machines, done) -> machines.catalog().propose(change, done),
-        outcome -> {
-          if (outcome == Catalog.Outcome.UNKNOWN) {
-            throw Problem.noQuorum();
+  /**
+   * Proposes a change that evaluates the program afresh, from its last progress if that spares it
+   * some facts.
+   */
+  void restart(
+      Session<Tally> session,
+      Deployment program,
+      Function<Optional<CompiledProgram>, Change> change,
+      String adviceOnExpiry,
+      Runnable then) {
+    planFromProgress(
+        session,
+        program,
+        later ->
+            session.<Catalog.Outcome>await(
+                (machines, done) -> machines.catalog().propose(change.apply(later), done),
+                outcome -> {
+                  if (outcome == Catalog.Outcome.UNKNOWN) {
+                    throw Problem.noQuorum();
+                  }
+                  if (outcome == Catalog.Outcome.REFUSED) {
+                    long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
+                    RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
+                    throw new Problem(
+                        409, "There is no room for its new plan. " + ProgramQuota.RULES);
+                  }
+                  then.run();
+                }));
+  }
+
+  private void planFromProgress(
+      Session<Tally> session, Deployment program, Consumer<Optional<CompiledProgram>> then) {
+    session.<Long>await(
+        (machines, done) -> machines.role().savedProgress(program, done),
+        progress -> {
+          if (progress <= program.startPoint().start()) {
+            then.accept(Optional.empty());
+            return;
           }
-          if (outcome == Catalog.Outcome.REFUSED) {
-            RetentionCalls.requireFactsSince(
-                session,
-                program.since(),
-                "Resuming evaluates it afresh, so add it again with a later `start`, or with a `since`, instead.");
-          }
-          session.exchange().reply(200, body);
+          examine(
+              session.exchange(),
+              new Source(program.name() + ".dl", program.source()),
+              program.startAfter(progress),
+              Optional.of(program.options().localWork()),
+              FleetProfile.UNKNOWN,
+              accepted ->
+                  then.accept(Optional.of(accepted.compiled()).filter(program::readsMoreThan)),
+              _ -> then.accept(Optional.empty()));
         });
   }
 

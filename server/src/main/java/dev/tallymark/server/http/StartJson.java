@@ -27,9 +27,12 @@ final class StartJson {
 
   /** A program that was stored before look-backs were has no {@code reads_from}. */
   static ObjectNode of(Deployment program) {
-    StartPoint asked = program.startPoint();
+    StartPoint asked = program.requestedStart();
     ObjectNode json =
         Json.object().put("start", orNull(asked.start())).put("since", asked.since().orElse(0));
+    if (program.resumedFrom() != Time.NEVER) {
+      json.put("resumed_from", program.resumedFrom());
+    }
     program.options().lookBack().ifPresent(lookBack -> json.set("reads_from", of(lookBack)));
     return json;
   }

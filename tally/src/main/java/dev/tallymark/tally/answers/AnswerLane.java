@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
@@ -30,8 +32,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +66,7 @@ public final class AnswerLane {
   private final EvidenceStore evidence;
   private final Clerk clerk;
   private final AnswerLoan loan;
+  private final Function<Deployment, Planned> plans;
   private final Consumer<Suspended> whenSuspended;
 
   /** What the lane runs, by id. */
@@ -91,7 +96,9 @@ public final class AnswerLane {
       Fleet fleet,
       EvidenceStore evidence,
       Clerk clerk,
+      Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended) {
+    this.plans = plans;
     this.host = host;
     this.lane = lane;
     this.fleet = fleet;
@@ -148,19 +155,41 @@ public final class AnswerLane {
     return runs.headMap(lostThrough, true).keySet();
   }
 
-  /** The answers that the lane's twins send under this id go to this log. Says if that is new. */
-  boolean attach(long id, AnswerLog log) {
-    if (runs.containsKey(id)) {
+  /** The programs that go on from a progress which their logs have not reached here. */
+  public List<Deployment> withGaps() {
+    return runs.values().stream()
+        .filter(run -> !run.isPrevious() && run.log().hasGap())
+        .map(ProgramRun::program)
+        .toList();
+  }
+
+  /** The progress of each log, by its program's origin. */
+  public SortedMap<Long, Long> progress() {
+    var progress = new TreeMap<Long, Long>();
+    runs.values().forEach(run -> progress.put(run.log().program(), run.log().progress()));
+    return progress;
+  }
+
+  /** No node has the answers that would fill this run's gap, and its facts have expired. */
+  public void loseEarlierAnswers(long id) {
+    if (runs.get(id) instanceof ProgramRun run && run.speaksForProgram() && run.log().hasGap()) {
+      run.log().setSuspended(Optional.of(LOST));
+    }
+  }
+
+  /** The answers that the lane's twins send for this run go to this log. Says if that is new. */
+  boolean attach(Deployment run, AnswerLog log) {
+    if (runs.containsKey(run.id())) {
       return false;
     }
-    runs.put(id, new ProgramRun(log, currentAt.length));
+    runs.put(run.id(), new ProgramRun(run, plans, log, clerk, currentAt.length));
     reports.clear();
     return true;
   }
 
-  void attachPrevious(long id, AnswerLog log) {
-    var _ = attach(id, log);
-    requireNonNull(runs.get(id)).makePrevious();
+  void attachPrevious(Deployment run, AnswerLog log) {
+    var _ = attach(run, log);
+    requireNonNull(runs.get(run.id())).makePrevious();
   }
 
   /** A program that has made no progress yet has caught up when its lane has. */
@@ -189,7 +218,9 @@ public final class AnswerLane {
 
   /** Whether it has caught up with every shard since it started, and that is durable. */
   boolean isWhole() {
-    return savedWhole && !inbox.isRefused();
+    return savedWhole
+        && !inbox.isRefused()
+        && runs.values().stream().noneMatch(run -> run.speaksForProgram() && run.log().hasGap());
   }
 
   long lostThrough() {
@@ -266,7 +297,9 @@ public final class AnswerLane {
       if (runs.get(one.program()) instanceof ProgramRun run && run.stop()) {
         whenSuspended.accept(one);
         if (run.speaksForProgram()) {
-          run.log().setSuspended(Optional.of(one.reason() + resumable(one.program())));
+          run.log()
+              .setSuspended(
+                  Optional.of(one.reason() + fleet.retention().resumable(run.program().since())));
         }
       }
     }
@@ -278,14 +311,6 @@ public final class AnswerLane {
     return twins.stream()
         .filter(node -> twins.indexOf(node) < 2 || inbox.silentMillis(shard, node) < GONE_MILLIS)
         .toList();
-  }
-
-  private String resumable(long id) {
-    return fleet.programs().values().stream()
-        .filter(program -> program.id() == id)
-        .map(program -> fleet.retention().resumable(program.since()))
-        .findFirst()
-        .orElse("");
   }
 
   private final class Arrival implements DeliveryQueue.Task {
@@ -341,7 +366,7 @@ public final class AnswerLane {
       }
       // They wait until the program has a plan that this node can run too, and is evaluated afresh.
       if (answers.keySet().stream()
-          .anyMatch(id -> counted(id) instanceof ProgramRun run && !run.log().canAdd())) {
+          .anyMatch(id -> counted(id) instanceof ProgramRun run && !run.canAdd())) {
         return false;
       }
       if (!closes.edits().isEmpty()) {
@@ -349,7 +374,7 @@ public final class AnswerLane {
       }
       answers.forEach(
           (program, ofProgram) ->
-              Optional.ofNullable(counted(program)).ifPresent(run -> run.log().add(ofProgram)));
+              Optional.ofNullable(counted(program)).ifPresent(run -> run.add(ofProgram)));
       clerk.keepUp();
       return true;
     }

@@ -4,13 +4,16 @@ import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trails;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -30,19 +33,38 @@ public final class AnswerLoan {
     END
   }
 
-  /** In a log, from {@code position} up to {@code end}; elsewhere, from {@code key}. */
-  private record Cursor(Part part, long origin, long position, long end, byte[] key) {
-    static Cursor at(Part part, long origin, byte[] key) {
-      return new Cursor(part, origin, 0, 0, key);
+  /**
+   * In a log, from {@code position} up to {@code end}; elsewhere, from {@code key}.
+   *
+   * @param progress what the log's answers up to {@code end} amount to
+   */
+  private record Cursor(
+      Part part, long origin, long position, long end, long progress, byte[] key) {
+    static Cursor at(Part part, byte[] key) {
+      return new Cursor(part, 0, 0, 0, Time.NEVER, key);
+    }
+
+    Cursor inSameLog(Part next, long from, byte[] after) {
+      return new Cursor(next, origin, from, end, progress, after);
     }
 
     Out write(Out out) {
-      return out.octet(part.ordinal()).natural(origin).natural(position).natural(end).bytes(key);
+      return out.octet(part.ordinal())
+          .natural(origin)
+          .natural(position)
+          .natural(end)
+          .signed(progress)
+          .bytes(key);
     }
 
     static Cursor read(In in) {
       return new Cursor(
-          in.constant(Part.values()), in.natural(), in.natural(), in.natural(), in.bytes());
+          in.constant(Part.values()),
+          in.natural(),
+          in.natural(),
+          in.natural(),
+          in.signed(),
+          in.bytes());
     }
   }
 
@@ -65,7 +87,7 @@ public final class AnswerLoan {
     if (in.hasMore() && in.fixed() != run) {
       return new Note.Withdrawn(pull.name());
     }
-    Cursor cursor = in.hasMore() ? Cursor.read(in) : Cursor.at(Part.PLACES, 0, START);
+    Cursor cursor = in.hasMore() ? Cursor.read(in) : Cursor.at(Part.PLACES, START);
     NavigableMap<Long, AnswerLog> logs = answers.byOrigin();
     Out piece = new Out().natural(answers.version());
     do {
@@ -83,12 +105,12 @@ public final class AnswerLoan {
   private Cursor write(Cursor at, NavigableMap<Long, AnswerLog> logs, Out out) {
     if (at.part == Part.PLACES) {
       answers.inbox().write(out.octet(at.part.ordinal()).natural(answers.lostThrough()));
-      return Cursor.at(Part.EVIDENCE, 0, START);
+      return Cursor.at(Part.EVIDENCE, START);
     }
     if (at.part == Part.EVIDENCE) {
       List<Disk.Item> closes = evidence.after(at.key, READ_ITEMS);
       out.octet(at.part.ordinal()).list(closes, (one, o) -> o.bytes(one.key()).bytes(one.value()));
-      return closes.isEmpty() ? after(0, logs) : Cursor.at(at.part, 0, closes.getLast().key());
+      return closes.isEmpty() ? after(0, logs) : Cursor.at(at.part, closes.getLast().key());
     }
     if (!(logs.get(at.origin) instanceof AnswerLog log)) {
       return after(at.origin, logs);
@@ -99,24 +121,31 @@ public final class AnswerLoan {
       List<AnswerLog.Entry> entries = log.entries(at.position, at.end, READ_ITEMS);
       out.list(entries, (entry, o) -> entry.tuple().write(o.natural(entry.output())));
       return entries.isEmpty()
-          ? Cursor.at(Part.TOMBSTONES, at.origin, START)
-          : new Cursor(at.part, at.origin, entries.getLast().position() + 1, at.end, START);
+          ? at.inSameLog(Part.TOMBSTONES, 0, START)
+          : at.inSameLog(at.part, entries.getLast().position() + 1, START);
     }
     List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
-    out.list(rows, (row, o) -> o.bytes(row));
-    return rows.isEmpty() ? after(at.origin, logs) : Cursor.at(at.part, at.origin, rows.getLast());
+    out.list(rows, (row, o) -> o.bytes(row)).signed(rows.isEmpty() ? at.progress : Time.NEVER);
+    return rows.isEmpty() ? after(at.origin, logs) : at.inSameLog(at.part, 0, rows.getLast());
   }
 
   private static Cursor after(long origin, NavigableMap<Long, AnswerLog> logs) {
     Map.Entry<Long, AnswerLog> next = logs.higherEntry(origin);
     return next == null
-        ? Cursor.at(Part.END, 0, START)
-        : new Cursor(Part.ANSWERS, next.getKey(), 0, next.getValue().length(), START);
+        ? Cursor.at(Part.END, START)
+        : new Cursor(
+            Part.ANSWERS,
+            next.getKey(),
+            0,
+            next.getValue().length(),
+            next.getValue().progress(),
+            START);
   }
 
   private final class Borrower implements Fetch.Taker {
     private final Consumer<Boolean> ended;
     private Trails places = new Trails();
+    private final Set<Long> skipped = new HashSet<>();
     private long lostThrough;
 
     Borrower(Consumer<Boolean> ended) {
@@ -147,7 +176,11 @@ public final class AnswerLoan {
           case TOMBSTONES -> {
             Optional<AnswerLog> log = logAt(in, logs);
             List<byte[]> rows = in.list(In::bytes);
+            long progress = in.signed();
             log.ifPresent(it -> it.addTombstones(rows));
+            // A log that was not in this lane when its first piece came has not been given all.
+            log.filter(it -> !skipped.contains(it.program()))
+                .ifPresent(it -> it.progressed(Time.NEVER, Math.min(progress, it.resumedFrom())));
           }
           case END -> throw new In.Malformed("not a part of the answers");
         }
@@ -164,8 +197,12 @@ public final class AnswerLoan {
       ended.accept(whole);
     }
 
-    private static Optional<AnswerLog> logAt(In in, Map<Long, AnswerLog> logs) {
-      Optional<AnswerLog> log = Optional.ofNullable(logs.get(in.natural()));
+    private Optional<AnswerLog> logAt(In in, Map<Long, AnswerLog> logs) {
+      long origin = in.natural();
+      Optional<AnswerLog> log = Optional.ofNullable(logs.get(origin));
+      if (log.isEmpty()) {
+        skipped.add(origin);
+      }
       long expiredThrough = in.signed();
       log.ifPresent(it -> it.expireThrough(expiredThrough));
       return log;

@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Batch;
@@ -9,12 +8,9 @@ import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.node.fleet.WrittenOffSites;
-import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -25,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -65,15 +62,16 @@ final class AnswerLog {
   private final Set<DeliveryQueue.Task> sleepers = new LinkedHashSet<>();
 
   private Lane lane = Lane.NORMAL;
-  private long progress = Time.NEVER;
+
   private long expiredThrough;
   private boolean removed;
   private Function<Need, List<String>> lostSites = _ -> List.of();
   private boolean anyLost;
-  private Optional<StoredPlan> storedPlan = Optional.empty();
+  private long resumedFrom = Time.NEVER;
+  private long savedResumption = Time.NEVER;
 
-  /** The progress that earlier plans made. This one may stamp its answers otherwise. */
-  private long progressOfOtherPlans = Time.NEVER;
+  /** How far each run has come that began beyond the log's progress, by where it began. */
+  private final TreeMap<Long, Long> beyondGaps = new TreeMap<>();
 
   private @Nullable Planned planned;
   private Optional<String> suspended = Optional.empty();
@@ -117,7 +115,7 @@ final class AnswerLog {
 
   /** The log has every answer with a derivation stamped up to this time. */
   long progress() {
-    return progress;
+    return tail.progress();
   }
 
   /** {@code id} is the one under which the lane's twins run the program now. */
@@ -146,35 +144,20 @@ final class AnswerLog {
 
   /** The program has been added, or has started again, perhaps with another plan. */
   void runsAs(Deployment program, Supplier<Planned> itsPlan) {
-    if (!program.options().plan().equals(storedPlan)) {
-      storedPlan = program.options().plan();
-      progressOfOtherPlans = progress;
-    }
     plan = itsPlan;
     planned = null;
+    resumedFrom = program.resumedFrom();
+    saveIfResumed();
   }
 
-  /** Only the plan that made an answer says which output it belongs to. */
-  boolean canAdd() {
-    return planned().unusable().isEmpty();
+  /** Says whether the answer was new. To be followed by {@link #wake()}. */
+  boolean add(int output, Tuple tuple) {
+    return !hasExpired(tuple.stamp()) && offer(output, tuple);
   }
 
-  /** Both twins send each answer, and a restarted one sends some again. */
-  void add(List<Item.Derived> answers) {
-    boolean added = false;
-    for (Item.Derived answer : answers) {
-      if (hasExpired(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
-        continue;
-      }
-      int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
-      if (offer(output, answer.tuple())) {
-        checkIsAboveProgress(answer.tuple());
-        added = true;
-      }
-    }
-    if (added) {
-      wake();
-    }
+  /** Whether some site is written off, so that twins may have had different facts. */
+  boolean hasLostSites() {
+    return anyLost;
   }
 
   /** From another node's log. One that has expired is taken too, for its identity. */
@@ -246,56 +229,47 @@ final class AnswerLog {
     disk.write(batch);
   }
 
-  /** Twins that had different parts of a lost site's log may overtake each other's progress. */
-  private void checkIsAboveProgress(Tuple answer) {
-    long stamp = answer.stamp();
-    if (isBelowProgress(stamp) && !anyLost && answer.need().writtenOff().isEmpty()) {
-      Invariant.check(
-          false,
-          "no answer comes after the progress that covers it: %s has one at %d, after %d"
-              .formatted(planned().program().name(), stamp, progress));
-    }
-  }
-
   private boolean offer(int output, Tuple tuple) {
     return tail.offer(
         identityOf(output, tuple), output, planned().plan().outputs().get(output), tuple);
   }
 
   /**
-   * A twin that catches up sends seconds of old answers at once, and looking each up would delay
-   * the live ones. Progress has promised that they are here; only a few thousand a second, over all
-   * programs, are held to that.
+   * The log has every answer that a progress through the second time covers and one through the
+   * first does not. That is progress only once it has the earlier answers too (I4).
    */
-  private boolean isSurelyHeld(Tuple answer) {
-    return answer.need().writtenOff().isEmpty()
-        && isBelowProgress(answer.stamp())
-        && (mayFollowFromBeforeStart(answer) || !clerk.mayCheck());
-  }
-
-  /**
-   * A twin withholds a streamed answer that it first derives from facts before the program's start,
-   * and then takes any later derivation for a repeat. The other twin may have met the later one
-   * first. If progress has passed such an answer, it is here already or nobody asked for it.
-   */
-  private boolean mayFollowFromBeforeStart(Tuple answer) {
-    return answer.need().parts().isEmpty()
-        && !anyLost
-        && planned().program().startPoint().start() != Time.NEVER;
-  }
-
-  private boolean isBelowProgress(long stamp) {
-    boolean ofThisPlan = progressOfOtherPlans == Time.NEVER || stamp > progressOfOtherPlans;
-    return progress != Time.NEVER && stamp <= progress && ofThisPlan;
-  }
-
-  /** Some run has sent every answer with a derivation stamped up to this time. */
-  void progressed(long through) {
-    if (through > progress) {
-      progress = through;
-
-      tail.progressed(progress);
+  void progressed(long from, long through) {
+    if (from > progress()) {
+      beyondGaps.merge(from, through, Math::max);
+    } else if (through > progress()) {
+      tail.progressed(through);
+      while (!beyondGaps.isEmpty() && beyondGaps.firstKey() <= progress()) {
+        tail.progressed(Math.max(progress(), beyondGaps.pollFirstEntry().getValue()));
+      }
+      saveIfResumed();
       wake();
+    }
+  }
+
+  /** Whether it lacks answers of earlier runs, which the present run will not give again. */
+  boolean hasGap() {
+    return progress() < resumedFrom;
+  }
+
+  long resumedFrom() {
+    return resumedFrom;
+  }
+
+  /** Writes its answers and its progress. They are durable after the next sync. */
+  void save() {
+    tail.write();
+  }
+
+  /** After a restart, no twin would state the progress of an earlier run again. */
+  private void saveIfResumed() {
+    if (resumedFrom > savedResumption && !hasGap()) {
+      savedResumption = resumedFrom;
+      save();
     }
   }
 
@@ -305,6 +279,9 @@ final class AnswerLog {
 
   void setSuspended(Optional<String> reason) {
     suspended = reason;
+    if (reason.isPresent()) {
+      save();
+    }
     wake();
   }
 
@@ -375,17 +352,15 @@ final class AnswerLog {
     sleepers.remove(sleeper);
   }
 
-  /**
-   * A twin's thread has mostly loaded it by now. A copy of a twin may bring a plan that was lost.
-   */
+  /** A twin's thread has mostly loaded it by the time that it is needed. */
   private Planned planned() {
-    if (planned == null || planned.unusable().isPresent()) {
+    if (planned == null) {
       planned = plan.get();
     }
     return planned;
   }
 
-  private void wake() {
+  void wake() {
     sleepers.forEach(this::wake);
   }
 

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -66,7 +67,7 @@ public final class Answers {
     clerk = new Clerk(host);
     evidence = new EvidenceStore(host.disk(), genesis.schema());
     for (Lane lane : Lane.BY_PRIORITY) {
-      lanes.put(lane, new AnswerLane(host, lane, fleet, evidence, clerk, whenSuspended));
+      lanes.put(lane, new AnswerLane(host, lane, fleet, evidence, clerk, plans, whenSuspended));
     }
     new Reaper(host.clock(), this, evidence);
     host.clock().after(SAVE_MILLIS, this::savePlaces);
@@ -134,6 +135,15 @@ public final class Answers {
     return byOrigin.get(program.origin()) instanceof AnswerLog log ? log.progress() : Time.NEVER;
   }
 
+  /** Makes the answers of the program with this origin durable, and then tells their progress. */
+  public void saveProgress(long origin, LongConsumer done) {
+    if (byOrigin.get(origin) instanceof AnswerLog log) {
+      long progress = log.progress();
+      log.save();
+      host.disk().sync(() -> done.accept(progress));
+    }
+  }
+
   /** Whether every lane has caught up with every shard since it started, and that is durable. */
   public boolean areWhole() {
     return lanes.values().stream().allMatch(AnswerLane::isWhole);
@@ -161,12 +171,12 @@ public final class Answers {
 
   private void attach(Deployment program) {
     AnswerLog log = byOrigin.computeIfAbsent(program.origin(), _ -> open(program));
-    if (in(program.priority()).attach(program.id(), log)) {
+    if (in(program.priority()).attach(program.currentRun(), log)) {
       log.runsAs(program, () -> plans.apply(program));
       log.setSuspended(Optional.empty());
       log.setLane(program.priority());
     }
-    program.previousRun().ifPresent(run -> in(run.priority()).attachPrevious(run.id(), log));
+    program.previousRun().ifPresent(run -> in(run.priority()).attachPrevious(run, log));
     if (program.previousRun().isPresent()) {
       moving.put(program.origin(), program);
     }

@@ -1,7 +1,16 @@
 package dev.tallymark.tally.answers;
 
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One evaluation of a program, under one id and in one lane, as it feeds the program's log. Two
@@ -9,7 +18,11 @@ import java.util.Arrays;
  * worked out for each run, and the log takes the furthest.
  */
 final class ProgramRun {
+  private final Deployment program;
+  private final Function<Deployment, Planned> plans;
   private final AnswerLog log;
+  private final Clerk clerk;
+  private @Nullable Planned planned;
   private final long[] progressByShard;
   private long progress = Time.NEVER;
   private boolean previous;
@@ -18,10 +31,22 @@ final class ProgramRun {
   /** The log's progress when {@link #hasCaughtUp} was last asked. */
   private long target = Time.FOR_EVER;
 
-  ProgramRun(AnswerLog log, int shards) {
+  ProgramRun(
+      Deployment program,
+      Function<Deployment, Planned> plans,
+      AnswerLog log,
+      Clerk clerk,
+      int shards) {
+    this.program = program;
+    this.plans = plans;
+    this.clerk = clerk;
     this.log = log;
     progressByShard = new long[shards];
     Arrays.fill(progressByShard, Time.NEVER);
+  }
+
+  Deployment program() {
+    return program;
   }
 
   AnswerLog log() {
@@ -49,11 +74,34 @@ final class ProgramRun {
     return !previous && log.suspended().isEmpty();
   }
 
+  /** Only the plan that made an answer says which output it belongs to. */
+  boolean canAdd() {
+    return planned().unusable().isEmpty();
+  }
+
+  /** Both twins send each answer, and a restarted one sends some again. */
+  void add(List<Item.Derived> answers) {
+    boolean added = false;
+    for (Item.Derived answer : answers) {
+      if (isSurelyHeld(answer.tuple())) {
+        continue;
+      }
+      int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
+      if (log.add(output, answer.tuple())) {
+        checkIsAboveProgress(answer.tuple());
+        added = true;
+      }
+    }
+    if (added) {
+      log.wake();
+    }
+  }
+
   /** One twin speaks for its whole shard. */
   void progressed(int shard, long through) {
     progressByShard[shard] = Math.max(progressByShard[shard], through);
     progress = Arrays.stream(progressByShard).min().orElseThrow();
-    log.progressed(progress);
+    log.progressed(program.resumedFrom(), progress);
   }
 
   /** Whether it has come as far as any run had when this was last asked. */
@@ -61,5 +109,52 @@ final class ProgramRun {
     boolean caughtUp = progress != Time.NEVER && progress >= target;
     target = log.progress();
     return caughtUp;
+  }
+
+  /** Twins that had different parts of a lost site's log may overtake each other's progress. */
+  private void checkIsAboveProgress(Tuple answer) {
+    if (isBelowProgress(answer) && !log.hasLostSites() && answer.need().writtenOff().isEmpty()) {
+      Invariant.check(
+          false,
+          "no answer comes after the progress that covers it: %s has one at %d, after %d"
+              .formatted(program.name(), answer.stamp(), progress));
+    }
+  }
+
+  /**
+   * A twin that catches up sends seconds of old answers at once, and looking each up would delay
+   * the live ones. Progress has promised that they are here; only a few thousand a second, over all
+   * programs, are held to that.
+   */
+  private boolean isSurelyHeld(Tuple answer) {
+    return answer.need().writtenOff().isEmpty()
+        && isBelowProgress(answer)
+        && (mayFollowFromBeforeStart(answer) || !clerk.mayCheck());
+  }
+
+  /**
+   * A twin withholds a streamed answer that it first derives from facts before the program's start,
+   * and then takes any later derivation for a repeat. The other twin may have met the later one
+   * first. If progress has passed such an answer, it is here already or nobody asked for it.
+   */
+  private boolean mayFollowFromBeforeStart(Tuple answer) {
+    return answer.need().parts().isEmpty()
+        && !log.hasLostSites()
+        && program.startPoint().start() != Time.NEVER;
+  }
+
+  /**
+   * By this run's own progress, since another may have another plan and stamp answers otherwise.
+   */
+  private boolean isBelowProgress(Tuple answer) {
+    return progress != Time.NEVER && answer.stamp() <= progress;
+  }
+
+  /** It is asked for again while it is unusable, since a copy of a twin may bring a lost plan. */
+  private Planned planned() {
+    if (planned == null || planned.unusable().isPresent()) {
+      planned = plans.apply(program);
+    }
+    return planned;
   }
 }

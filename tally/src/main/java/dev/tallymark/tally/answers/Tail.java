@@ -30,6 +30,9 @@ final class Tail {
   private long length;
   private long lastMilestone;
 
+  /** It is written with the answers that it covers, so that a restart knows what the log has. */
+  private long progress = Time.NEVER;
+
   /** The generation of {@link Recent} in which the first unwritten answer came. */
   private long generation;
 
@@ -42,6 +45,7 @@ final class Tail {
       var in = new In(stored);
       length = in.natural();
       latest = in.signed();
+      progress = in.hasMore() ? in.signed() : Time.NEVER;
     }
     lastMilestone = length;
     sightings = new Sightings(clerk.allowance, latest);
@@ -74,7 +78,12 @@ final class Tail {
     write();
   }
 
+  long progress() {
+    return progress;
+  }
+
   void progressed(long through) {
+    progress = through;
     if (length - lastMilestone >= ANSWERS_A_MILESTONE) {
       lastMilestone = length;
       milestones.add(new Milestone(length, through));
@@ -132,7 +141,7 @@ final class Tail {
     }
     batch.put(
         keyOf.apply(AnswerLog.LENGTH).toBytes(),
-        new Out().natural(length).signed(sightings.latest()).toBytes());
+        new Out().natural(length).signed(sightings.latest()).signed(progress).toBytes());
     empty();
   }
 

@@ -1,0 +1,110 @@
+package dev.tallymark.tally;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Starts a program again from the progress that the tally nodes have saved, where the fleet needs
+ * that and nobody has asked. Callers ask again for as long as the need lasts, and it spaces the
+ * attempts, each of which costs a compilation.
+ */
+final class ProgramRestarts {
+  private static final int MAX_UNDER_WAY = 64;
+  private static final long FIRST_WAIT_MILLIS = 1_000;
+  private static final long LONGEST_WAIT_MILLIS = 600_000;
+
+  private record Retry(long at, long waitMillis) {}
+
+  private final Clock clock;
+  private final Catalog catalog;
+  private final Plans plans;
+  private final ProgressPoll poll;
+  private final Map<Long, Retry> retries = new HashMap<>();
+  private int underWay;
+
+  ProgramRestarts(Clock clock, Catalog catalog, Plans plans, ProgressPoll poll) {
+    this.clock = clock;
+    this.catalog = catalog;
+    this.plans = plans;
+    this.poll = poll;
+  }
+
+  void follow(Fleet fleet) {
+    if (!retries.isEmpty()) {
+      retries.keySet().removeIf(fleet.removed()::test);
+    }
+  }
+
+  /** For a program whose plan this node cannot run, and whose first facts have expired. */
+  void replan(Deployment program) {
+    attempt(
+        program,
+        compiled -> Optional.of(new Change.ReplanProgram(program.id(), compiled)),
+        () -> {});
+  }
+
+  /** For a program whose run goes on from answers that no node has any more. */
+  void goBack(Deployment program, Runnable whenRefused) {
+    attempt(
+        program,
+        compiled ->
+            compiled.lookBack().startPoint().start() < program.resumedFrom()
+                ? Optional.of(
+                    new Change.ResumeProgram(program.id(), program.quotas(), Optional.of(compiled)))
+                : Optional.empty(),
+        whenRefused);
+  }
+
+  private void attempt(
+      Deployment program,
+      Function<CompiledProgram, Optional<Change>> toChange,
+      Runnable whenRefused) {
+    Retry retry = retries.getOrDefault(program.id(), new Retry(Long.MIN_VALUE, FIRST_WAIT_MILLIS));
+    if (underWay == MAX_UNDER_WAY || clock.steadyMillis() < retry.at) {
+      return;
+    }
+    underWay++;
+    retries.put(program.id(), new Retry(Long.MAX_VALUE, retry.waitMillis));
+    Consumer<Catalog.Outcome> finish =
+        outcome -> {
+          underWay--;
+          boolean refused = outcome == Catalog.Outcome.REFUSED;
+          long wait =
+              refused ? Math.min(2 * retry.waitMillis, LONGEST_WAIT_MILLIS) : retry.waitMillis;
+          retries.replace(program.id(), new Retry(clock.steadyMillis() + wait, wait));
+          if (refused) {
+            whenRefused.run();
+          }
+        };
+    poll.start(
+        program,
+        progress ->
+            plans.compile(
+                program,
+                program.startAfter(progress),
+                compiled -> propose(compiled, toChange, finish)));
+  }
+
+  private void propose(
+      Optional<CompiledProgram> compiled,
+      Function<CompiledProgram, Optional<Change>> toChange,
+      Consumer<Catalog.Outcome> done) {
+    Optional<Change> change = compiled.flatMap(toChange);
+    if (change.isEmpty()) {
+      done.accept(compiled.isEmpty() ? Catalog.Outcome.REFUSED : Catalog.Outcome.UNKNOWN);
+    } else if (catalog.current().retention().hasAllSince(compiled.get().lookBack().earliest())) {
+      catalog.propose(change.get(), done);
+    } else {
+      done.accept(Catalog.Outcome.REFUSED);
+    }
+  }
+}
