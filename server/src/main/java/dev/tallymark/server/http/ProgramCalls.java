@@ -201,7 +201,7 @@ final class ProgramCalls {
     if (!analysis.path("guesses").isEmpty()) {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
-    Session<Tally> session = serving(exchange, supervisor);
+    Session<Tally> session = servingCritical(exchange, supervisor);
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {
@@ -271,7 +271,7 @@ final class ProgramCalls {
   }
 
   void list(Exchange exchange) {
-    Session<Tally> session = serving(exchange, supervisor);
+    Session<Tally> session = servingCritical(exchange, supervisor);
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         _ -> {
@@ -283,7 +283,7 @@ final class ProgramCalls {
   }
 
   void get(Exchange exchange) {
-    Session<Tally> session = serving(exchange, supervisor);
+    Session<Tally> session = servingCritical(exchange, supervisor);
     findWithUsage(
         session,
         (program, usage) -> {
@@ -296,7 +296,7 @@ final class ProgramCalls {
   /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
   void resume(Exchange exchange) {
     Optional<Integer> quotas = exchange.query("quotas").map(ProgramCalls::multiple);
-    Session<Tally> session = serving(exchange, supervisor);
+    Session<Tally> session = servingCritical(exchange, supervisor);
     findWithUsage(
         session,
         (program, usage) -> {
@@ -381,7 +381,7 @@ final class ProgramCalls {
   }
 
   void delete(Exchange exchange) {
-    Session<Tally> session = serving(exchange, supervisor);
+    Session<Tally> session = servingCritical(exchange, supervisor);
     find(
         session,
         program -> {

@@ -84,6 +84,7 @@ class ApiTest {
   private final List<Socket> sockets = new ArrayList<>();
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
   private volatile boolean fallsQuiet;
+  private volatile boolean criticalLaneServes;
   private volatile Health health = new Health.Serving();
   @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
@@ -194,6 +195,11 @@ class ApiTest {
     @Override
     public Health health() {
       return health;
+    }
+
+    @Override
+    public Health health(Lane lane) {
+      return lane == Lane.CRITICAL && criticalLaneServes ? new Health.Serving() : health;
     }
   }
 
@@ -531,6 +537,17 @@ class ApiTest {
     for (String path : List.of("health", "programs", "programs/p/answers", "seals/s")) {
       assertThat(head(call("GET /v1/" + path, ""))).as(path).contains("503");
     }
+  }
+
+  /** Otherwise nobody could remove the programs that keep their lane from catching up. */
+  @Test
+  void programsCanBeManagedWhileTheNormalLaneCatchesUp() throws Exception {
+    serveTally();
+    health = new Health.NotServing("catching up with shard 0");
+    criticalLaneServes = true;
+
+    assertThat(head(call("GET /v1/programs", ""))).contains("200");
+    assertThat(head(call("GET /v1/programs/p/answers", ""))).contains("503");
   }
 
   @Test
