@@ -109,17 +109,15 @@ class ResumeTest {
   @Test
   void theProgressOutlastsABlackout() {
     oneAnswerAndOnePending();
-    fleet.world.run(30_000);
-    Optional<CompiledProgram> later = planFromProgress();
-    NODES.forEach(node -> fleet.tally(node).restore(fleet.tally(node).disk().durableCopy()));
-    fleet.catalog.apply(new Change.ResumeProgram(first.id(), 1, later));
-    long resumed = now().id();
-    NODES.forEach(node -> fleet.tally(node).start());
-    fleet.close(130 * HOUR, "d000");
+    NODES.forEach(node -> fleet.tally(node).disk().setSyncMillis(500, 500));
+    assertThat(savedProgress()).isEqualTo(PROGRESS);
 
-    assertThat(fleet.answers("t2", first)).containsExactly(EARLY, PENDING);
-    assertThat(progressAt("t2")).isEqualTo(130 * HOUR);
-    assertThat(now().id()).isEqualTo(resumed);
+    loseFlows(_ -> true);
+    NODES.forEach(node -> fleet.tally(node).restore(fleet.tally(node).disk().durableCopy()));
+    NODES.forEach(node -> fleet.tally(node).start());
+    fleet.settle();
+
+    assertThat(NODES).filteredOn(node -> progressAt(node) == PROGRESS).hasSizeGreaterThan(1);
   }
 
   @Test
