@@ -41,6 +41,9 @@ final class Fitting {
   /** Each carries knowledge one atom further. Stopping early only leaves a guard looser. */
   private static final int ROUNDS = 3;
 
+  /** A guard is tested outside the quota of any program, so it must stay cheap. */
+  private static final int MOST_INEQUALITIES = 4;
+
   private final Stage stage;
   private final Schema schema;
   private final Statics statics;
@@ -76,7 +79,7 @@ final class Fitting {
         wholeStatics.addAll(Steps.groupRelations(decide.need()));
       }
     }
-    stage.sends().forEach(send -> use(send.relation(), List.of()));
+    stage.sends().forEach(send -> use(send.relation(), List.of(), List.of()));
     // The witnesses of a negation are of no use at a depot that can have no candidate.
     if (!sendsFrom(relation -> !byHead.containsKey(relation.name()), satisfiable)) {
       alternatives.clear();
@@ -142,7 +145,7 @@ final class Fitting {
     }
     for (Literal literal : body) {
       if (literal instanceof Atom atom) {
-        use(atom.relation(), conditions(atom, known));
+        use(atom.relation(), conditions(atom, known), inequalities(atom, body));
       } else if (literal instanceof Literal.Point point) {
         var _ = examine(point.body(), new HashMap<>(known));
       }
@@ -150,14 +153,15 @@ final class Fitting {
     return true;
   }
 
-  private void use(String name, List<Guard.Among> conditions) {
+  private void use(String name, List<Guard.Among> conditions, List<Inequality> inequalities) {
     Relation relation = requireNonNull(relations.get(name));
     if (relation.kind() instanceof Relation.Stream) {
       int owner = relation.indexOf(Column.Role.OWNER);
       alternatives.add(
           new Guard.Alternative(
               schema.streamNumber(name),
-              List.copyOf(conditions.stream().filter(among -> among.column() != owner).toList())));
+              List.copyOf(conditions.stream().filter(among -> among.column() != owner).toList()),
+              inequalities));
     } else if (relation.kind() instanceof Relation.Static) {
       if (conditions.isEmpty()) {
         wholeStatics.add(name);
@@ -234,6 +238,13 @@ final class Fitting {
       }
     }
     return conditions;
+  }
+
+  private static List<Inequality> inequalities(Atom atom, List<Literal> body) {
+    return body.stream()
+        .flatMap(literal -> Inequality.of(literal, atom.arguments()).stream())
+        .limit(MOST_INEQUALITIES)
+        .toList();
   }
 
   /** Null for "any". Equal floats need not have equal bits, so nothing is known of those. */

@@ -19,20 +19,21 @@ record Guard(List<Alternative> alternatives) {
   }
 
   /** What one atom of a stream asks of a fact. */
-  record Alternative(int stream, List<Among> conditions) {
-    boolean passes(byte[] fact) {
-      for (int i = 0; i < conditions.size(); i++) {
-        if (!conditions.get(i).holds(fact)) {
-          return false;
-        }
-      }
-      return true;
-    }
+  record Alternative(int stream, List<Among> conditions, List<Inequality> inequalities) {
 
     boolean passes(LocatedFact fact) {
       for (int i = 0; i < conditions.size(); i++) {
         Among among = conditions.get(i);
         if (Arrays.binarySearch(among.hashes, fact.hash(among.column)) < 0) {
+          return false;
+        }
+      }
+      return keepsOrder(fact);
+    }
+
+    boolean keepsOrder(LocatedFact fact) {
+      for (int i = 0; i < inequalities.size(); i++) {
+        if (!inequalities.get(i).mayHold(fact)) {
           return false;
         }
       }
@@ -44,7 +45,7 @@ record Guard(List<Alternative> alternatives) {
   static Guard of(ArrangementSpec spec) {
     List<Among> conditions =
         spec.guards().stream().map(one -> new Among(one.column(), hashOf(one.value()))).toList();
-    return new Guard(List.of(new Alternative(spec.stream(), conditions)));
+    return new Guard(List.of(new Alternative(spec.stream(), conditions, List.of())));
   }
 
   /** The hashes of a column that must have this one value. */
@@ -57,7 +58,7 @@ record Guard(List<Alternative> alternatives) {
     return alternatives.isEmpty();
   }
 
-  boolean passes(int stream, byte[] fact) {
+  boolean passes(int stream, LocatedFact fact) {
     for (int i = 0; i < alternatives.size(); i++) {
       if (alternatives.get(i).stream == stream && alternatives.get(i).passes(fact)) {
         return true;

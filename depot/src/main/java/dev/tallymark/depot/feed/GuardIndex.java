@@ -100,7 +100,9 @@ final class GuardIndex<T> {
     for (int i = 0; i < list.size(); i++) {
       Filed<T> filed = list.get(i);
       if (filed.behind.lastSearch != searches
-          && (filed.alternative.conditions().size() <= 1 || filed.alternative.passes(fact))) {
+          && (filed.alternative.conditions().size() <= 1
+              ? filed.alternative.keepsOrder(fact)
+              : filed.alternative.passes(fact))) {
         filed.behind.lastSearch = searches;
         each.accept(filed.behind.value);
       }

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.Readers;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -337,8 +338,16 @@ final class StatefulPart {
     List<byte[]> facts = offered;
     offered = null;
     if (facts == null) {
-      facts = entry.rows().stream().filter(row -> guard.passes(entry.stream(), row)).toList();
-      fuel.spend(entry.rows().size());
+      facts = new ArrayList<>();
+      FactBatch batch = FactBatch.of(entry.rows());
+      var fact = new LocatedFact();
+      for (int row = 0; row < batch.size(); row++) {
+        fact.open(batch, row);
+        if (guard.passes(entry.stream(), fact)) {
+          facts.add(fact.toBytes());
+        }
+      }
+      fuel.spend(batch.size());
     }
     return facts;
   }

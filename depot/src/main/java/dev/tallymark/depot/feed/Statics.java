@@ -28,11 +28,11 @@ final class Statics {
   List<byte[]> matching(String relation, List<Guard.Among> conditions) {
     Guard.Among fewest =
         Collections.min(conditions, Comparator.comparingLong(among -> count(relation, among)));
-    var whole = new Guard.Alternative(0, conditions);
+
     var found = new ArrayList<byte[]>();
     for (long hash : fewest.hashes()) {
       for (byte[] row : with(relation, fewest.column(), hash)) {
-        if (whole.passes(row)) {
+        if (conditions.stream().allMatch(among -> among.holds(row))) {
           found.add(row);
         }
       }

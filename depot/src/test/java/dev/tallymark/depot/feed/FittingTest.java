@@ -66,6 +66,44 @@ class FittingTest {
         .allMatch(count -> count > 20);
   }
 
+  @Test
+  void aGuardTestsTheOrderOfAFactsNumbersAndLeavesOverflowToTheEngine() {
+    Guard late =
+        guardOf("out(p) :- scan{parcel: p, at: t, due: x, weight: w}, t > x + 2, w - 1 <= 5.");
+    assertThat(passes(late, 13, 10, 6)).isTrue();
+    assertThat(passes(late, 12, 10, 6)).isFalse();
+    assertThat(passes(late, 13, 10, 7)).isFalse();
+    Guard heavy = guardOf("out(p) :- scan{parcel: p, at: t, due: x, weight: w}, w + 1 < 0.");
+    assertThat(passes(heavy, 0, 0, Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aDepotThatCanHaveNoCandidateTakesNoWitnesses() {
+    String silent =
+        """
+        out(p) :- scan{parcel: p, depot: d, at: t}, region(d, "north"),
+                  !{ move{parcel: p, depot: d, at: u}, t < u, u <= t + 5 }.""";
+    assertThat(guardOf(silent).passesNothing()).isFalse();
+    assertThat(guardOf(silent.replace("north", "south")).passesNothing()).isTrue();
+  }
+
+  private static Guard guardOf(String rule) {
+    var source = new Source("p", ".decl out(p: symbol) .output out\n" + rule);
+    Stage stage =
+        Compiler.compile(SCHEMA, source, new Layout.Fleet(SHARDS))
+            .orElseThrow()
+            .stages()
+            .getFirst();
+    var statics = new Statics(Map.of("region", encode(List.of(List.of("d000", "north")))));
+    return new Fitting(stage, SCHEMA, statics, "d000").guard();
+  }
+
+  private static boolean passes(Guard guard, long at, long due, long weight) {
+    var scan = new LocatedFact();
+    scan.open(Values.encode(List.of("p", "d000", at, due, weight, "s")));
+    return guard.passes(SCHEMA.streamNumber("scan"), scan);
+  }
+
   private void check(Case drawn, Plan plan, String depot) {
     var statics = new HashMap<String, List<byte[]>>();
     drawn.statics().forEach((name, rows) -> statics.put(name, encode(rows)));
@@ -152,7 +190,9 @@ class FittingTest {
     for (Row fact : facts) {
       var found = new ArrayList<String>();
       index.find(fact.stream, fact.values, found::add);
-      boolean passes = guard.passes(fact.stream, fact.values);
+      var located = new LocatedFact();
+      located.open(fact.values);
+      boolean passes = guard.passes(fact.stream, located);
       assertThat(found.stream().sorted().toList())
           .isEqualTo(passes ? List.of("first", "second") : List.of());
       if (passes) {
