@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the log once for all the stateful parts that are asleep, and wakes those that an entry
  * concerns. Each gets one slice of time before the entry counts as passed. A part that needs more
- * is left behind, and reads the log for itself until it has caught up. So are all that a close has
- * waited for too long.
+ * is left behind, among the {@link LaggingParts}, until it has caught up. So are all that a close
+ * has waited for too long.
  */
-final class Dispatcher {
+final class Dispatcher implements LaggingParts.Owner {
   private static final long WORK_AN_ENTRY = 20;
 
   /** About 10 ms. Those that it leaves behind cost a second seal, so it is not less. */
@@ -40,7 +40,7 @@ final class Dispatcher {
   private final Set<StatefulPart> begun = new LinkedHashSet<>();
 
   private final LinkedHashSet<StatefulPart> woken = new LinkedHashSet<>();
-  private final LinkedHashSet<StatefulPart> behind = new LinkedHashSet<>();
+  private final LaggingParts behind;
 
   /** By when they last derived something. */
   private final TreeMap<Long, Set<StatefulPart>> byQuiet = new TreeMap<>();
@@ -60,6 +60,7 @@ final class Dispatcher {
     this.works = works;
     log = works.log();
     index = new GuardIndex<>(works.streams());
+    behind = new LaggingParts(works, index, this);
     savings = new Savings(works, again);
     passed = log.length();
   }
@@ -70,7 +71,7 @@ final class Dispatcher {
   }
 
   Collection<StatefulPart> behind() {
-    return behind;
+    return behind.all();
   }
 
   Collection<StatefulPart> begun() {
@@ -118,7 +119,7 @@ final class Dispatcher {
 
   /** Every part has evaluated the entries before this one. */
   long slowest() {
-    return behind.stream().mapToLong(StatefulPart::position).reduce(passed, Math::min);
+    return behind.all().stream().mapToLong(StatefulPart::position).reduce(passed, Math::min);
   }
 
   Optional<Readers.Snapshot> snapshot(StatefulPart part) {
@@ -154,7 +155,8 @@ final class Dispatcher {
   }
 
   void remove(StatefulPart part) {
-    Stream.of(all, begun, woken, behind).forEach(parts -> parts.remove(part));
+    Stream.of(all, begun, woken).forEach(parts -> parts.remove(part));
+    behind.remove(part);
     index.remove(part.guard(), part);
     unfile(part, part.derivations().quietFrom());
     savings.remove(part);
@@ -179,26 +181,25 @@ final class Dispatcher {
         withinEntry = false;
         passed++;
       } else if (patience == null) {
-        run(woken.removeFirst(), passed + 1, live);
+        runLive(woken.removeFirst(), live);
       } else if (patience.isLeft()) {
-        patience.spend(run(woken.removeFirst(), passed + 1, live));
+        patience.spend(runLive(woken.removeFirst(), live));
       } else {
-        behind.addAll(woken);
+        woken.forEach(behind::add);
         woken.clear();
       }
     }
     if (patience != null && !isCloseWaiting()) {
       patience = null;
     }
-    Fuel old = forOld.get();
     // In the middle of an entry a part must not fall asleep, for it has not been shown that entry.
-    for (int left = withinEntry ? 0 : behind.size(); left > 0 && old.isLeft(); left--) {
-      run(behind.removeFirst(), passed, old);
+    if (!withinEntry) {
+      behind.work(passed, forOld);
     }
-    return savings.work(old, complete && !withinEntry ? this::savedThrough : null)
+    return savings.work(forOld.get(), complete && !withinEntry ? this::savedThrough : null)
         || withinEntry
         || passed < log.length()
-        || behind.stream().anyMatch(part -> part.position() < passed);
+        || behind.hasWork(passed);
   }
 
   private boolean isCloseWaiting() {
@@ -258,14 +259,25 @@ final class Dispatcher {
   }
 
   /** Gives what it has spent. */
-  private long run(StatefulPart part, long end, Fuel fuel) {
-    long quietFrom = part.derivations().quietFrom();
-    long spent = part.work(end, fuel);
-    if (part.position() < end || !part.maySleep()) {
+  private long runLive(StatefulPart part, Fuel fuel) {
+    long spent = run(part, passed + 1, fuel);
+    if (part.position() <= passed || !part.maySleep()) {
       behind.add(part);
     }
+    return spent;
+  }
+
+  @Override
+  public long run(StatefulPart part, long end, Fuel fuel) {
+    long quietFrom = part.derivations().quietFrom();
+    long spent = part.work(end, fuel);
     note(part, quietFrom);
     return spent;
+  }
+
+  @Override
+  public void caughtUp(StatefulPart part) {
+    note(part, part.derivations().quietFrom());
   }
 
   private void note(StatefulPart part, long wasQuietFrom) {

@@ -206,7 +206,7 @@ final class StatefulPart {
 
   /** Whether entries may go by without it, unless they pass its guard or it awaits them. */
   boolean maySleep() {
-    return !withinEntry && (needsAFact || due != null);
+    return !withinEntry && offered == null && (needsAFact || due != null);
   }
 
   boolean awaits(Cut cut) {
