@@ -164,6 +164,10 @@ final class Dispatcher implements LaggingParts.Owner {
     holding = null;
   }
 
+  void yieldToFlows(boolean flowsAreBusy) {
+    behind.yieldToFlows(flowsAreBusy);
+  }
+
   void stop() {
     savings.stop();
   }

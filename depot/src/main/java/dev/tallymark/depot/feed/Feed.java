@@ -87,6 +87,9 @@ final class Feed {
 
   private int nextLink = -1;
 
+  /** Whether a flow has run out of time, with more to send, since the last turn began. */
+  private boolean flowsAreBusy;
+
   Feed(Host host, Setup setup, Fleet catalog, CommittedLog log) {
     this.host = host;
     this.catalog = catalog;
@@ -186,15 +189,23 @@ final class Feed {
             }
           });
     }
+    parts().dispatcher().yieldToFlows(flowsAreBusy);
+    flowsAreBusy = false;
     parts().work();
     unjudged.entrySet().stream()
         .filter(flow -> flow.getValue().stream().anyMatch(id -> parts().running(id) != null))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::restart);
-    if (fillLinks() || backfills.fill()) {
-      turn.within(0);
+    boolean linksHaveMore = fillLinks();
+    if (backfills.fill() || linksHaveMore) {
+      fillAgain(0);
     }
+  }
+
+  private void fillAgain(long millis) {
+    flowsAreBusy |= millis == 0;
+    turn.within(millis);
   }
 
   /** In turn, since every twin may be catching up at once. Says whether some are still to come. */
@@ -237,7 +248,7 @@ final class Feed {
     return admission.servable()
         ? Optional.of(
             new BackfillReader(
-                log, parts(), twin.shard(), order.having(admission.have()), turn::within))
+                log, parts(), twin.shard(), order.having(admission.have()), this::fillAgain))
         : Optional.empty();
   }
 
@@ -311,7 +322,8 @@ final class Feed {
       }
       unjudged.put(twin, admission.unknown());
       var reader =
-          new LogReader(log, parts(), twin.shard(), order.having(admission.have()), turn::within);
+          new LogReader(
+              log, parts(), twin.shard(), order.having(admission.have()), Feed.this::fillAgain);
       readers.put(twin, reader);
       return Optional.of(reader);
     }

@@ -34,6 +34,9 @@ final class LaggingParts {
   /** Parts that are not far ahead of the hindmost move this much slower, so that they meet. */
   private static final int SLOWDOWN = 8;
 
+  /** While they yield, they rest this many times as long as they have worked. */
+  private static final int REST_FACTOR = 3;
+
   private final Works works;
   private final GuardIndex<StatefulPart> index;
   private final Owner owner;
@@ -48,6 +51,8 @@ final class LaggingParts {
   private final Pass hindmost = new Pass(true);
   private final List<Pass> passes = List.of(foremost, hindmost);
   private long turns;
+  private boolean yielding;
+  private long restUntil = Long.MIN_VALUE;
 
   /** The index has every part of the depot's lane. */
   LaggingParts(Works works, GuardIndex<StatefulPart> index, Owner owner) {
@@ -89,9 +94,18 @@ final class LaggingParts {
         || alone.stream().anyMatch(part -> part.position() < end);
   }
 
+  /**
+   * Whether to leave most of the thread to the flows. Every twin keeps the depots level, so rows
+   * that wait at one depot hold up the backfill of the whole fleet.
+   */
+  void yieldToFlows(boolean flowsAreBusy) {
+    yielding = flowsAreBusy;
+  }
+
   /** Works on the entries before {@code end}, which is where the dispatcher stands. */
   void work(long end, Supplier<Fuel> fuels) {
-    if (all.isEmpty()) {
+    long began = works.now();
+    if (all.isEmpty() || (yielding && began < restUntil)) {
       return;
     }
     Fuel fuel = fuels.get();
@@ -104,6 +118,8 @@ final class LaggingParts {
     }
     foremost.work(end, ++turns % SLOWDOWN == 0 || isAnyFarAhead(end), fuels.get());
     hindmost.work(end, true, fuels.get());
+    long ended = works.now();
+    restUntil = ended + REST_FACTOR * (ended - began);
   }
 
   /** Whether some parts have at most half as far to go as the hindmost. */

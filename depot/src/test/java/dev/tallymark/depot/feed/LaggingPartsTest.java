@@ -73,6 +73,21 @@ class LaggingPartsTest {
     assertThat(derivingAt(slow)).containsExactly(closeOf(905));
   }
 
+  @Test
+  void theyRestWhileTheFlowsAreBusy() {
+    StatefulPart part = add(1, "", 0);
+    log.onRead = () -> world.run(1);
+    parts.work();
+    long reached = part.position();
+
+    parts.dispatcher().yieldToFlows(true);
+    parts.work();
+    assertThat(part.position()).isEqualTo(reached);
+    world.run(1_000);
+    parts.work();
+    assertThat(part.position()).isGreaterThan(reached);
+  }
+
   /** A program that answers for one fact, once five more closes have come. */
   private StatefulPart add(long n, String more, long since) {
     String source =
@@ -81,7 +96,9 @@ class LaggingPartsTest {
         last(t) :- s(d, t, %d)%s, !{ s(d, u, %d), u > t, u <= t + 5 }.
         """
             .formatted(n, more, n);
-    fleet = Transition.of(fleet, new Change.AddProgram("p" + fleet.version(), source, since, true)).fleet();
+    fleet =
+        Transition.of(fleet, new Change.AddProgram("p" + fleet.version(), source, since, true))
+            .fleet();
     parts.follow(fleet);
     parts.work();
     return requireNonNull(requireNonNull(parts.running(fleet.version())).stateful());
@@ -108,6 +125,7 @@ class LaggingPartsTest {
 
   private static final class Ticking implements CommittedLog {
     int reads;
+    Runnable onRead = () -> {};
 
     @Override
     public boolean leads() {
@@ -127,6 +145,7 @@ class LaggingPartsTest {
     @Override
     public Entry read(long position) {
       reads++;
+      onRead.run();
       long time = position / 2 + 1;
       return position % 2 == 0
           ? new Entry.Facts(0, List.of(Values.encode(List.of("d000", time, time))))
