@@ -140,9 +140,11 @@ class BackfillTest {
     fleet.catalog.apply(new Change.RemoveProgram(live.origin()));
     fleet.settle();
     var _ = fleet.world.network().lose(one -> isBackfill(one) && !isSeal(one));
+    fleet.catalog.setDown(true);
     IntStream.range(0, 40)
         .forEach(i -> fleet.catalog.apply(new Change.AddProgram("old" + i, SEEN, 0, true)));
     fleet.catalog.apply(new Change.AddProgram("new", SEEN, 100 * HOUR, true));
+    fleet.catalog.setDown(false);
     Deployment fresh = requireNonNull(fleet.catalog.fleet().programs().get("new"));
     fleet.scan("later", "d000", 100 * HOUR, "arrive");
     fleet.close(100 * HOUR, "d000", "d001");

@@ -37,13 +37,15 @@ import java.util.stream.IntStream;
 
 /**
  * What it costs to keep track of many programs at many depots: {@code FleetCosts NORTHGATE-DIR
- * DEPOTS PROGRAMS}. One twin and the depots run the production code in virtual time, with the
- * benchmark's programs and hardly any facts. So nearly all the time goes to seals, orders and cuts.
+ * DEPOTS PROGRAMS}. A twin of each of two shards and the depots run the production code in virtual
+ * time, with the benchmark's programs and hardly any facts. So nearly all the time goes to seals,
+ * orders and cuts.
  */
 public final class FleetCosts {
   private static final long HOUR = 3_600_000;
   private static final long FACTS_PER_HOUR = 200;
   private static final long HISTORY_MILLIS = 50 * HOUR;
+  private static final int SHARDS = 2;
   private static final int DEPLOYS_PER_SECOND = 500;
 
   /** The depots' closes of one second arrive over this time. */
@@ -68,7 +70,7 @@ public final class FleetCosts {
             founded.schema(),
             founded.statics(),
             OptionalLong.empty(),
-            SmallFleet.fleet(traffic.geography().depots(), 0, 1, 1));
+            SmallFleet.fleet(traffic.geography().depots(), 0, 1, SHARDS));
     catalog = new FakeCatalog(world, genesis);
     world.limitSteps(Long.MAX_VALUE);
     world.start("t0", host -> new TallyNode(timed(host), genesis, catalog.at(host), 1L << 34));
@@ -113,7 +115,7 @@ public final class FleetCosts {
       closeAfter(1_000);
     }
     System.out.printf(
-        "%tT %-18s a second: the twin %7.1f ms, a depot's feed %6.2f ms, %6d bytes for each depot%n",
+        "%tT %-18s a second: a twin %7.1f ms, a depot's feed %6.2f ms, %6d bytes for each depot%n",
         System.currentTimeMillis(),
         phase,
         nanosByThread.getOrDefault("shard-0-normal", 0L) / 1e6 / seconds,
@@ -154,7 +156,8 @@ public final class FleetCosts {
     var program = programs.next();
     var source = new Source(program.name(), program.source());
     CompiledProgram compiled =
-        CompiledProgram.compile(genesis.schema(), 1, source, StartPoint.at(closed)).orElseThrow();
+        CompiledProgram.compile(genesis.schema(), SHARDS, source, StartPoint.at(closed))
+            .orElseThrow();
     catalog.apply(
         new Change.AddProgram(source.name(), source.text(), Time.NEVER, false).with(compiled));
   }

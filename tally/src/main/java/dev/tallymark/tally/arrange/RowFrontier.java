@@ -11,6 +11,8 @@ import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,7 +20,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -150,13 +151,19 @@ final class RowFrontier {
     return backfilling;
   }
 
-  /** The earliest close among the depots that are heard, and are far behind for the arrangement. */
-  OptionalLong slowestBackfill(long arrangement, Predicate<String> isHeard) {
-    return sources.entrySet().stream()
-        .filter(one -> one.getValue().backfilling.contains(arrangement))
-        .filter(one -> isHeard.test(one.getKey()))
-        .mapToLong(one -> one.getValue().coverage.of(arrangement).horizon())
-        .min();
+  /** By arrangement, the earliest close among the depots that are heard, and are far behind. */
+  Long2LongMap slowestBackfills(Predicate<String> isHeard) {
+    var slowest = new Long2LongOpenHashMap();
+    sources.forEach(
+        (depot, source) -> {
+          if (!source.backfilling.isEmpty() && isHeard.test(depot)) {
+            for (long id : source.backfilling) {
+              long close = source.coverage.of(id).horizon();
+              slowest.put(id, Math.min(close, slowest.getOrDefault(id, close)));
+            }
+          }
+        });
+    return slowest;
   }
 
   /** A silent depot or one that has closed ahead does not move the median. */

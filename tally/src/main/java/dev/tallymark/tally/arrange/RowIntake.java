@@ -13,6 +13,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -213,14 +214,13 @@ public final class RowIntake {
     List<SharedArrangement> behind =
         frontier.backfilling().stream().sorted().map(store::get).filter(Objects::nonNull).toList();
     var moving = new ArrayList<BackfillPacing.Backfill>();
+    Long2LongMap slowest = frontier.slowestBackfills(isHeard);
     for (SharedArrangement one : behind) {
-      if (!ArrangementChoice.isSuperseded(one, present) && !outrunsReaders(one)) {
-        frontier
-            .slowestBackfill(one.id, isHeard)
-            .ifPresent(
-                close ->
-                    moving.add(
-                        new BackfillPacing.Backfill(one.backfill, one.orderedMillis, close)));
+      if (slowest.containsKey(one.id)
+          && !ArrangementChoice.isSuperseded(one, present)
+          && !outrunsReaders(one)) {
+        moving.add(
+            new BackfillPacing.Backfill(one.backfill, one.orderedMillis, slowest.get(one.id)));
       }
     }
     BackfillPacing.advance(moving, present);

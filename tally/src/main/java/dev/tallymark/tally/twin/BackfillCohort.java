@@ -13,7 +13,6 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
-import dev.tallymark.tally.Meters;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -50,8 +48,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
   /** One program's use of an extract. */
   private record Reader(long program, int send, long since) {}
 
-  /** What a member had done and been given when it joined. */
-  private record Outset(long work, long tuples) {}
+  /** With what it had done and been given when it joined. */
+  private record Member(Evaluation evaluation, long work, long tuples) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(BackfillCohort.class);
 
@@ -67,12 +65,12 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private static final long WORK_A_TUPLE = 200;
 
   /** Weighing visits every member and flow, so it waits a millisecond for so many. */
-  private static final int VISITS_A_MILLI = 1;
+  private static final int VISITS_A_MILLI = 2;
 
   private final Context context;
   private final long number;
   private final CohortPlanner.Kind kind;
-  private final Map<Long, Outset> members = new TreeMap<>();
+  private final Map<Long, Member> members = new HashMap<>();
   private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
   private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>();
   private final Map<Long, List<Reader>> readers = new HashMap<>();
@@ -97,11 +95,15 @@ final class BackfillCohort implements BackfillFlow.Owner {
     this.context = context;
     this.number = number;
     this.kind = kind;
-    ids = ProgramSet.of(programs);
     for (long program : programs) {
-      Meters meters = context.evaluations.meters(program);
-      members.put(program, new Outset(meters.work(), meters.tuples()));
+      context
+          .evaluations
+          .get(program)
+          .ifPresent(
+              one ->
+                  members.put(program, new Member(one, one.leash().work(), one.tuplesReceived())));
     }
+    ids = ProgramSet.of(members.keySet());
   }
 
   long number() {
@@ -189,17 +191,12 @@ final class BackfillCohort implements BackfillFlow.Owner {
     }
     weighDue = now + (members.size() + flows.size()) / VISITS_A_MILLI;
     factsLeft = flows.values().stream().mapToLong(BackfillFlow::factsLeft).max().orElse(0);
-    stateBytes =
-        members.keySet().stream()
-            .flatMap(id -> context.evaluations.get(id).stream())
-            .mapToLong(Evaluation::stateBytes)
-            .sum();
-    List<Long> heavy = members.keySet().stream().filter(this::isHeavy).toList();
-    if (heavy.isEmpty() || heavy.size() == members.size() || hasEnded()) {
+    stateBytes = members.values().stream().mapToLong(one -> one.evaluation.weighedBytes()).sum();
+    ProgramSet heavy = ids.filter(this::isHeavy);
+    if (heavy.size() == members.size() || hasEnded()) {
       return List.of();
     }
-    drop(ProgramSet.of(heavy));
-    surveyedVersion = -1;
+    drop(heavy);
     return heavy;
   }
 
@@ -254,6 +251,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
     if (!programs.isEmpty()) {
       programs.forEach(members::remove);
       ids = ids.without(programs);
+      surveyedVersion = -1;
       flows.values().forEach(flow -> flow.retain(ids));
     }
   }
@@ -327,12 +325,12 @@ final class BackfillCohort implements BackfillFlow.Owner {
   }
 
   private boolean isHeavy(long program) {
-    Outset outset = requireNonNull(members.get(program));
-    Meters meters = context.evaluations.meters(program);
-    return context.evaluations.strains(program)
+    Member member = requireNonNull(members.get(program));
+    Evaluation evaluation = member.evaluation;
+    return evaluation.leash().strains()
         || context.budgets.waitsForMemory(program)
-        || meters.work() - outset.work
-            > SPARE_WORK + WORK_A_TUPLE * (meters.tuples() - outset.tuples);
+        || evaluation.leash().work() - member.work
+            > SPARE_WORK + WORK_A_TUPLE * (evaluation.tuplesReceived() - member.tuples);
   }
 
   private long backlogOf(long program) {

@@ -37,6 +37,9 @@ final class DepotIntake {
   /** A change of pace is a message to every depot that waits. */
   private static final long REVIEW_MILLIS = 20;
 
+  /** Weighing visits every program. */
+  private static final long WEIGH_MILLIS = 100;
+
   private static final Logger LOG = LoggerFactory.getLogger(DepotIntake.class);
 
   private final class Depot implements OldestFirst.Flow {
@@ -179,9 +182,11 @@ final class DepotIntake {
     if (late.isEmpty()) {
       return false;
     }
-    if (now() > weighedAt + REVIEW_MILLIS) {
+    if (now() > weighedAt + WEIGH_MILLIS) {
       weighedAt = now();
-      stateBytes = evaluations.all().stream().mapToLong(Evaluation::stateBytes).sum();
+      stateBytes =
+          evaluations.arrangements().census().bytes()
+              + evaluations.all().stream().mapToLong(Evaluation::weighedBytes).sum();
     }
     boolean took = false;
     for (boolean data = false; !data && hasRoom(maxBacklog / 2); took = true) {

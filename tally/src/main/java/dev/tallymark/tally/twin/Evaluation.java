@@ -53,6 +53,7 @@ final class Evaluation implements InputOwner {
   private long backlog;
   private long ballast;
   private long weighAt;
+  private long weighedBytes;
   private boolean rested;
   private boolean resting;
   private long workAtRest;
@@ -219,6 +220,15 @@ final class Evaluation implements InputOwner {
     return ownBytes() + arrangements.shareOf(planned.id());
   }
 
+  /** What its engines held when it last worked. Unlike {@link #stateBytes}, this costs nothing. */
+  long weighedBytes() {
+    return weighedBytes;
+  }
+
+  long tuplesReceived() {
+    return received;
+  }
+
   private long ownBytes() {
     return stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }
@@ -278,7 +288,8 @@ final class Evaluation implements InputOwner {
       queued += stage.engine().queuedBytes();
     }
     long excused = leash.queue(queued);
-    leash.weigh(Math.max(0, ownBytes() - excused), () -> unpagedBytes() - excused);
+    weighedBytes = ownBytes();
+    leash.weigh(Math.max(0, weighedBytes - excused), () -> unpagedBytes() - excused);
   }
 
   private long unpagedBytes() {

@@ -81,6 +81,9 @@ final class Frontier {
   /** How soon the depots that wait with an arrangement hear that they may go on. */
   private static final long ROW_PACE_MILLIS = 10;
 
+  /** Pacing visits each backfilling arrangement at each depot, so it waits longer for so many. */
+  private static final int PLACES_A_MILLI = 400;
+
   /** A cut visits every depot, and a backfill brings a seal with nearly every message. */
   private static final long HISTORY_CUT_MILLIS = 40;
 
@@ -504,8 +507,13 @@ final class Frontier {
             sources.keySet().stream().filter(depot -> !isWrittenOff(depot)).toList(),
             this::isHeard));
     if (!terms.rowPace().equals(RowPace.FREE)) {
-      rowPacing.within(ROW_PACE_MILLIS);
+      paceRowsSoon();
     }
+  }
+
+  private void paceRowsSoon() {
+    long places = (long) sources.size() * terms.rowPace().limits().size();
+    rowPacing.within(ROW_PACE_MILLIS + places / PLACES_A_MILLI);
   }
 
   private boolean isHeard(String depot) {
@@ -621,7 +629,7 @@ final class Frontier {
     public boolean take(byte[] body) {
       List<Item> items = Item.readAll(Squeeze.unpack(body));
       if (rows.take(depot, items)) {
-        rowPacing.within(ROW_PACE_MILLIS);
+        paceRowsSoon();
       }
       receiver.take(items);
       return true;
