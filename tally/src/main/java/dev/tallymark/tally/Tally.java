@@ -148,4 +148,9 @@ public interface Tally {
   default Health health(Lane lane) {
     return health();
   }
+
+  /** Whether it can list, add and remove programs, however far behind their answers are. */
+  default Health catalogHealth() {
+    return health();
+  }
 }

@@ -203,9 +203,16 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public Health catalogHealth() {
+    return versionAtStart.isEmpty()
+        ? new Health.NotServing("asking the catalog what has changed")
+        : new Health.Serving();
+  }
+
+  @Override
   public Health health(Lane lane) {
     if (versionAtStart.isEmpty()) {
-      return new Health.NotServing("asking the catalog what has changed");
+      return catalogHealth();
     }
     OptionalInt behind = answers.in(lane).shardBehind(versionAtStart.getAsLong());
     return behind.isPresent()

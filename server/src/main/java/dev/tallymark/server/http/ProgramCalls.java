@@ -57,6 +57,15 @@ final class ProgramCalls {
     return session;
   }
 
+  /**
+   * A program that keeps its lane from catching up must be removable, so this waits for no lane.
+   */
+  private static Session<Tally> managing(Exchange exchange, Supervisor<Tally> supervisor) {
+    var session = new Session<>(exchange, supervisor);
+    session.requireServing(Tally::catalogHealth);
+    return session;
+  }
+
   /** For calls that must not wait until this node has caught up with the analysts' programs. */
   static Session<Tally> servingCritical(Exchange exchange, Supervisor<Tally> supervisor) {
     var session = new Session<>(exchange, supervisor);
@@ -201,7 +210,7 @@ final class ProgramCalls {
     if (!analysis.path("guesses").isEmpty()) {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
-    Session<Tally> session = servingCritical(exchange, supervisor);
+    Session<Tally> session = managing(exchange, supervisor);
     session.<Catalog.Outcome>await(
         (machines, done) -> machines.catalog().propose(change, done),
         outcome -> {
@@ -271,7 +280,7 @@ final class ProgramCalls {
   }
 
   void list(Exchange exchange) {
-    Session<Tally> session = servingCritical(exchange, supervisor);
+    Session<Tally> session = managing(exchange, supervisor);
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         _ -> {
@@ -283,7 +292,7 @@ final class ProgramCalls {
   }
 
   void get(Exchange exchange) {
-    Session<Tally> session = servingCritical(exchange, supervisor);
+    Session<Tally> session = managing(exchange, supervisor);
     findWithUsage(
         session,
         (program, usage) -> {
@@ -296,7 +305,7 @@ final class ProgramCalls {
   /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
   void resume(Exchange exchange) {
     Optional<Integer> quotas = exchange.query("quotas").map(ProgramCalls::multiple);
-    Session<Tally> session = servingCritical(exchange, supervisor);
+    Session<Tally> session = managing(exchange, supervisor);
     findWithUsage(
         session,
         (program, usage) -> {
@@ -381,7 +390,7 @@ final class ProgramCalls {
   }
 
   void delete(Exchange exchange) {
-    Session<Tally> session = servingCritical(exchange, supervisor);
+    Session<Tally> session = managing(exchange, supervisor);
     find(
         session,
         program -> {

@@ -84,7 +84,7 @@ class ApiTest {
   private final List<Socket> sockets = new ArrayList<>();
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
   private volatile boolean fallsQuiet;
-  private volatile boolean criticalLaneServes;
+  private volatile boolean knowsTheCatalog;
   private volatile Health health = new Health.Serving();
   @TempDir private Path temp = Path.of("");
   private Address address = new Address("", 0);
@@ -198,8 +198,8 @@ class ApiTest {
     }
 
     @Override
-    public Health health(Lane lane) {
-      return lane == Lane.CRITICAL && criticalLaneServes ? new Health.Serving() : health;
+    public Health catalogHealth() {
+      return knowsTheCatalog ? new Health.Serving() : health;
     }
   }
 
@@ -541,10 +541,10 @@ class ApiTest {
 
   /** Otherwise nobody could remove the programs that keep their lane from catching up. */
   @Test
-  void programsCanBeManagedWhileTheNormalLaneCatchesUp() throws Exception {
+  void programsCanBeManagedWhileTheLanesCatchUp() throws Exception {
     serveTally();
     health = new Health.NotServing("catching up with shard 0");
-    criticalLaneServes = true;
+    knowsTheCatalog = true;
 
     assertThat(head(call("GET /v1/programs", ""))).contains("200");
     assertThat(head(call("GET /v1/programs/p/answers", ""))).contains("503");
