@@ -21,7 +21,8 @@ import java.util.Set;
  * @param triggers one for each atom of a join that reads the table, or one that passes every row
  * @param keySources empty, unless a row matters only if one of these has its key
  * @param delay present if the rows are candidates that may be left unread for a time
- * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables alone
+ * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables by one
+ *     key
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
  */

@@ -107,7 +107,7 @@ public final class ArrangedReads {
             : uses.stream().map(use -> trigger(use.join, use.atom)).toList(),
         keySources(uses),
         uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
-        uses.stream().allMatch(use -> givesOnlyAnswers(use.join)),
+        uses.stream().allMatch(use -> givesOnlyAnswers(use.join, use.atom)),
         KeyedSteps.of(table, stage, schema),
         WindowedCount.of(table, stage, schema));
   }
@@ -130,9 +130,9 @@ public final class ArrangedReads {
         .map(atom -> new KeySource(atom.relation(), atom.arguments().indexOf(key)));
   }
 
-  private boolean givesOnlyAnswers(Step.Join join) {
+  private boolean givesOnlyAnswers(Step.Join join, Atom row) {
     String head = join.head().relation();
-    return atomsOf(join.body()).stream().allMatch(atom -> isArranged(atom) || isFixed(atom))
+    return atomsOf(join.body()).stream().allMatch(atom -> sharesKey(atom, row) || isFixed(atom))
         && !readersOf.containsKey(head)
         && stage.sends().stream()
             .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(head));

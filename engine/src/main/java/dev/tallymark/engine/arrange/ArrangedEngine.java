@@ -65,9 +65,7 @@ public final class ArrangedEngine implements Engine {
                       .collect(Collectors.toSet())));
     }
 
-    /**
-     * For a new engine only. Answers that follow from the facts up to this time may be left out.
-     */
+    /** Answers that follow from the facts up to this time may be left out. */
     public Wiring startingAt(long time) {
       start = time;
       return this;
@@ -118,8 +116,13 @@ public final class ArrangedEngine implements Engine {
     history = new HistorySkip(wiring.start);
     inputs = wiring.reads.stream().map(this::inputOf).toList();
     settle();
-    inputs.forEach(ArrangedInput::open);
+    open();
     engine.finished().ifPresent(cut -> inputs.forEach(input -> input.aimAt(cut)));
+  }
+
+  private void open() {
+    history.reopen(inputs);
+    inputs.forEach(ArrangedInput::open);
   }
 
   private ArrangedInput inputOf(ArrangedRead read) {
@@ -149,7 +152,7 @@ public final class ArrangedEngine implements Engine {
     Invariant.check(pending == null, "an input moves between cuts");
     input.table().bind(other);
     moves++;
-    inputs.forEach(ArrangedInput::open);
+    open();
   }
 
   /**
@@ -218,9 +221,7 @@ public final class ArrangedEngine implements Engine {
 
   /** Sifts the rows that are due, earliest first, and says whether that was all. */
   private boolean handOver(long fuel) {
-    for (ArrangedInput input : inputs) {
-      history.beforeSifting(input.table().arrangement());
-    }
+    history.beforeSifting();
     long until = work + fuel;
     while (earliestDue() instanceof ArrangedInput input) {
       if (work >= until || isPartDue()) {

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -31,27 +29,18 @@ public final class Arrangement {
   private static final int COUNT_BITS = 8;
   private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
 
-  /** The keys of this many rows are looked up together, so that their cache misses overlap. */
-  private static final int LOOKUP_BATCH = 64;
-
   private final ArrangementSpec spec;
   private final ValueDictionary values;
   private final int segmentBits;
   private final int hotKeyRows;
   private final int keyColumn;
   private final int clockColumn;
-  private final boolean[] symbolic;
   private final SymbolTable keys;
   private final Int2ObjectOpenHashMap<TimeIndex> hotKeys = new Int2ObjectOpenHashMap<>(0);
-  private final Values.Reader reader = new Values.Reader();
+  private final RowDecoder decoder;
   private final long[] row;
-
-  /** Where each column of the previous row began. A depot's rows have much in common. */
-  private final int[] lastStarts;
-
-  private final int[] likelyIds = new int[LOOKUP_BATCH];
-  private final long[] hashes = new long[LOOKUP_BATCH];
-  private final long[] appended = new long[LOOKUP_BATCH];
+  private final long[] appended = new long[RowDecoder.BATCH_ROWS];
+  private final ArrivalOrder arrivals;
   private final List<KeyWatch> watches = new ArrayList<>();
 
   // A ring, indexed by the number of a segment.
@@ -77,14 +66,14 @@ public final class Arrangement {
     hotKeyRows = limits.hotKeyRows();
     keyColumn = spec.keyIndex();
     clockColumn = spec.clockIndex(schema);
-    List<Type> types = spec.types(schema);
-    symbolic = new boolean[types.size()];
-    for (int column = 0; column < symbolic.length; column++) {
-      symbolic[column] = types.get(column) == Type.SYMBOL;
-    }
     keys = new SymbolTable(values.seed(), values.disk());
-    row = new long[1 + symbolic.length];
-    lastStarts = new int[symbolic.length];
+    decoder = new RowDecoder(spec.types(schema), keyColumn, keys, values);
+    row = new long[fieldOf(spec.columns().size())];
+    arrivals = new ArrivalOrder(limits.watchedKeys());
+  }
+
+  public ArrivalOrder arrivals() {
+    return arrivals;
   }
 
   public ArrangementSpec spec() {
@@ -110,16 +99,17 @@ public final class Arrangement {
    */
   public long append(byte[] encoded) {
     long latest = Long.MIN_VALUE;
-    reader.open(encoded);
-    while (reader.hasMore()) {
-      int count = hashKeys(encoded);
-      prefetched = keys.prefetch(hashes, count, likelyIds);
+    decoder.open(encoded);
+    for (int count = decoder.nextBatch(); count > 0; count = decoder.nextBatch()) {
       for (int i = 0; i < count; i++) {
         appended[i] = head;
-        latest = Math.max(latest, appendRow(encoded, i));
+        decoder.decode(i, row, fieldOf(0));
+        long clock = appendRow();
+        arrivals.appended(appended[i], clock, decoder.hashes[i]);
+        latest = Math.max(latest, clock);
       }
       for (KeyWatch watch : watches) {
-        watch.hear(hashes, appended, count);
+        watch.hear(decoder.hashes, appended, count);
       }
     }
     return latest;
@@ -267,19 +257,8 @@ public final class Arrangement {
 
   /** Turns the ids of some keys of another arrangement into their ids here. */
   void findKeys(Arrangement other, long[] ids, int count) {
-    for (int first = 0; other != this && first < count; first += LOOKUP_BATCH) {
-      int size = Math.min(LOOKUP_BATCH, count - first);
-      long sum = 0;
-      for (int i = 0; i < size; i++) {
-        sum += other.keys.word((int) ids[first + i]);
-      }
-      for (int i = 0; i < size; i++) {
-        hashes[i] = other.keys.hashOf((int) ids[first + i]);
-      }
-      prefetched = sum + keys.prefetch(hashes, size, likelyIds);
-      for (int i = 0; i < size; i++) {
-        ids[first + i] = keys.find(hashes[i], other.keys, (int) ids[first + i]);
-      }
+    if (other != this) {
+      keys.translate(other.keys, ids, count);
     }
   }
 
@@ -297,7 +276,7 @@ public final class Arrangement {
       long word = get(position, column);
       if (column == keyColumn) {
         keys.write((int) word, out);
-      } else if (symbolic[column]) {
+      } else if (decoder.isInDictionary(column)) {
         values.write((int) word, out);
       } else {
         Values.writeNumber(out, word);
@@ -305,46 +284,8 @@ public final class Arrangement {
     }
   }
 
-  /** Checks the next rows and hashes their keys, without moving on. Returns how many there are. */
-  private int hashKeys(byte[] encoded) {
-    int first = reader.position();
-    int count = 0;
-    for (; count < LOOKUP_BATCH && reader.hasMore(); count++) {
-      for (int column = 0; column < symbolic.length; column++) {
-        int start = reader.position();
-        if (reader.next() != symbolic[column]) {
-          throw new In.Malformed("column " + column + " has a value of another type");
-        }
-        if (column == keyColumn) {
-          hashes[count] = keys.hash(encoded, start, reader.position() - start);
-        }
-      }
-    }
-    reader.seek(first);
-    return count;
-  }
-
-  /** The row is the one with that number in a batch of lookups. */
-  private long appendRow(byte[] encoded, int number) {
-    for (int column = 0; column < symbolic.length; column++) {
-      int start = reader.position();
-      reader.next();
-      int length = reader.position() - start;
-      if (column == keyColumn) {
-        int likely = likelyIds[number];
-        row[fieldOf(column)] =
-            likely != SymbolTable.ABSENT && keys.matches(likely, encoded, start, length)
-                ? likely
-                : keys.intern(hashes[number], encoded, start, length);
-      } else if (!symbolic[column]) {
-        row[fieldOf(column)] = reader.number();
-      } else if (number > 0 && isRepeated(encoded, start, length, lastStarts[column])) {
-        values.retain((int) row[fieldOf(column)]);
-      } else {
-        row[fieldOf(column)] = values.retain(encoded, start, length);
-      }
-      lastStarts[column] = start;
-    }
+  /** Appends the row that was decoded last, and returns its clock. */
+  private long appendRow() {
     int key = (int) row[fieldOf(keyColumn)];
     long clock = row[fieldOf(clockColumn)];
     long before = keys.word(key);
@@ -359,16 +300,6 @@ public final class Arrangement {
       buildIndex(key, position);
     }
     return clock;
-  }
-
-  /** A value begins with its length, so equal bytes are equal values. */
-  private static boolean isRepeated(byte[] encoded, int start, int length, int earlier) {
-    for (int i = 0; i < length; i++) {
-      if (encoded[start + i] != encoded[earlier + i]) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void store(long clock) {
@@ -419,15 +350,15 @@ public final class Arrangement {
   /** Releases the symbols of the oldest segment, and the keys whose last row is in it. */
   private void forgetRows(Segment oldest) {
     for (int i = 0; i < oldest.size(); i++) {
-      if (i % LOOKUP_BATCH == 0) {
+      if (i % RowDecoder.BATCH_ROWS == 0) {
         long sum = 0;
-        for (int ahead = i; ahead < Math.min(oldest.size(), i + LOOKUP_BATCH); ahead++) {
+        for (int ahead = i; ahead < Math.min(oldest.size(), i + RowDecoder.BATCH_ROWS); ahead++) {
           sum += keys.word((int) oldest.get(ahead, fieldOf(keyColumn)));
         }
         prefetched = sum;
       }
-      for (int column = 0; column < symbolic.length; column++) {
-        if (symbolic[column] && column != keyColumn) {
+      for (int column = 0; column < spec.columns().size(); column++) {
+        if (decoder.isInDictionary(column)) {
           values.release((int) oldest.get(i, fieldOf(column)));
         }
       }

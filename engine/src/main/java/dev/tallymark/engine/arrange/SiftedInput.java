@@ -102,7 +102,7 @@ final class SiftedInput extends ArrangedInput {
       if (joinedKeys != null && joinedKeys.isEmpty()) {
         cursor.skipNewRows();
       } else {
-        cursor.queueNewRows(pastHistory(firstUnsifted()));
+        queueFrom(firstUnsifted(), cursor);
       }
       openAheadCursor();
     }
@@ -135,7 +135,7 @@ final class SiftedInput extends ArrangedInput {
     if (cursor != null && joinedKeys != null) {
       joinedKeys.queueNewRows(cursor, firstIncomplete());
     } else if (cursor != null) {
-      cursor.queueNewRows(pastHistory(firstIncomplete()));
+      queueFrom(firstIncomplete(), cursor);
     }
     if (aheadCursor != null) {
       aheadCursor.queueNewRows(firstIncomplete());
@@ -243,8 +243,12 @@ final class SiftedInput extends ArrangedInput {
     }
   }
 
-  private long pastHistory(long clock) {
-    return read.onlyAnswers() ? Math.max(clock, history.firstClock()) : clock;
+  private void queueFrom(long clock, TriggerCursor target) {
+    if (read.onlyAnswers()) {
+      history.queueNewRows(target, clock);
+    } else {
+      target.queueNewRows(clock);
+    }
   }
 
   private Sifter newSifter() {

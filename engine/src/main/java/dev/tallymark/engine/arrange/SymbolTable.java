@@ -40,7 +40,12 @@ final class SymbolTable {
   private final EntryPages entries;
   private final TextPages longStrings;
   private final IntArrayList freeIds = new IntArrayList();
+  private final long[] batchHashes = new long[RowDecoder.BATCH_ROWS];
+  private final int[] batchIds = new int[RowDecoder.BATCH_ROWS];
   private int idsIssued;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads that run ahead.
+  private long prefetched;
 
   /** A random seed keeps a scanner from choosing strings that collide. */
   SymbolTable(long seed, SpillPages disk) {
@@ -97,7 +102,7 @@ final class SymbolTable {
    *
    * @param ids takes the id that each search would try first, or {@link #ABSENT}
    */
-  long prefetch(long[] hashes, int count, int[] ids) {
+  void prefetch(long[] hashes, int count, int[] ids) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += slots.homeSlot(hashes[i]);
@@ -108,7 +113,7 @@ final class SymbolTable {
     for (int i = 0; i < count; i++) {
       sum += ids[i] < 0 ? 0 : word(ids[i]);
     }
-    return sum;
+    prefetched = sum;
   }
 
   int find(long hash, byte[] text, int from, int length) {
@@ -120,8 +125,24 @@ final class SymbolTable {
     }
   }
 
-  /** Finds the string that another table of the same seed has under an id, and with this hash. */
-  int find(long hash, SymbolTable other, int id) {
+  /** Turns some ids of another table with the same seed into those of the same strings here. */
+  void translate(SymbolTable other, long[] ids, int count) {
+    for (int first = 0; first < count; first += batchHashes.length) {
+      int size = Math.min(batchHashes.length, count - first);
+      for (int i = 0; i < size; i++) {
+        prefetched += other.word((int) ids[first + i]);
+      }
+      for (int i = 0; i < size; i++) {
+        batchHashes[i] = other.hashOf((int) ids[first + i]);
+      }
+      prefetch(batchHashes, size, batchIds);
+      for (int i = 0; i < size; i++) {
+        ids[first + i] = find(batchHashes[i], other, (int) ids[first + i]);
+      }
+    }
+  }
+
+  private int find(long hash, SymbolTable other, int id) {
     for (int skipped = 0; ; skipped++) {
       int own = slots.candidate(hash, skipped);
       if (own < 0 || matches(own, other, id)) {
@@ -130,7 +151,7 @@ final class SymbolTable {
     }
   }
 
-  long hashOf(int id) {
+  private long hashOf(int id) {
     if (isApart(id)) {
       byte[] text = readApart(id);
       return hash(text, 0, text.length);

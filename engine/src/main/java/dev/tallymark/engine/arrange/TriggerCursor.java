@@ -88,6 +88,19 @@ final class TriggerCursor {
     }
   }
 
+  /** Takes note of the followers among the rows that have come, if their clocks are in a range. */
+  void queueFollowers(long from, long through) {
+    arrangement
+        .arrivals()
+        .forEachFollower(
+            Math.max(queued, arrangement.tail()),
+            row -> {
+              if (arrangement.get(row, arrangement.clockColumn()) <= through) {
+                queueRow(row, from);
+              }
+            });
+  }
+
   /** The rows that have come, and have not been queued, count as done. */
   void skipNewRows() {
     queued = arrangement.head();

@@ -3,6 +3,7 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.KeyFilter;
 import dev.tallymark.engine.arrange.ValueDictionary;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.ArrangementMemory;
@@ -10,6 +11,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,6 +50,7 @@ final class ArrangementStore {
   /** While a checkpoint is under way, the floors as they were when it began. */
   private @Nullable Map<SharedArrangement, RowLog.Floor> saving;
 
+  private KeyFilter earlyKeys = new KeyFilter(1);
   private long nextId;
   private long accountedBytes;
 
@@ -90,7 +93,18 @@ final class ArrangementStore {
 
   SharedArrangement create(ArrangementSpec spec, long floor) {
     LOG.info("Ordering arrangement {} from {} on: {}", nextId, floor, spec);
-    return open(nextId++, spec, floor);
+    SharedArrangement created = open(nextId++, spec, floor);
+    watchArrivals(created, floor);
+    return created;
+  }
+
+  /** Those that are still being watched keep the filter that they share. */
+  private void watchArrivals(SharedArrangement one, long expectedThrough) {
+    if (live.values().stream().noneMatch(other -> other.rows.arrivals().isRunning())) {
+      earlyKeys = new KeyFilter(limits.watchedKeys());
+    }
+    one.rows.arrivals().start(earlyKeys);
+    one.rows.arrivals().expectThrough(expectedThrough);
   }
 
   /** Not while a checkpoint is under way, since a program in it may read the arrangement. */
@@ -187,6 +201,7 @@ final class ArrangementStore {
     floors.forEach(
         (one, floor) -> {
           one.spec().write(out.natural(one.id));
+          out.signed(one.rows.arrivals().expectedThrough());
           one.log.save(floor, out.signed(floor.clock()));
         });
   }
@@ -202,7 +217,13 @@ final class ArrangementStore {
   void restore(In in) {
     nextId = in.natural();
     for (int left = in.index(); left > 0; left--) {
-      SharedArrangement one = open(in.natural(), ArrangementSpec.read(in), in.signed());
+      long id = in.natural();
+      ArrangementSpec spec = ArrangementSpec.read(in);
+      long expectedThrough = in.signed();
+      SharedArrangement one = open(id, spec, in.signed());
+      if (expectedThrough != Time.FOR_EVER) {
+        watchArrivals(one, expectedThrough);
+      }
       one.log.restore(
           in,
           rows -> {

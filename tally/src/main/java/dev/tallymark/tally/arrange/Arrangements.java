@@ -108,7 +108,7 @@ public final class Arrangements {
     var wiring =
         new ArrangedEngine.Wiring(
                 setup, reads, read -> requireNonNull(chosen.get(read.relation())).rows)
-            .startingAt(restoring ? Time.NEVER : planned.program().startPoint().start());
+            .startingAt(planned.program().startPoint().start());
     return maker
         .make(wiring.setup())
         .map(

@@ -226,6 +226,15 @@ public final class RowIntake {
     BackfillPacing.advance(moving, present);
     var limits = new TreeMap<Long, Long>();
     behind.forEach(one -> limits.put(one.id, one.backfill.limit()));
+    for (SharedArrangement one : store.all()) {
+      if (limits.containsKey(one.id)) {
+        // Depots go somewhat past their limit, and a row is early only if it is far beyond that.
+        long limit = one.backfill.limit();
+        one.rows.arrivals().expectThrough(Math.max(limit, limit / 2 + present / 2));
+      } else {
+        one.rows.arrivals().stop();
+      }
+    }
     return new RowPace(limits, stops(depots));
   }
 
