@@ -53,6 +53,7 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Arrangements
 - [Programs search shared arrangements in place](programs-search-arrangements-in-place.md): memory follows the facts, and batch operators only sift. It replaces the sieve and the shelf.
 - [A twin orders its arrangements](a-twin-orders-its-arrangements.md): who decides their columns, and why each lane has its own.
+- [Recursions and streaming counts of one subject are recomputed from its rows](steps-of-one-subject-are-recomputed.md): a scratch engine in place of state.
 
 ## The depot
 - [Extracts, guards and the pack](extracts-guards-and-the-pack.md): 3,000 programs at a depot that never compiles one.
