@@ -5,6 +5,7 @@ import static dev.tallymark.simulator.ScriptedFleet.example;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.depot.log.SegmentKeys;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
@@ -64,6 +65,17 @@ class BackfillTest {
     fleet.scan("later", "d000", 200 * HOUR, "arrive");
     programs.forEach(one -> assertThat(fleet.answers("t0", one)).hasSize(HOURS + 1));
     assertThat(sent).noneMatch(BackfillTest::isBackfill);
+  }
+
+  @Test
+  void aProgramAboutOneParcelFindsItByTheFiltersOfTheLog() {
+    for (String parcel : List.of("nowhere", "p1", "p40", "p" + HOURS)) {
+      Deployment one = add("about_" + parcel, SEEN.replace("p}.", "p}, p = \"%s\".".formatted(parcel)));
+      fleet.world.run(20_000);
+      assertThat(fleet.answers("t0", one))
+          .isEqualTo(parcel.equals("nowhere") ? List.of() : List.of(List.of(parcel)));
+    }
+    assertThat(fleet.member("d000-a").disk().items().subMap(SegmentKeys.endingAt(0), SegmentKeys.afterAll())).isNotEmpty();
   }
 
   @Test

@@ -77,6 +77,10 @@ final class BackfillReader implements Outlink.Cursor {
   private final BitSet extracts = new BitSet();
 
   private final List<Member> stateful = new ArrayList<>();
+
+  /** For the guards of those extracts. Null when they have changed. */
+  private SegmentFilters.@Nullable Search search;
+
   private @Nullable Harvest begun;
   private long position;
   private boolean ended;
@@ -123,7 +127,7 @@ final class BackfillReader implements Outlink.Cursor {
     var writer = new FlowWriter(flow, now, () -> fuel);
     long end = parts.dispatcher().passed();
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
-      position = riding.isEmpty() ? nextBoarding(end) : position + 1;
+      position = riding.isEmpty() ? nextBoarding(end) : nextOfUse(end, fuel);
     }
     writer.flush();
     sentSinceSeal |= writer.hasSent();
@@ -136,6 +140,25 @@ final class BackfillReader implements Outlink.Cursor {
 
   private long nextBoarding(long end) {
     return ahead.isEmpty() ? end : Math.min(end, ahead.getFirst().from);
+  }
+
+  /** The first entry after the current one from which a member may derive something. */
+  private long nextOfUse(long end, Fuel fuel) {
+    if (search == null) {
+      search =
+          parts.works().filters().search(
+                  riding.values().stream()
+                      .flatMap(member -> member.program.reads().stream())
+                      .map(read -> read.extract)
+                      .distinct()
+                      .map(SharedExtract::guard)
+                      .toList());
+    }
+    long limit = nextBoarding(end);
+    for (Member member : stateful) {
+      limit = Math.min(limit, member.quietUntil);
+    }
+    return search.skip(position + 1, limit, fuel);
   }
 
   /** Sends all that the members derive from the current entry, or else nothing. */
@@ -229,6 +252,7 @@ final class BackfillReader implements Outlink.Cursor {
   }
 
   private void board(Member member) {
+    search = null;
     riding.put(member.program.id(), member);
     if (member.program.stateful() != null) {
       stateful.add(member);

@@ -22,6 +22,7 @@ record Works(
     String depot,
     Lane lane,
     CommittedLog log,
+    SegmentFilters filters,
     Statics statics,
     Unclaimed unclaimed,
     Repeats.Room room) {
@@ -33,6 +34,7 @@ record Works(
         depot,
         lane,
         log,
+        new SegmentFilters(host.disk(), log, genesis.schema()),
         new Statics(genesis.statics()),
         new Unclaimed(host.clock(), twins),
         new Repeats.Room());

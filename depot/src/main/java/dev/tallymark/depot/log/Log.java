@@ -253,6 +253,7 @@ public final class Log {
       index.move(facts, at, expiry.start());
     }
     index.forget(expiry.forgotten(), batch);
+    SegmentKeys.dropBefore(expiry.start(), batch);
     joins.headMap(expiry.start()).clear();
     rebase(next, batch);
   }
@@ -325,9 +326,13 @@ public final class Log {
 
   public void truncate(long newLength) {
     Invariant.check(newLength >= committed, "what is committed stays");
+    long oldLength = length;
     while (length > newLength) {
       var batch = new Batch().delete(key(length - 1));
       index.removeLast(batch);
+      if (length == oldLength) {
+        SegmentKeys.dropFrom(newLength, batch);
+      }
       if (read(length - 1) instanceof Entry.State state) {
         states.remove(state, length - 1, batch);
       }

@@ -1,0 +1,210 @@
+package dev.tallymark.depot.feed;
+
+import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.depot.log.SegmentKeys;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a reader that wants only certain symbols, such as one parcel, pass over the parts of the log
+ * that lack them. A segment is a run of committed entries, and its filter has the values of their
+ * public symbol columns.
+ *
+ * <p>The first reader that could use a filter builds and stores it, so taking facts costs nothing
+ * more. A filter that is lost is built again. Lanes may store segments that overlap, and each is
+ * true by itself.
+ */
+final class SegmentFilters {
+  private static final int MAX_FACTS = 16_384;
+  private static final int MAX_ENTRIES = 4_096;
+
+  /** Fewer are quicker to read than to look up. */
+  private static final int MIN_ENTRIES = 64;
+
+  private static final int MAX_BACK_OFF_SHIFT = 6;
+  private static final long WORK_A_FACT = 3;
+
+  /** The entries from {@code from} up to, but not including, {@code to}. */
+  private record Segment(long from, long to, BloomFilter filter) {}
+
+  private final Disk disk;
+  private final CommittedLog log;
+
+  /** For each stream, the columns that filters have, in ascending order. */
+  private final int[][] columns;
+
+  /** One at a time. Whoever needs another first helps to finish this one. */
+  private @Nullable Builder builder;
+
+  SegmentFilters(Disk disk, CommittedLog log, Schema schema) {
+    this.disk = disk;
+    this.log = log;
+    columns = schema.streams().stream().map(SegmentFilters::publicSymbols).toArray(int[][]::new);
+  }
+
+  /** For a reader that wants the facts which pass any of these guards. */
+  Search search(Collection<Guard> guards) {
+    return new Search(guards.stream().flatMap(guard -> guard.alternatives().stream()).toList());
+  }
+
+  /** One reader's way through the log. */
+  final class Search {
+    private final List<Guard.Alternative> wanted;
+
+    /** The entries before this one are read without asking a filter. */
+    private long readUntil;
+
+    private int hitsInARow;
+
+    private Search(List<Guard.Alternative> wanted) {
+      this.wanted = wanted;
+      readUntil = wanted.stream().allMatch(SegmentFilters.this::isFiltered) ? 0 : Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns a position up to {@code end}, such that no entry between the given one and it has a
+     * wanted fact. It may get further if it is asked again with more fuel.
+     */
+    long skip(long position, long end, Fuel fuel) {
+      if (wanted.isEmpty()) {
+        return Math.max(position, end);
+      }
+      long at = position;
+      while (at >= readUntil && end - at >= MIN_ENTRIES && fuel.isLeft()) {
+        if (segmentAt(at, end, fuel) instanceof Segment segment) {
+          at = pass(segment, at, end);
+        }
+      }
+      return at;
+    }
+
+    private long pass(Segment segment, long at, long end) {
+      if (wanted.stream().noneMatch(one -> mayPass(one, segment.filter))) {
+        hitsInARow = 0;
+        return Math.min(segment.to, end);
+      }
+      // A value that is everywhere, such as a status, should not have the whole log read twice.
+      long segments = 1L << Math.min(hitsInARow++, MAX_BACK_OFF_SHIFT);
+      readUntil = segment.to + (segments - 1) * (segment.to - segment.from);
+      return at;
+    }
+  }
+
+  private boolean isFiltered(Guard.Alternative alternative) {
+    return alternative.conditions().stream().anyMatch(one -> has(alternative.stream(), one));
+  }
+
+  private boolean mayPass(Guard.Alternative alternative, BloomFilter filter) {
+    int stream = alternative.stream();
+    return alternative.conditions().stream()
+        .filter(among -> has(stream, among))
+        .allMatch(
+            among ->
+                Arrays.stream(among.hashes())
+                    .anyMatch(hash -> filter.mayContain(key(stream, among.column(), hash))));
+  }
+
+  private boolean has(int stream, Guard.Among among) {
+    return Arrays.binarySearch(columns[stream], among.column()) >= 0;
+  }
+
+  /** Null if it has yet to be built. Some of the fuel has then gone into building. */
+  private @Nullable Segment segmentAt(long position, long end, Fuel fuel) {
+    fuel.spend(Fuel.A_READ);
+    List<Disk.Item> next = disk.scan(SegmentKeys.endingAt(position + 1), SegmentKeys.afterAll(), 1, 1);
+    long gapEnd = end;
+    if (!next.isEmpty()) {
+      var in = new In(next.getFirst().value());
+      var stored = new Segment(in.natural(), in.natural(), new BloomFilter(in.bytes()));
+      if (stored.from <= position) {
+        return stored;
+      }
+      gapEnd = Math.min(end, stored.from);
+    }
+    if (builder == null || builder.from < log.start()) {
+      builder = new Builder(position, Math.min(gapEnd, position + MAX_ENTRIES));
+    }
+    if (builder.proceed(fuel)) {
+      builder.store();
+      builder = null;
+    }
+    return null;
+  }
+
+  private final class Builder {
+    final long from;
+    private final long limit;
+    private final LongSet keys = new LongOpenHashSet();
+    private final LocatedFact fact = new LocatedFact();
+    private long position;
+    private int row;
+    private int facts;
+
+    Builder(long from, long limit) {
+      this.from = from;
+      this.limit = limit;
+      position = from;
+    }
+
+    /** Reads some more, and says whether the segment is complete. */
+    boolean proceed(Fuel fuel) {
+      do {
+        fuel.spend(Fuel.A_READ);
+        if (log.read(position) instanceof Entry.Facts(int stream, List<byte[]> rows)
+            && !addRows(stream, FactBatch.of(rows), fuel)) {
+          return false;
+        }
+        row = 0;
+        if (++position == limit || facts >= MAX_FACTS) {
+          return true;
+        }
+      } while (fuel.isLeft());
+      return false;
+    }
+
+    void store() {
+      var value = new Out().natural(from).natural(position).bytes(BloomFilter.of(keys).bits());
+      disk.write(new Batch().put(SegmentKeys.endingAt(position), value.toBytes()));
+    }
+
+    private boolean addRows(int stream, FactBatch rows, Fuel fuel) {
+      for (int first = row; row < rows.size() && (row == first || fuel.isLeft()); row++) {
+        fact.open(rows, row);
+        for (int column : columns[stream]) {
+          keys.add(key(stream, column, fact.hash(column)));
+        }
+        facts++;
+        fuel.spend(WORK_A_FACT);
+      }
+      return row == rows.size();
+    }
+  }
+
+  private static long key(int stream, int column, long valueHash) {
+    return valueHash + ((long) stream << Integer.SIZE | column);
+  }
+
+  /** What is skipped shows in the timing of seals, so it must not depend on a private value. */
+  private static int[] publicSymbols(Relation stream) {
+    List<Column> all = stream.columns();
+    return IntStream.range(0, all.size())
+        .filter(at -> all.get(at).type() == Type.SYMBOL)
+        .filter(at -> all.get(at).role() == Column.Role.PLAIN)
+        .toArray();
+  }
+}
