@@ -85,6 +85,7 @@ final class StatefulPart {
   private @Nullable List<byte[]> offered;
 
   private boolean withinEntry;
+  private SegmentFilters.@Nullable Search search;
 
   private StatefulPart(Outline.Remainder remainder, Works works, Berth berth, Fitting fitting) {
     this.remainder = remainder;
@@ -232,7 +233,7 @@ final class StatefulPart {
         && fuel.isLeft()
         && (engine == null || berth.leash().stopped().isEmpty())) {
       if (!withinEntry && !begin(fuel)) {
-        position++;
+        position = due == null ? search().skip(position + 1, end, fuel) : position + 1;
       } else if (engine == null) {
         break;
       } else {
@@ -306,6 +307,13 @@ final class StatefulPart {
     engine = null;
     collector = null;
     due = null;
+  }
+
+  private SegmentFilters.Search search() {
+    if (search == null) {
+      search = works.filters().search(List.of(guard));
+    }
+    return search;
   }
 
   /** Gives the engine the entry at its position, unless that does not concern it. */

@@ -101,7 +101,7 @@ class SegmentFiltersTest {
     assertThat(machine.disk().items()).isEmpty();
   }
 
-  /** The entries that a reader would read. Only the disk outlives a call, as after a restart. */
+  /** The entries that a reader would read. Only the disk outlives a call, as in a restart. */
   private List<Long> stops(Guard guard, long from, long fuel) {
     Host host = machine.node();
     var search = new SegmentFilters(host.disk(), log, SCHEMA).search(List.of(guard));
@@ -117,6 +117,6 @@ class SegmentFiltersTest {
 
   private static Guard guard(int column, String value) {
     var among = new Guard.Among(column, Guard.hashOf(value));
-    return new Guard(List.of(new Guard.Alternative(0, List.of(among))));
+    return new Guard(List.of(new Guard.Alternative(0, List.of(among), List.of())));
   }
 }
