@@ -80,6 +80,12 @@ class SegmentFiltersTest {
   }
 
   @Test
+  void aFilterThatIsBuiltInSlicesHasTheLastFactOfAnEntry() {
+    stops(guard(PARCEL, "none"), 0, Fuel.A_READ * 3);
+    assertThat(stops(guard(PARCEL, "10." + (FACTS_PER_ENTRY - 1)), 0, 10_000)).contains(10L);
+  }
+
+  @Test
   void aLaterSearchReadsOneSegmentAndTheFiltersTakeTwoBytesAValue() {
     stops(guard(PARCEL, "none"), 0, 10_000);
     log.reads = 0;
