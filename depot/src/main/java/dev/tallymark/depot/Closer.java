@@ -22,9 +22,13 @@ final class Closer {
   private static final long RECHECK_MILLIS = 100;
 
   /**
-   * After a shorter outage no call has failed: the backlog is in the sockets, and comes at once.
+   * After a shorter pause no call has failed, since a member turns none away before 3.5 s. The
+   * backlog is in the sockets, and comes at once.
    */
-  private static final long SHORT_OUTAGE_MILLIS = 2000;
+  private static final long SHORT_PAUSE_MILLIS = 3000;
+
+  /** The site's time of day does not gain so much unless it has changed clocks. */
+  private static final long LEAP_MILLIS = 2000;
 
   private static final long SHORT_GRACE_MILLIS = 100;
 
@@ -70,7 +74,7 @@ final class Closer {
     // A depot that has never closed has not been out, and one that closed before 1970 long has.
     long outage =
         lastClose == Time.NEVER ? 0 : lead.now() - allowance - SECOND - Math.max(lastClose, 0);
-    hold(graceAfter(Math.max(outage, SHORT_OUTAGE_MILLIS)));
+    hold(graceForRetries(outage));
     sleep(holdUntil - clock.steadyMillis());
   }
 
@@ -108,12 +112,12 @@ final class Closer {
     }
     // A site that has just learned which of its clocks is right was out for longer than it thought.
     long offset = lead.now() - steady;
-    long leap = offset - timeOffset >= SHORT_OUTAGE_MILLIS ? offset - timeOffset : 0;
+    long leap = offset - timeOffset >= LEAP_MILLIS ? offset - timeOffset : 0;
     timeOffset = offset;
     long outage = Math.max(leap, Math.max(stalledMillis, steady - due));
     stalledMillis = 0;
     if (outage > PAUSE_MILLIS) {
-      hold(graceAfter(outage));
+      hold(leap == 0 && outage < SHORT_PAUSE_MILLIS ? SHORT_GRACE_MILLIS : graceForRetries(outage));
     }
     if (steady < holdUntil) {
       sleep(holdUntil - steady);
@@ -124,10 +128,8 @@ final class Closer {
     sleep(SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
   }
 
-  private static long graceAfter(long outage) {
-    return outage < SHORT_OUTAGE_MILLIS
-        ? SHORT_GRACE_MILLIS
-        : Math.clamp(outage / 2, RETRY_GRACE_MILLIS, MAX_GRACE_MILLIS);
+  private static long graceForRetries(long outage) {
+    return Math.clamp(outage / 2, RETRY_GRACE_MILLIS, MAX_GRACE_MILLIS);
   }
 
   private void hold(long grace) {

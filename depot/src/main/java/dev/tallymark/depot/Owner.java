@@ -206,7 +206,9 @@ final class Owner {
   }
 
   private void closeAll(long through) {
-    host.trace().passed(CloseTrace.Step.BEGUN, through);
+    if (through > log.horizon(log.length())) {
+      host.trace().passed(CloseTrace.Step.BEGUN, through);
+    }
     record(intake.close(through, streams.all()));
   }
 

@@ -32,6 +32,26 @@ class WallClockTest {
   }
 
   @Test
+  void afterAPauseInWhichNoCallFailsTheBacklogIsTakenAndTheCloseFollowsAtOnce() {
+    for (var member : rig.site) {
+      rig.world.run(5000);
+      long before = rig.history.closedThrough();
+      rig.world.runUntil(() -> rig.history.closedThrough() > before, 2000);
+      rig.world.run(980);
+      member.pause();
+      var replies = new ArrayList<Depot.Reply>();
+      var onTime = List.of(scan(member.name(), rig.world.wallMillis() - Rig.ALLOWANCE + 500));
+      member.call(node -> node.append(Scans.SCAN, onTime, false, replies::add));
+      rig.world.run(2500);
+      member.resume();
+      rig.world.run(350);
+      assertThat(replies).containsExactly(Rig.acked(1));
+      assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough())
+          .isBetween(0L, 1010L);
+    }
+  }
+
+  @Test
   void oneClockJumpingEitherWayChangesNothing() {
     for (var member : rig.site) {
       for (long jump : List.of(HOUR, -HOUR)) {
