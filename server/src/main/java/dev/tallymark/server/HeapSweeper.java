@@ -17,6 +17,14 @@ final class HeapSweeper {
   /** A collection takes longer the more there is to keep, so above this the heap may double. */
   private static final long SMALL_HEAP = 24 << 20;
 
+  /**
+   * A sweep during a load or a backfill keeps the caches, and would set the heap's size for good.
+   * So there is another when they have emptied, unless the heap is too large to stop for.
+   */
+  private static final int PERIODS_AFTER_BURST = 9;
+
+  private static final long MAX_HEAP_AFTER_BURST = 256 << 20;
+
   private HeapSweeper() {}
 
   static void start() {
@@ -25,6 +33,7 @@ final class HeapSweeper {
 
   private static void run() {
     long swept = 0;
+    long calmPeriods = 0;
     long lastSeen = Long.MAX_VALUE;
     try {
       while (true) {
@@ -33,7 +42,9 @@ final class HeapSweeper {
         Thread.sleep(PERIOD_MILLIS + phase - System.currentTimeMillis() % SECOND);
         long heap = Runtime.getRuntime().totalMemory();
         boolean busy = heap - lastSeen > LEAST_GROWTH;
-        if (heap > nextSweepAt(swept) + (busy ? BUSY_GROWTH : 0)) {
+        calmPeriods = busy ? 0 : calmPeriods + 1;
+        boolean burstIsOver = calmPeriods == PERIODS_AFTER_BURST && heap < MAX_HEAP_AFTER_BURST;
+        if (burstIsOver || heap > nextSweepAt(swept) + (busy ? BUSY_GROWTH : 0)) {
           System.gc();
           swept = Runtime.getRuntime().totalMemory();
         }

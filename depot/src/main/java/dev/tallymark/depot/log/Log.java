@@ -220,6 +220,12 @@ public final class Log {
     }
   }
 
+  /** For a replica, which has no readers. It spares the collector copying them again and again. */
+  public void uncacheCommittedFacts() {
+    // The last entry is asked for its digest, and a close for its marks.
+    recent.removeFactsBefore(Math.min(committed, length - 1));
+  }
+
   /** Gives up all that it has, which has expired or was never committed, to go on from a base. */
   public void restart(Base from) {
     Invariant.check(

@@ -16,6 +16,7 @@ final class Recent {
 
   private final LinkedHashMap<Long, Stored> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long weight;
+  private long factsRemovedBefore;
 
   synchronized @Nullable Stored get(long position) {
     return entries.get(position);
@@ -34,6 +35,15 @@ final class Recent {
     if (weight > MAX_WEIGHT && Entries.weight(entry) > LARGE_WEIGHT) {
       clear();
     }
+  }
+
+  synchronized void removeFactsBefore(long position) {
+    for (long at = Math.max(factsRemovedBefore, position - MAX_ENTRIES); at < position; at++) {
+      if (entries.get(at) instanceof Stored stored && stored.entry() instanceof Entry.Facts) {
+        remove(at);
+      }
+    }
+    factsRemovedBefore = position;
   }
 
   synchronized void clear() {

@@ -110,6 +110,7 @@ final class Follow extends Session {
       apply(next);
     }
     self.log.commit(append.committed());
+    self.log.uncacheCommittedFacts();
     if (self.log.length() == before) {
       acknowledge();
     } else {
