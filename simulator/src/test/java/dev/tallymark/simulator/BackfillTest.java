@@ -70,12 +70,19 @@ class BackfillTest {
   @Test
   void aProgramAboutOneParcelFindsItByTheFiltersOfTheLog() {
     for (String parcel : List.of("nowhere", "p1", "p40", "p" + HOURS)) {
-      Deployment one = add("about_" + parcel, SEEN.replace("p}.", "p}, p = \"%s\".".formatted(parcel)));
+      Deployment one =
+          add("about_" + parcel, SEEN.replace("p}.", "p}, p = \"%s\".".formatted(parcel)));
       fleet.world.run(20_000);
       assertThat(fleet.answers("t0", one))
           .isEqualTo(parcel.equals("nowhere") ? List.of() : List.of(List.of(parcel)));
     }
-    assertThat(fleet.member("d000-a").disk().items().subMap(SegmentKeys.endingAt(0), SegmentKeys.afterAll())).isNotEmpty();
+    assertThat(
+            fleet
+                .member("d000-a")
+                .disk()
+                .items()
+                .subMap(SegmentKeys.endingAt(0), SegmentKeys.afterAll()))
+        .isNotEmpty();
   }
 
   @Test

@@ -146,7 +146,10 @@ final class BackfillReader implements Outlink.Cursor {
   private long nextOfUse(long end, Fuel fuel) {
     if (search == null) {
       search =
-          parts.works().filters().search(
+          parts
+              .works()
+              .filters()
+              .search(
                   riding.values().stream()
                       .flatMap(member -> member.program.reads().stream())
                       .map(read -> read.extract)

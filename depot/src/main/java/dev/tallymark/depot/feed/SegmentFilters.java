@@ -126,7 +126,8 @@ final class SegmentFilters {
   /** Null if it has yet to be built. Some of the fuel has then gone into building. */
   private @Nullable Segment segmentAt(long position, long end, Fuel fuel) {
     fuel.spend(Fuel.A_READ);
-    List<Disk.Item> next = disk.scan(SegmentKeys.endingAt(position + 1), SegmentKeys.afterAll(), 1, 1);
+    List<Disk.Item> next =
+        disk.scan(SegmentKeys.endingAt(position + 1), SegmentKeys.afterAll(), 1, 1);
     long gapEnd = end;
     if (!next.isEmpty()) {
       var in = new In(next.getFirst().value());

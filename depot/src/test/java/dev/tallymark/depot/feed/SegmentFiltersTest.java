@@ -8,8 +8,8 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
-import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,8 @@ class SegmentFiltersTest {
           : new Entry.Facts(
               0,
               IntStream.range(0, FACTS_PER_ENTRY)
-                  .mapToObj(i -> Values.encode(List.of(position + "." + i, "ok", "me", "d", position)))
+                  .mapToObj(
+                      i -> Values.encode(List.of(position + "." + i, "ok", "me", "d", position)))
                   .toList());
     }
 
