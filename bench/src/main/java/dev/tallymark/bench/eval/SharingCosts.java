@@ -1,6 +1,8 @@
 package dev.tallymark.bench.eval;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.bench.programs.Programs;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Hot;
@@ -50,12 +52,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one twin's thread pays for programs once their windows are full: {@code SharingCosts
- * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start]}. {@code PROGRAMS} is {@code
- * missing}, for copies with different bounds; {@code variants}, for it and the twenty other ways to
- * write it, or {@code variants:PATTERN} for some of them; or a pattern for the names of analysts'
- * shapes, and of Northgate's programs, such as {@code northgate_reached.dl}. With {@code hot}, one
- * parcel has a tenth of the scans. With {@code start}, programs start where the last sixth of the
- * hours does, so that what comes before is their backfill.
+ * NORTHGATE-DIR PROGRAMS COUNT FACTS-A-DAY HOURS [hot] [start] [shards]}. {@code PROGRAMS} is
+ * {@code missing}, for copies with different bounds; {@code variants}, for it and the twenty other
+ * ways to write it, or {@code variants:PATTERN} for some of them; or a pattern for the names of
+ * analysts' shapes, and of Northgate's programs, such as {@code northgate_reached.dl}. With {@code
+ * hot}, one parcel has a tenth of the scans. With {@code start}, programs start where the last
+ * sixth of the hours does, so that what comes before is their backfill. With {@code shards}, the
+ * work of single depots is planned on the shards.
  *
  * <p>Programs are planned for four shards, and one twin does the work of all four. There are 600
  * depots, which close after every 10,000 facts. The figures are for the last sixth of the hours,
@@ -103,10 +106,14 @@ public final class SharingCosts {
     Genesis genesis = genesis(northgate, new Traffic(profile));
     long end = Long.parseLong(arguments[4]) * HOUR;
     var start = flags.contains("start") ? StartPoint.at(end - end / 6) : StartPoint.BEGINNING;
+    var layout =
+        new Layout.Fleet(
+            SHARDS, flags.contains("shards") ? LocalWork.ON_SHARDS : LocalWork.AT_DEPOTS);
     var programs = new ArrayList<Planned>();
     sources(northgate, arguments[1], profile)
         .limit(Integer.parseInt(arguments[2]))
-        .forEach(source -> programs.add(planned(programs.size() + 1, source, start, genesis)));
+        .forEach(
+            source -> programs.add(planned(programs.size() + 1, source, start, layout, genesis)));
     var costs = new SharingCosts(genesis.schema());
     for (Planned planned : programs) {
       costs.tenants.add(
@@ -115,8 +122,9 @@ public final class SharingCosts {
     costs.play(profile, genesis, new Extracted(genesis, programs), end);
   }
 
-  private static Planned planned(long id, Source source, StartPoint start, Genesis genesis) {
-    var compiled = CompiledProgram.compile(genesis.schema(), SHARDS, source, start).orElseThrow();
+  private static Planned planned(
+      long id, Source source, StartPoint start, Layout.Fleet layout, Genesis genesis) {
+    var compiled = CompiledProgram.compile(genesis.schema(), layout, source, start).orElseThrow();
     long since = compiled.lookBack().earliest();
     ProgramOptions options = ProgramOptions.DEFAULT.withCompiled(compiled);
     return Planned.of(

@@ -25,6 +25,12 @@ class StartIT {
       """
       .decl daily(day: time, scans: number) .output daily
       daily(w, n) :- tick(1d, w), n = count : { scan{at: t}, bucket(t, 1d) = w }, n > 0.""";
+  private static final String PARCELS =
+      """
+      .decl seen(parcel: symbol, depot: symbol, day: time)
+      seen(p, d, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 1d).
+      .decl volume(depot: symbol, day: time, n: number) .output volume
+      volume(d, w, n) :- seen(_, d, w), n = count : { seen(_, d, w) }.""";
   private static final String RETURNING =
       """
       .state known(parcel: symbol)
@@ -87,6 +93,26 @@ class StartIT {
     assertThat(added.at("/reads_from/scan").isNull()).isTrue();
     try (Subscriber again = tally.subscribe("again")) {
       assertThat(again.through(END).column("parcel")).containsExactly("regular");
+    }
+  }
+
+  @Test
+  void aDepotsOwnCountIsTheSameOnTheShardsAndTheReplySaysWhatLeaves() throws Exception {
+    JsonNode local = put("local?start=" + EVENING, PARCELS).is(201).json();
+    JsonNode moved = put("moved?local_work=shards&start=" + EVENING, PARCELS).is(201).json();
+    assertThat(local.get("local_work").asString()).isEqualTo("depots");
+    assertThat(local.get("leaves").toString()).doesNotContain("parcel");
+    assertThat(moved.get("leaves").toString()).contains("parcel");
+    assertThat(tally.call("GET", "/v1/programs/moved", "").json().get("leaves"))
+        .isEqualTo(moved.get("leaves"));
+    assertThat(put("moved", PARCELS).is(200).json()).isEqualTo(moved);
+    put("moved?local_work=depots", PARCELS).is(409);
+    try (Subscriber atDepot = tally.subscribe("local");
+        Subscriber onShard = tally.subscribe("moved")) {
+      assertThat(atDepot.through(END).column("n")).containsExactly("3");
+      assertThat(onShard.through(END).column("n")).containsExactly("3");
+      assertThat(onShard.answers().getFirst().at("/seal/needs"))
+          .isEqualTo(atDepot.answers().getFirst().at("/seal/needs"));
     }
   }
 
