@@ -9,10 +9,8 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.ProjectInputs;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
-import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Chooses the steps that leave the depots under {@link LocalWork#ON_SHARDS}: those that keep a row
@@ -23,11 +21,13 @@ final class OffloadedSteps {
   private final List<Step> steps;
   private final Feeds feeds;
   private final Namespace names;
+  private final SubjectColumns subjects;
 
   private OffloadedSteps(List<Step> steps, Namespace names) {
     this.steps = steps;
     this.names = names;
     feeds = Feeds.of(Steps.program(steps, names));
+    subjects = new SubjectColumns(feeds, names);
   }
 
   /** Whether some step needs a private value after the fact that brought it has gone by (I1). */
@@ -56,19 +56,7 @@ final class OffloadedSteps {
   private boolean groupsBySubject(Step step, List<Variable> group) {
     return Steps.atoms(step).stream()
         .filter(atom -> !feeds.fixed(atom))
-        .anyMatch(atom -> group.stream().anyMatch(variable -> isSubject(variable, atom)));
-  }
-
-  /** The author of a selection may have given the subject's column another name. */
-  private boolean isSubject(Variable variable, Atom atom) {
-    int column = atom.arguments().indexOf(variable);
-    return Partitioner.isSubject(variable, atom, names)
-        || (column >= 0
-            && selectionOf(atom).filter(one -> one.subjectInHead() == column).isPresent());
-  }
-
-  private Optional<StreamSelection> selectionOf(Atom atom) {
-    return StreamSelection.of(atom.relation(), steps, feeds, names);
+        .anyMatch(atom -> group.stream().anyMatch(variable -> subjects.isSubject(variable, atom)));
   }
 
   /** A member that has its fact's clock can be forgotten at the next close. Others cannot. */
@@ -77,7 +65,7 @@ final class OffloadedSteps {
         && aggregate.fold() != Literal.Fold.MAX
         && Literals.atoms(aggregate.body()).stream()
             .filter(atom -> !feeds.fixed(atom))
-            .map(this::selectionOf)
+            .map(atom -> StreamSelection.of(atom.relation(), steps, feeds, names))
             .allMatch(selection -> selection.filter(members -> !members.hasClock()).isPresent());
   }
 }

@@ -30,6 +30,7 @@ import java.util.Set;
 final class Partitioner {
   private final Feeds feeds;
   private final Namespace names;
+  private final SubjectColumns subjects;
   private final boolean spread;
   private final Map<String, List<Integer>> keys = new HashMap<>();
   private final Set<String> small = new HashSet<>();
@@ -39,6 +40,7 @@ final class Partitioner {
     this.spread = spread;
     this.feeds = feeds;
     this.names = names;
+    subjects = new SubjectColumns(feeds, names);
   }
 
   /** Call it for each component after those that feed it. */
@@ -110,20 +112,10 @@ final class Partitioner {
    */
   private List<Variable> narrowed(List<Variable> key, List<Atom> atoms) {
     return key.stream()
-        .filter(variable -> atoms.stream().anyMatch(atom -> isSubject(variable, atom, names)))
+        .filter(variable -> atoms.stream().anyMatch(atom -> subjects.isSubject(variable, atom)))
         .findFirst()
         .map(List::of)
         .orElse(key);
-  }
-
-  /** A projection keeps the name of the subject's column. */
-  static boolean isSubject(Variable variable, Atom atom, Namespace names) {
-    int column = atom.arguments().indexOf(variable);
-    return column >= 0
-        && names.schema().streams().stream()
-            .filter(stream -> StreamSelection.subjectOf(stream) >= 0)
-            .map(stream -> stream.columns().get(StreamSelection.subjectOf(stream)))
-            .anyMatch(names.relation(atom.relation()).columns().get(column)::equals);
   }
 
   /** Recursion pivots on a column that all its steps preserve. Failing that, it is gathered. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Analyzed;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.language.core.Rule;
@@ -34,6 +36,19 @@ class PlacementTest {
     String join = "r(p) :- scan{parcel: p, depot: d}, customs{parcel: p, depot: e}%s.";
     assertThat(Plans.steps(plan(join.formatted(", d = e")), 1)).isEmpty();
     assertThat(Plans.steps(plan(join.formatted("")), 1)).hasSize(1);
+  }
+
+  @Test
+  void workThatIsLeftToTheShardsMeetsByParcelWhateverItsColumnIsCalled() {
+    String program =
+        """
+        .decl seen(id: symbol, site: symbol, at: time, period: time)
+        seen(p, d, t, w) :- scan{parcel: p, depot: d, at: t}, w = bucket(t, 12h).
+        .decl often(id: symbol, period: time) .output often
+        often(p, w) :- seen(p, d, _, w), count : { seen(p, d, _, w) } >= 4.""";
+    assertThat(Plans.plan(program, Plans.SHARDED).stages().getFirst().stateless()).isFalse();
+    assertThat(Plans.sends(Plans.plan(program, new Layout.Fleet(4, LocalWork.ON_SHARDS)), 0))
+        .containsExactly("scan/arranged(parcel, depot, at) to 1 by [parcel]");
   }
 
   @Test
