@@ -164,6 +164,21 @@ class ResumeTest {
     assertThat(now().resumedFrom()).isEqualTo(PROGRESS);
   }
 
+  @Test
+  void aProgramThatReadsNoStreamNeedsNoFactAtAll() {
+    oneAnswerAndOnePending();
+    expireTheFirstFacts();
+    var source = new Source("p", ".decl p(w: time)\n.output p\np(0).");
+
+    fleet.catalog.apply(
+        new Change.AddProgram("p", source.text(), 0, true)
+            .with(CompiledProgram.compile(SCHEMA, 1, source, StartPoint.BEGINNING).orElseThrow()));
+
+    assertThat(fleet.catalog.fleet().programs()).containsKey("p");
+    assertThat(fleet.answers("t2", requireNonNull(fleet.catalog.fleet().programs().get("p"))))
+        .containsExactly(List.of(0L));
+  }
+
   private Deployment deploy() {
     fleet.catalog.apply(
         new Change.AddProgram("missing", MISSING.text(), 0, true)

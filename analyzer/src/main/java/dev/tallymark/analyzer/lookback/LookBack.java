@@ -13,11 +13,12 @@ import java.util.TreeMap;
  * @param readsFrom for each stream that it reads, the least clock of a fact that it uses
  */
 public record LookBack(StartPoint startPoint, SortedMap<String, Long> readsFrom) {
+  /** No fact has a later clock. */
+  public static final long LAST_CLOCK = 1L << 53;
+
   /** The least clock that it reads in any stream. Depots need not look at an earlier fact. */
   public long earliest() {
-    return readsFrom.isEmpty()
-        ? startPoint.since().orElse(startPoint.start())
-        : Collections.min(readsFrom.values());
+    return readsFrom.isEmpty() ? LAST_CLOCK : Collections.min(readsFrom.values());
   }
 
   public void write(Out out) {

@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
@@ -34,8 +35,6 @@ public record Deployment(
     String author,
     long reign,
     ProgramOptions options) {
-  /** No fact has a later clock, but progress may be for ever. */
-  private static final long LATEST_START = 1L << 53;
 
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
@@ -67,7 +66,8 @@ public record Deployment(
   /** Where a run begins that is to give the answers which a progress does not cover. */
   public StartPoint startAfter(long progress) {
     StartPoint asked = requestedStart();
-    return new StartPoint(Math.max(asked.start(), Math.min(progress, LATEST_START)), asked.since());
+    return new StartPoint(
+        Math.max(asked.start(), Math.min(progress, LookBack.LAST_CLOCK)), asked.since());
   }
 
   /** Whether a run with that plan would be spared some of the facts that this one reads. */
