@@ -131,6 +131,23 @@ class SurveyTest {
   }
 
   @Test
+  void aCatalogSalvagedFromTheDepotsLeavesAnotherNodeItsPlans() {
+    var cluster = new Cluster(7, 4, 3);
+    cluster.commit(addWithPlan("a"));
+    cluster.world.run(2_000);
+    Runnable mend = cluster.world.network().isolate(List.of("t3"));
+    cluster.voters().forEach(Machine::wipe);
+    cluster.voters().forEach(Machine::start);
+    cluster.world.run(3_000);
+    mend.run();
+    cluster.world.run(15_000);
+
+    Machine<Catalog> survivor = cluster.tallies.getLast();
+    assertThat(survivor.node().current().version()).isGreaterThan(Ledger.LEAP);
+    assertHasPlan(cluster, survivor, "a");
+  }
+
+  @Test
   void aPlanThatOnlyTheRaftLogStillHasIsTakenFromThere() {
     loseEveryCopyOfAPlan(1);
     loseEveryCopyOfAPlan(3);
