@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.SegmentKeys;
 import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -17,8 +18,12 @@ import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -194,6 +199,80 @@ class BackfillTest {
     fleet.close(200 * HOUR, "d000", "d001");
     fleet.world.run(15_000);
     assertThat(fleet.answers("t0", late)).hasSize(HOURS);
+  }
+
+  @Test
+  void twinsThatRestartDuringAProgramsFirstBackfillServeTheOthers() {
+    fleet.world.run(15_000);
+    fleet.world.network().lose(BackfillTest::isBackfill);
+    Deployment saved = add("saved", SEEN);
+    fleet.world.run(15_000);
+    add("unsaved", MISSING_BY_EXTRACT);
+
+    restartTwins();
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", saved)).isEmpty();
+    assertThat(fleet.tally("t0").node().health()).isEqualTo(new Health.Serving());
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+  }
+
+  @Test
+  void butNotWhileAProgramThatWasLiveIsBehindEvenAfterAnotherRestart() {
+    fleet.world.run(15_000);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    for (int hour = HOURS + 1; hour <= 8 * HOURS; hour++) {
+      fleet.scan("p" + hour, "d000", hour * HOUR, "arrive");
+      fleet.close(hour * HOUR, "d000", "d001");
+    }
+    // Each twin gets the first part of the log, so it knows that the program is far behind.
+    var sealed = new HashSet<String>();
+    Set<byte[]> withheld = Collections.newSetFromMap(new IdentityHashMap<>());
+    fleet
+        .world
+        .network()
+        .tap(
+            one -> {
+              if (one.from().startsWith("d000") && isSeal(one)) {
+                sealed.add(one.to());
+              } else if (sealed.contains(one.to()) && isDataFromADepot(one)) {
+                withheld.add(one.body());
+              }
+            });
+    fleet.world.network().lose(one -> withheld.contains(one.body()));
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      sealed.clear();
+      restartTwins();
+      fleet.world.run(14_000);
+      assertThat(fleet.tally("t0").node().health()).isInstanceOf(Health.NotServing.class);
+    }
+  }
+
+  @Test
+  void norWhileTheyAreRebuiltFromNothing() {
+    fleet.world.network().lose(BackfillTest::isBackfill);
+    for (String node : List.of("t0", "t1")) {
+      fleet.catalog.setCutOff(node, true);
+      fleet.wipeAndStart(node);
+    }
+    fleet.settle();
+    List.of("t0", "t1").forEach(node -> fleet.catalog.setCutOff(node, false));
+    fleet.world.run(30_000);
+
+    assertThat(fleet.tally("t0").node().health()).isInstanceOf(Health.NotServing.class);
+  }
+
+  private void restartTwins() {
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+  }
+
+  private static boolean isDataFromADepot(Envelope message) {
+    var in = new In(message.body());
+    return isFlow(message)
+        && Route.read(in).from() == Route.DEPOT
+        && Forward.read(in) instanceof Forward.Data;
   }
 
   private Deployment add(String name, String source) {

@@ -47,6 +47,7 @@ import java.util.function.Function;
  */
 public final class TallyNode implements Tally {
   private static final long LANE_CHANGE_MILLIS = 1_000;
+  private static final long ASK_AGAIN_MILLIS = 100;
 
   private final Host host;
 
@@ -105,7 +106,7 @@ public final class TallyNode implements Tally {
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
     plans.replanWhereNeeded(catalog.current());
-    catalog.refresh(_ -> versionAtStart = OptionalLong.of(catalog.current().version()));
+    askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);
     host.network().listen(Topic.SAVED, this::receiveSaved);
@@ -222,6 +223,18 @@ public final class TallyNode implements Tally {
                 .map(node -> "copying answers from " + node)
                 .orElse("catching up with shard " + behind.getAsInt()))
         : new Health.Serving();
+  }
+
+  /** Without a quorum its own copy will do, unless that is empty, as after the loss of its disk. */
+  private void askForVersion() {
+    catalog.refresh(
+        fresh -> {
+          if (fresh || catalog.current().version() > 0) {
+            versionAtStart = OptionalLong.of(catalog.current().version());
+          } else {
+            host.clock().after(ASK_AGAIN_MILLIS, this::askForVersion);
+          }
+        });
   }
 
   private void follow(Fleet fleet) {

@@ -4,6 +4,7 @@ import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowOrder;
 import dev.tallymark.node.link.RowPace;
@@ -206,6 +207,17 @@ public final class RowIntake {
                     && one.readers.stream().anyMatch(reader -> reader.name.program() == program))
         .min(Comparator.comparingLong(id -> coverage(depot).of(id).position()))
         .map(id -> frontier.progress(depot, id, nowMillis));
+  }
+
+  /** The programs that read an arrangement with which some depot is far behind. */
+  public ProgramSet readersOfBackfills() {
+    return ProgramSet.of(
+        frontier.backfilling().stream()
+            .map(store::get)
+            .filter(Objects::nonNull)
+            .flatMap(one -> one.readers.stream())
+            .map(reader -> reader.name.program())
+            .toList());
   }
 
   /** Reconsiders how far the depots may go with each arrangement. */

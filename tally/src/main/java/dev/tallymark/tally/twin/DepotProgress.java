@@ -113,8 +113,12 @@ final class DepotProgress {
 
   /** Whether some programs are far behind, and all of those are excused. */
   boolean isExcused(ProgramSet programs, LongPredicate excused) {
-    ProgramSet all = isLate() ? behind.union(programs.without(coverage.listed())) : behind;
+    ProgramSet all = farBehind(programs);
     return !all.isEmpty() && all.stream().allMatch(excused::test);
+  }
+
+  ProgramSet farBehind(ProgramSet programs) {
+    return isLate() ? behind.union(programs.without(coverage.listed())) : behind;
   }
 
   Meters.Backfill meters(long program, long now) {

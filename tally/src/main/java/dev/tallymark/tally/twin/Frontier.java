@@ -377,10 +377,22 @@ final class Frontier {
                 source ->
                     source.current
                         || !terms.rowPace().stops().isEmpty()
-                        || source.fenced
-                        || source.link().silentMillis() > PATIENCE_MILLIS
-                        || source.link().unservedMillis() > UNSERVED_PATIENCE_MILLIS
+                        || source.isOutOfReach()
                         || source.progress.isExcused(programs, excused));
+  }
+
+  /** The programs that are far behind at some depot. Empty until all within reach have said. */
+  Optional<ProgramSet> farBehind() {
+    ProgramSet behind = rows.readersOfBackfills();
+    for (Source source : sources.values()) {
+      if (!isDormant() && !source.isOutOfReach()) {
+        if (!source.heard) {
+          return Optional.empty();
+        }
+        behind = behind.union(source.progress.farBehind(programs));
+      }
+    }
+    return Optional.of(behind);
   }
 
   /** What the depots know of a program. Each tells every shard, so only the first counts it. */
@@ -581,6 +593,12 @@ final class Frontier {
     /** Every later program is an exception at a depot that is written off, to no purpose. */
     Coverage forCuts() {
       return isWrittenOff(depot) ? Coverage.level(coverage().usual()) : coverage();
+    }
+
+    boolean isOutOfReach() {
+      return fenced
+          || link().silentMillis() > PATIENCE_MILLIS
+          || link().unservedMillis() > UNSERVED_PATIENCE_MILLIS;
     }
 
     boolean hasLeft() {

@@ -66,6 +66,9 @@ public final class Twin {
   /** A twin with no programs repeats itself to its peers only at one heartbeat in so many. */
   private static final int DORMANT_BEATS = 10;
 
+  /** For so many heartbeats it waits even for programs that are in their first backfill. */
+  private static final int PATIENT_BEATS = 5;
+
   /** Tuples that the engines have yet to work through, beyond which other shards get no credit. */
   private static final long MAX_BACKLOG = 2_000_000;
 
@@ -77,6 +80,7 @@ public final class Twin {
   private final Genesis genesis;
   private final Neighbours neighbours;
   private final Statements statements;
+  private final EstablishedPrograms established = new EstablishedPrograms();
   private final Frontier frontier;
   private final Inbox inbox;
   private final Evaluations evaluations;
@@ -107,6 +111,7 @@ public final class Twin {
   private long cutDue;
   private long beats;
   private boolean caughtUp;
+  private int beatsBehind;
 
   private boolean congested;
 
@@ -317,6 +322,7 @@ public final class Twin {
     inbox.restore(restored.given());
     notary.restore(restored.sent());
     fence.restore(FencedState.read(restored.given()));
+    established.restore(restored.given());
     if (!restored.leftOut().isEmpty()) {
       // All that they were sent must come again. To the others it is a repeat.
       frontier.rewind(restored.leftOut());
@@ -399,14 +405,35 @@ public final class Twin {
             && !sealsMoved
             && evaluations.areSettled()
             && frontier.refusals().isEmpty()
-            && frontier.isCurrent(
-                program -> evaluations.strains(program) || budgets.waitsForMemory(program));
+            && frontier.isCurrent(this::mayStayBehind);
     caughtUp |= catchesUp;
+    // With the founding catalog, a node that has lost its disk has yet to hear of its programs.
+    if (catchesUp && evaluations.version() > 0) {
+      established.caughtUp(programs);
+      checkpoints.touch();
+    }
 
     if (evaluations.haveChanged(busy) || catchesUp) {
       restate();
     }
     outboxes.state();
+  }
+
+  private boolean mayStayBehind(long program) {
+    return evaluations.strains(program) || budgets.waitsForMemory(program);
+  }
+
+  /** Takes the twin to have caught up if only programs in their first backfill are far behind. */
+  private void excuseFirstBackfills(ProgramSet behind) {
+    established.add(
+        programs.without(behind).filter(id -> statements.reached(id) != Time.NEVER), programs);
+    if (!caughtUp
+        && beatsBehind > PATIENT_BEATS
+        && frontier.refusals().isEmpty()
+        && established.excuse(behind, this::mayStayBehind)) {
+      caughtUp = true;
+      restate();
+    }
   }
 
   private void restate() {
@@ -437,6 +464,10 @@ public final class Twin {
   }
 
   private void beat() {
+    beatsBehind = caughtUp ? 0 : beatsBehind + 1;
+    if (!caughtUp || established.lacksAnyOf(programs)) {
+      frontier.farBehind().ifPresent(this::excuseFirstBackfills);
+    }
     if (fleet.shards().get(shard).stream().anyMatch(outboxes.to(Route.ANSWERS)::isUnheardBy)) {
       checkpoints.putOff();
     }
@@ -503,6 +534,7 @@ public final class Twin {
       inbox.write(out);
       savings.begin(out.toBytes(), fence.state(), isWhole());
       fence.state().write(out);
+      established.write(out);
     }
 
     @Override
