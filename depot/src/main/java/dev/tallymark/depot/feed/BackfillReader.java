@@ -64,6 +64,7 @@ final class BackfillReader implements Outlink.Cursor {
   private final Parts parts;
   private final int shard;
   private final LongConsumer again;
+  private final Convoy.Member convoy;
 
   /** The members that the pass has not reached yet, the nearest first. */
   private final Deque<Member> ahead = new ArrayDeque<>();
@@ -95,6 +96,7 @@ final class BackfillReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
+    convoy = parts.works().cohortConvoy().join();
     long passed = parts.dispatcher().passed();
     var members = new ArrayList<Member>();
     for (long id : order.programs()) {
@@ -126,6 +128,9 @@ final class BackfillReader implements Outlink.Cursor {
     Fuel fuel = parts.fuel(WORK_A_TURN);
     var writer = new FlowWriter(flow, now, () -> fuel);
     long end = parts.dispatcher().passed();
+    if (flow.hasRoomToSpare() && convoy.yields(position, end)) {
+      fuel.exhaust();
+    }
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
       position = riding.isEmpty() ? nextBoarding(end) : nextOfUse(end, fuel);
     }
@@ -134,7 +139,10 @@ final class BackfillReader implements Outlink.Cursor {
     ended = position >= end;
     seal(flow, now);
     if (!ended && !fuel.isLeft()) {
+      convoy.wantsMore(position);
       again.accept(0);
+    } else {
+      convoy.rests();
     }
   }
 

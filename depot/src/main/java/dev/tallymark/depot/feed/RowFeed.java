@@ -59,6 +59,7 @@ final class RowFeed {
 
   private final CommittedLog log;
   private final RowChunks chunks;
+  private final Convoy.Member convoy;
   private final TreeMap<Place, List<Cursor>> groups = new TreeMap<>();
   private boolean hasStops;
 
@@ -66,6 +67,7 @@ final class RowFeed {
   RowFeed(Works works, int shard, RowOrder order) {
     log = works.log();
     chunks = new RowChunks(works, shard);
+    convoy = works.rowConvoy().join();
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : order.arrangements()) {
@@ -122,6 +124,7 @@ final class RowFeed {
   Progress fill(Outflow flow, FlowWriter writer, Fuel fuel, long end, long recent) {
     Progress progress = Progress.NONE;
     Place justReached = null;
+    boolean backfills = false;
     Place place = groups.lowerKey(new Place(end, 0));
     while (place != null && fuel.isLeft()) {
       boolean old = place.position < recent;
@@ -133,6 +136,14 @@ final class RowFeed {
         progress = place.equals(justReached) ? Progress.URGENT : progress;
         place = groups.lowerKey(place);
         continue;
+      }
+      if (old && !backfills) {
+        backfills = true;
+        if (convoy.yields(place.position, end)) {
+          join(place, moving);
+          fuel.exhaust();
+          break;
+        }
       }
       fuel.spend(old && place.fact == 0 ? Fuel.A_READ : FUEL_PER_ENTRY);
       Entry entry = log.peek(place.position);
@@ -148,6 +159,11 @@ final class RowFeed {
               : old ? Progress.OLD_CLOSE : Progress.URGENT;
       progress = step.compareTo(progress) > 0 ? step : progress;
       place = next.position < end ? next : groups.lowerKey(new Place(end, 0));
+    }
+    if (backfills && place != null && !fuel.isLeft()) {
+      convoy.wantsMore(place.position);
+    } else {
+      convoy.rests();
     }
     return progress;
   }

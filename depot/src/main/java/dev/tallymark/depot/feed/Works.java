@@ -25,6 +25,8 @@ record Works(
     SegmentFilters filters,
     Statics statics,
     Unclaimed unclaimed,
+    Convoy rowConvoy,
+    Convoy cohortConvoy,
     Repeats.Room room) {
   static Works of(
       Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
@@ -37,6 +39,8 @@ record Works(
         new SegmentFilters(host.disk(), log, genesis.schema()),
         new Statics(genesis.statics()),
         new Unclaimed(host.clock(), twins),
+        new Convoy(host.clock()),
+        new Convoy(host.clock()),
         new Repeats.Room());
   }
 
