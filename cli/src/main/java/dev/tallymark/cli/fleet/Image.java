@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
@@ -29,7 +30,7 @@ import java.util.zip.ZipOutputStream;
 import org.rocksdb.util.Environment;
 
 /**
- * All that a fleet's processes run from: jars, RocksDB's native library and the JVM's cache of
+ * All that a fleet's processes run from: jars, native libraries and the JVM's cache of
  * classes. Each fleet has its own, because a build overwrites jars in place, under running JVMs. It
  * is made once for each build, and linked from there.
  */
@@ -111,7 +112,10 @@ record Image(Path directory) {
     Path draft = draftOf(directory);
     for (Path jar : jars) {
       if (name(jar).startsWith("rocksdbjni")) {
-        split(jar, draft);
+        split(jar, draft, "librocksdbjni", Environment.getJniLibraryFileName("rocksdb"));
+      } else if (name(jar).startsWith("zstd-jni") && Environment.isUnix()) {
+        String platform = System.getProperty("os.name").toLowerCase(Locale.ROOT) + "/" + System.getProperty("os.arch");
+        split(jar, draft, "libzstd-jni", platform + "/libzstd-jni");
       } else if (name(jar).startsWith("tallymark-console")) {
         Files.copy(jar, draft.resolve(CONSOLE));
       } else {
@@ -122,16 +126,20 @@ record Image(Path directory) {
     Files.move(draft, directory);
   }
 
-  /** Left in the jar, the native library would be unpacked by every process for itself. */
-  private static void split(Path jar, Path directory) throws IOException {
-    String library = Environment.getJniLibraryFileName("rocksdb");
+  /**
+   * Left in the jar, a native library would be unpacked by every process for itself.
+   *
+   * @param anyLibrary is in the name of the library of every platform
+   * @param ownLibrary is how the path of this platform's starts
+   */
+  private static void split(Path jar, Path directory, String anyLibrary, String ownLibrary) throws IOException {
     try (var whole = new ZipFile(jar.toFile());
         var classes = new ZipOutputStream(Files.newOutputStream(directory.resolve(name(jar))))) {
       for (ZipEntry entry : Collections.list(whole.entries())) {
         try (InputStream content = whole.getInputStream(entry)) {
-          if (entry.getName().equals(library)) {
-            Files.copy(content, directory.resolve(library));
-          } else if (!entry.getName().startsWith("librocksdbjni")) {
+          if (entry.getName().startsWith(ownLibrary)) {
+            Files.copy(content, directory.resolve(name(Path.of(entry.getName()))));
+          } else if (!entry.getName().contains(anyLibrary)) {
             classes.putNextEntry(new ZipEntry(entry.getName()));
             content.transferTo(classes);
           }

@@ -1,13 +1,17 @@
 package dev.tallymark.node.link;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import dev.tallymark.node.Network;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.DataFormatException;
-import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 
 /**
@@ -21,14 +25,15 @@ public final class Squeeze {
   /** A body is padded to keep within this, so that a few bytes cannot claim a reader's memory. */
   private static final int MAX_RATIO = 64;
 
-  /** In place of a length, which is never so small: the body is several that were packed apart. */
+  // A body starts with one of these. Any greater number is the length of a deflated one.
+  private static final int PLAIN = 0;
   private static final int JOINED = 1;
+  private static final int ZSTD = 2;
 
-  // Each holds native memory and is dear to make, and a thread uses one at a time.
-  private static final ThreadLocal<Deflater> DEFLATER =
-      ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
-  private static final ThreadLocal<Inflater> INFLATER =
-      ThreadLocal.withInitial(() -> new Inflater(true));
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  /** Each holds native memory and is dear to make, and a thread uses one at a time. */
+  private static final ThreadLocal<Contexts> CONTEXTS = ThreadLocal.withInitial(Contexts::new);
 
   /** Both twins of a shard are mostly sent the same body, one soon after the other. */
   private static final ThreadLocal<ArrayDeque<Packed>> UNREPEATED =
@@ -39,12 +44,22 @@ public final class Squeeze {
 
   private record Packed(byte[] items, byte[] body) {}
 
+  /** Their memory is freed once their thread has ended. */
+  private static final class Contexts {
+    final ZstdCompressCtx compressor = new ZstdCompressCtx();
+    final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+
+    Contexts() {
+      compressor.setLevel(1).setMagicless(true).setContentSize(false);
+      decompressor.setMagicless(true);
+      CLEANER.register(this, compressor::close);
+      CLEANER.register(this, decompressor::close);
+    }
+  }
+
   private Squeeze() {}
 
-  /**
-   * The length of the items, or 0 if they are not compressed; and then the rest. Neither array may
-   * be changed afterwards.
-   */
+  /** Neither array may be changed afterwards. */
   public static byte[] pack(byte[] items) {
     if (items.length < WORTHWHILE_BYTES) {
       return plain(items);
@@ -58,7 +73,7 @@ public final class Squeeze {
       }
       heldBytes += earlier.items.length;
     }
-    byte[] body = deflate(items);
+    byte[] body = compress(items);
     unrepeated.add(new Packed(items, body));
     while (unrepeated.size() > MAX_UNREPEATED || heldBytes > MAX_UNREPEATED_BYTES) {
       heldBytes -= unrepeated.removeFirst().items.length;
@@ -77,23 +92,23 @@ public final class Squeeze {
   }
 
   private static byte[] plain(byte[] items) {
-    return new Out().natural(0).followedBy(items, 0);
+    return new Out().natural(PLAIN).followedBy(items, 0);
   }
 
-  private static byte[] deflate(byte[] items) {
-    Deflater deflater = DEFLATER.get();
-    deflater.reset();
-    deflater.setInput(items);
-    deflater.finish();
-    byte[] shorter = new byte[items.length];
-    int length = deflater.deflate(shorter);
-    if (deflater.finished()) {
-      return new Out()
-          .natural(items.length)
-          .raw(shorter, 0, Math.max(length, items.length / MAX_RATIO))
-          .toBytes();
+  private static byte[] compress(byte[] items) {
+    byte[] frame = new byte[(int) Zstd.compressBound(items.length)];
+    int length = CONTEXTS.get().compressor.compress(frame, items);
+    if (length >= items.length) {
+      return plain(items);
     }
-    return plain(items);
+    int padding = Math.max(0, items.length / MAX_RATIO - length);
+    return new Out(length + 16)
+        .natural(ZSTD)
+        .natural(items.length)
+        .natural(length)
+        .raw(frame, 0, length)
+        .raw(new byte[padding])
+        .toBytes();
   }
 
   public static byte[] unpack(byte[] body) {
@@ -110,24 +125,32 @@ public final class Squeeze {
 
   private static byte[] unpackOne(byte[] body, int maxLength) {
     var in = new In(body);
-    int length = in.index();
-    if (length == 0) {
+    int kind = in.index();
+    if (kind == PLAIN) {
       return in.rest();
     }
+    int length = kind == ZSTD ? in.index() : kind;
     if (length > maxLength || length / MAX_RATIO > body.length) {
       throw new In.Malformed("a body longer than any message");
     }
-    Inflater inflater = INFLATER.get();
-    inflater.reset();
-    inflater.setInput(in.rest());
     byte[] items = new byte[length];
     try {
-      if (inflater.inflate(items) == length) {
+      int expanded =
+          kind == ZSTD ? CONTEXTS.get().decompressor.decompress(items, in.bytes()) : inflate(in.rest(), items);
+      if (expanded == length) {
         return items;
       }
-    } catch (DataFormatException _) {
+    } catch (ZstdException | DataFormatException _) {
       // Reported below.
     }
     throw new In.Malformed("a body that does not expand to its length");
+  }
+
+  /** For the plans that earlier builds have stored in the catalog. */
+  private static int inflate(byte[] deflated, byte[] items) throws DataFormatException {
+    try (var inflater = new Inflater(true)) {
+      inflater.setInput(deflated);
+      return inflater.inflate(items);
+    }
   }
 }
