@@ -30,9 +30,9 @@ import java.util.zip.ZipOutputStream;
 import org.rocksdb.util.Environment;
 
 /**
- * All that a fleet's processes run from: jars, native libraries and the JVM's cache of
- * classes. Each fleet has its own, because a build overwrites jars in place, under running JVMs. It
- * is made once for each build, and linked from there.
+ * All that a fleet's processes run from: jars, native libraries and the JVM's cache of classes.
+ * Each fleet has its own, because a build overwrites jars in place, under running JVMs. It is made
+ * once for each build, and linked from there.
  */
 record Image(Path directory) {
   private static final String AOT_CACHE = "classes.aot";
@@ -114,7 +114,10 @@ record Image(Path directory) {
       if (name(jar).startsWith("rocksdbjni")) {
         split(jar, draft, "librocksdbjni", Environment.getJniLibraryFileName("rocksdb"));
       } else if (name(jar).startsWith("zstd-jni") && Environment.isUnix()) {
-        String platform = System.getProperty("os.name").toLowerCase(Locale.ROOT) + "/" + System.getProperty("os.arch");
+        String platform =
+            System.getProperty("os.name").toLowerCase(Locale.ROOT)
+                + "/"
+                + System.getProperty("os.arch");
         split(jar, draft, "libzstd-jni", platform + "/libzstd-jni");
       } else if (name(jar).startsWith("tallymark-console")) {
         Files.copy(jar, draft.resolve(CONSOLE));
@@ -132,7 +135,8 @@ record Image(Path directory) {
    * @param anyLibrary is in the name of the library of every platform
    * @param ownLibrary is how the path of this platform's starts
    */
-  private static void split(Path jar, Path directory, String anyLibrary, String ownLibrary) throws IOException {
+  private static void split(Path jar, Path directory, String anyLibrary, String ownLibrary)
+      throws IOException {
     try (var whole = new ZipFile(jar.toFile());
         var classes = new ZipOutputStream(Files.newOutputStream(directory.resolve(name(jar))))) {
       for (ZipEntry entry : Collections.list(whole.entries())) {

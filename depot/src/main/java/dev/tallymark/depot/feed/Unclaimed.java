@@ -1,6 +1,8 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.node.Clock;
+import dev.tallymark.seal.Mark;
 import java.util.LinkedHashMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * further behind than this memory reaches has the entries evaluated again.
  */
 final class Unclaimed {
-  private static final long MAX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 256 << 20);
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 12;
+  private static final long MIN_BYTES = Math.min(MAX_BYTES, 24 << 20);
+
+  /** Twins drift apart by a share of the log, so a large depot keeps more. */
+  private static final long BYTES_A_STORED_FACT = 4;
 
   /** What a twin has not come for by then, it may never need. */
   private static final long MAX_AGE_MILLIS = 120_000;
@@ -34,10 +40,12 @@ final class Unclaimed {
 
   private final LinkedHashMap<Place, Kept> kept = new LinkedHashMap<>();
   private final Clock clock;
+  private final CommittedLog log;
   private final IntSupplier twins;
   private long bytes;
 
-  Unclaimed(Clock clock, IntSupplier twins) {
+  Unclaimed(Clock clock, CommittedLog log, IntSupplier twins) {
+    this.log = log;
     this.clock = clock;
     this.twins = twins;
   }
@@ -85,7 +93,7 @@ final class Unclaimed {
     if (kept.get(new Place(maker, position)) instanceof Kept found && found.made.equals(made)) {
       bytes += size + OVERHEAD - found.bytes;
       found.bytes = size + OVERHEAD;
-      while (bytes > MAX_BYTES) {
+      while (bytes > MIN_BYTES && bytes > limit()) {
         drop(kept.firstEntry().getKey());
       }
     }
@@ -95,6 +103,11 @@ final class Unclaimed {
     if (made.equals(find(maker, position))) {
       drop(new Place(maker, position));
     }
+  }
+
+  private long limit() {
+    long facts = log.prefix(log.length()).marks().stream().mapToLong(Mark::count).sum();
+    return Math.min(BYTES_A_STORED_FACT * facts, MAX_BYTES);
   }
 
   private void drop(Place place) {

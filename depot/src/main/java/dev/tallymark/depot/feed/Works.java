@@ -38,7 +38,7 @@ record Works(
         log,
         new SegmentFilters(host.disk(), log, genesis.schema()),
         new Statics(genesis.statics()),
-        new Unclaimed(host.clock(), twins),
+        new Unclaimed(host.clock(), log, twins),
         new Convoy(host.clock()),
         new Convoy(host.clock()),
         new Repeats.Room());

@@ -136,7 +136,9 @@ public final class Squeeze {
     byte[] items = new byte[length];
     try {
       int expanded =
-          kind == ZSTD ? CONTEXTS.get().decompressor.decompress(items, in.bytes()) : inflate(in.rest(), items);
+          kind == ZSTD
+              ? CONTEXTS.get().decompressor.decompress(items, in.bytes())
+              : inflate(in.rest(), items);
       if (expanded == length) {
         return items;
       }

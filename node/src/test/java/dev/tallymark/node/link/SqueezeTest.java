@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tallymark.seal.Out;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.zip.Deflater;
