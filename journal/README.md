@@ -79,6 +79,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A twin that alone suspends a program copies the other](a-twin-that-alone-suspends-copies-the-other.md): closing a gap in I8, and where lost plans were.
 - [A resumed program goes on from saved progress](a-resumed-program-goes-on-from-saved-progress.md): a later start, and who must have the earlier answers.
 - [Catching up does not wait for first backfills](catching-up-does-not-wait-for-first-backfills.md): 503 after a restart, and which programs count.
+- [The fleet's clock is that of most depots](the-fleets-clock-is-that-of-most-depots.md): the default start after a change of clocks.
 - [A move is a third twin](a-move-is-a-third-twin.md): taking over a shard with never fewer than two copies.
 - [An expired answer may leave its name](an-expired-answer-may-leave-its-name.md): forgetting answers without sending them again.
 

@@ -6,6 +6,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
@@ -37,7 +38,8 @@ public final class Catalogs {
               Message message = Message.decode(body);
               switch (message) {
                 case Message.Have(long version) -> herald.heard(from, version);
-                case Message.Request request when !isPlausible(request, host, genesis) -> {}
+                case Message.Request request
+                    when !isPlausible(request, host, genesis, copy.fleet()) -> {}
                 case Message.Request request when voter != null -> voter.serve(from, request);
                 case Message.News news when survey.awaits(from) ->
                     follower.receive(from, survey.complete(news));
@@ -52,12 +54,14 @@ public final class Catalogs {
    * are far ahead of the time of day, by a wrong unit or a wrong clock, must not raise it. Its
    * request goes unanswered, and its facts expire as the other depots raise the floor.
    */
-  private static boolean isPlausible(Message.Request request, Host host, Genesis genesis) {
+  private static boolean isPlausible(
+      Message.Request request, Host host, Genesis genesis, Fleet fleet) {
     if (!(request.proposal().map(Proposal::change).orElse(null) instanceof Change.Expire expire)) {
       return true;
     }
     long now = host.clock().wallMillis();
     return genesis.closeAllowanceMillis().isPresent()
+            || ClosingClock.allowanceOf(fleet, genesis).isPresent()
         ? expire.through() <= now - expire.factsMillis() / 2
         : !Retention.isFarAhead(expire.through(), now);
   }

@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
@@ -114,6 +115,7 @@ final class Forms {
             .fixed(choice.token());
         Survival.writeAll(survived, out);
       }
+      case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
       case Change.ChooseAgain c -> out.octet(76).natural(c.round());
       case Change.ReportOldCopy c -> c.lacks().write(out.octet(70).text(c.depot()));
       case Change.ClearOldCopy c -> c.found().write(out.octet(71).text(c.depot()));
@@ -158,6 +160,7 @@ final class Forms {
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
               Survival.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
+      case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));
       case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));

@@ -38,6 +38,7 @@ record Proposal(long id, long basis, Change change) {
           Change.ChooseTwin _,
           Change.ChooseAgain _,
           Change.CloseAhead _,
+          Change.ReportClock _,
           Change.Admit _ ->
           Optional.empty();
     };

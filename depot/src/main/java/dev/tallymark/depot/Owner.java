@@ -38,6 +38,7 @@ final class Owner {
   private final SiteReporter reporter;
   private final LatenessMeter lateness;
   private final AheadCloses aheadCloses;
+  private final ClockReporter clockReporter;
 
   /** Only with a wall clock. */
   private @Nullable Closer closer;
@@ -67,6 +68,7 @@ final class Owner {
             lateness,
             new TrafficSampler(genesis, log, streams));
     aheadCloses = new AheadCloses(site.depot(), catalog, log, streams, lead, readers);
+    clockReporter = new ClockReporter(site.depot(), catalog, log, lead);
     sponsor = new Sponsor(site.depot(), catalog, log, lead);
     reaper = new Reaper(host, catalog, log, streams, lead, readers, () -> closer != null);
   }
@@ -82,6 +84,7 @@ final class Owner {
     closeAll(joinedAt);
     followClockSetting(log.prefix(log.length()).horizon());
     reporter.report();
+    lead.whenCommitted(clockReporter::report);
     catalogChanged();
   }
 
@@ -154,7 +157,7 @@ final class Owner {
       followClockSetting(Time.NEVER); // an old close is no sign of an outage here
     }
     if (clockSetting(log, genesis).equals(wanted)) {
-      replyWithClock(done);
+      replyWithClock(reply -> clockReporter.report(() -> done.accept(reply)));
     } else {
       done.accept(
           new Response.Replied(new Depot.Unavailable("another call set the clock meanwhile")));

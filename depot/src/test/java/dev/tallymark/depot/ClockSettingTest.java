@@ -10,6 +10,7 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -40,6 +41,22 @@ class ClockSettingTest {
     long closed = rig.history.closedThrough();
     rig.world.run(10_000);
     assertThat(rig.history.closedThrough()).isEqualTo(closed);
+  }
+
+  @Test
+  void theCatalogHearsOfASettingBeforeTheReplyOrOnceItIsInReach() {
+    var rig = Rig.manual(0);
+    set(rig, rig.a, WALL);
+    assertThat(rig.listed(Rig.DEPOT).status().clock()).contains(new ClosingClock(1, WALL));
+
+    rig.site.forEach(member -> rig.catalog.setCutOff(member.name(), true));
+    set(rig, rig.a, MANUAL);
+    rig.site.forEach(Machine::powerCut);
+    rig.site.forEach(Machine::start);
+    rig.world.run(10_000);
+    rig.site.forEach(member -> rig.catalog.setCutOff(member.name(), false));
+    rig.world.run(10_000);
+    assertThat(rig.listed(Rig.DEPOT).status().clock()).contains(new ClosingClock(2, MANUAL));
   }
 
   @Test

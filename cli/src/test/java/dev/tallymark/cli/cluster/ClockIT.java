@@ -26,12 +26,35 @@ class ClockIT {
       }
       assertThat(depot.get("/v1/clock").is(200).json().get("mode").asString()).isEqualTo("manual");
 
+      Node tally = cluster.node("t0");
+      String source = Cluster.program("missing");
+      assertThat(
+              tally
+                  .insist("PUT", "/v1/programs/before", source)
+                  .is(201)
+                  .json()
+                  .get("start")
+                  .isNull())
+          .isTrue();
+
       Path file = cluster.dir().resolve("cluster.json");
       Shell.Outcome set =
           Shell.tallymark(
               "depot", "clock", "wall", "--all", "--allowance", "2s", "--cluster", file);
       Shell.succeed(set);
       assertThat(set.output()).contains("2s behind the clock");
+      Shell.eventually(
+          "the tally node to know the clock",
+          () -> tally.get("/v1/schema").json().get("clock").asString().equals("wall"));
+      long deployed = System.currentTimeMillis();
+      assertThat(
+              tally
+                  .insist("PUT", "/v1/programs/after", source)
+                  .is(201)
+                  .json()
+                  .get("start")
+                  .asLong())
+          .isGreaterThanOrEqualTo(deployed);
 
       cluster.node("d000-a").kill();
       depot.kill();

@@ -116,6 +116,11 @@ public sealed interface Change {
   /** The depot has committed a close ahead of the clock. A longer prefix replaces a shorter one. */
   record CloseAhead(String depot, ClosedAhead log) implements Change {}
 
+  /**
+   * The depot has committed this setting of its clock. A later revision replaces an earlier one.
+   */
+  record ReportClock(String depot, ClosingClock clock) implements Change {}
+
   /** Begins a {@link WriteOff}. Refused for a depot that has not been admitted. */
   record WriteOffSite(String depot, String reason, String by) implements Change {}
 

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
-/** The changes that concern a site which is switched off, or has lost some or all of its log. */
+/** The changes that concern a site's status: its clock, its being switched off, or its loss. */
 final class SiteChanges {
   private SiteChanges() {}
 
@@ -41,6 +41,18 @@ final class SiteChanges {
       return Transition.unchanged(fleet, site != null);
     }
     return with(fleet, site, site.status().with(close.log()));
+  }
+
+  static Transition reportClock(Fleet fleet, Change.ReportClock report) {
+    Site site = fleet.sites().get(report.depot());
+    if (site == null
+        || site.status()
+            .clock()
+            .filter(held -> held.revision() >= report.clock().revision())
+            .isPresent()) {
+      return Transition.unchanged(fleet, site != null);
+    }
+    return with(fleet, site, site.status().with(report.clock()));
   }
 
   static Transition writeOff(Fleet fleet, Change.WriteOffSite change) {

@@ -6,31 +6,40 @@ import dev.tallymark.seal.TaggedFields;
 import java.util.Optional;
 
 /**
- * What the catalog knows of a site that is silent or lost.
+ * What the catalog knows of a site beyond its nodes, mostly for when it is silent or lost.
  *
  * @param lacks a part of the log that a tally node has seen and the site's disks do not have, so
  *     they are old copies. No pair serves until its log passes through this point.
  * @param closedAhead its last close ahead of the clock
+ * @param clock present once the admin has set it
  */
 public record SiteStatus(
-    Optional<LogPoint> lacks, Optional<ClosedAhead> closedAhead, Optional<WriteOff> writeOff) {
+    Optional<LogPoint> lacks,
+    Optional<ClosedAhead> closedAhead,
+    Optional<WriteOff> writeOff,
+    Optional<ClosingClock> clock) {
   public static final SiteStatus ORDINARY =
-      new SiteStatus(Optional.empty(), Optional.empty(), Optional.empty());
+      new SiteStatus(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
   private static final int WRITE_OFF_TAG = 3;
+  private static final int CLOCK_TAG = 4;
 
   SiteStatus lacking(Optional<LogPoint> point) {
-    return new SiteStatus(point, closedAhead, writeOff);
+    return new SiteStatus(point, closedAhead, writeOff, clock);
   }
 
   SiteStatus with(ClosedAhead ahead) {
-    return new SiteStatus(lacks, Optional.of(ahead), writeOff);
+    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock);
   }
 
   SiteStatus with(WriteOff written) {
-    return new SiteStatus(lacks, closedAhead, Optional.of(written));
+    return new SiteStatus(lacks, closedAhead, Optional.of(written), clock);
+  }
+
+  SiteStatus with(ClosingClock set) {
+    return new SiteStatus(lacks, closedAhead, writeOff, Optional.of(set));
   }
 
   public void write(Out out) {
@@ -38,6 +47,7 @@ public record SiteStatus(
         .putIfPresent(LACKS_TAG, lacks, LogPoint::write)
         .putIfPresent(CLOSED_AHEAD_TAG, closedAhead, ClosedAhead::write)
         .putIfPresent(WRITE_OFF_TAG, writeOff, WriteOff::write)
+        .putIfPresent(CLOCK_TAG, clock, ClosingClock::write)
         .write(out);
   }
 
@@ -46,6 +56,7 @@ public record SiteStatus(
     return new SiteStatus(
         fields.get(LACKS_TAG, LogPoint::read),
         fields.get(CLOSED_AHEAD_TAG, ClosedAhead::read),
-        fields.get(WRITE_OFF_TAG, WriteOff::read));
+        fields.get(WRITE_OFF_TAG, WriteOff::read),
+        fields.get(CLOCK_TAG, ClosingClock::read));
   }
 }

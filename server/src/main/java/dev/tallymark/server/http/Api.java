@@ -95,9 +95,9 @@ public final class Api {
       Access access) {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, access);
-    boolean wallClock = genesis.closeAllowanceMillis().isPresent();
+
     Bodies bodies = bodies();
-    var programs = new ProgramCalls(wallClock, supervisor, bodies, examiner);
+    var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
     var answers = new AnswerCalls(genesis.schema(), supervisor);
     routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
@@ -131,8 +131,10 @@ public final class Api {
     routes.add("GET", "/v1/tallies", gate.forAnalysts(placement::list));
     routes.add("PUT", "/v1/tallies/:name", gate.forAdmin(placement::addTally));
     routes.add("PUT", "/v1/shards/:number", gate.forAdmin(placement::place));
-    JsonNode schema = SchemaJson.of(genesis);
-    routes.add("GET", "/v1/schema", gate.forAnyone(call -> call.reply(200, schema)));
+    routes.add(
+        "GET",
+        "/v1/schema",
+        gate.forAnyone(call -> ClockCalls.fleetSchema(call, genesis, supervisor)));
     var fleet = new FleetCalls(genesis, supervisor);
     routes.add("GET", "/v1/fleet", gate.forAnalysts(fleet::fleet));
     routes.add("GET", "/v1/fleet/programs", gate.forAnalysts(fleet::programs));

@@ -2,6 +2,8 @@ package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -31,6 +33,15 @@ record ClockCalls(Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies) 
             ? genesis.closeAllowanceMillis()
             : new Session<>(exchange, supervisor).ask(it -> knownAllowance(genesis, it.role()));
     exchange.reply(200, SchemaJson.of(genesis, allowance).put("depot", depot));
+  }
+
+  /** Gives the schema with the clock of most depots, as far as this tally node knows. */
+  static void fleetSchema(Exchange exchange, Genesis genesis, Supervisor<?> supervisor) {
+    Fleet fleet =
+        supervisor.running().isEmpty()
+            ? genesis.fleet()
+            : new Session<>(exchange, supervisor).ask(it -> it.catalog().current());
+    exchange.reply(200, SchemaJson.of(genesis, ClosingClock.allowanceOf(fleet, genesis)));
   }
 
   void get(Exchange exchange) {

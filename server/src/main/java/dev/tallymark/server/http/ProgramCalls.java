@@ -8,8 +8,11 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.seal.Time;
@@ -39,13 +42,13 @@ final class ProgramCalls {
   private static final Pattern MULTIPLE = Pattern.compile("0|[1-9]\\d{0,3}");
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
-  private final boolean wallClock;
+  private final Genesis genesis;
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
   private final Examiner examiner;
 
-  ProgramCalls(boolean wallClock, Supervisor<Tally> supervisor, Bodies bodies, Examiner examiner) {
-    this.wallClock = wallClock;
+  ProgramCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies, Examiner examiner) {
+    this.genesis = genesis;
     this.supervisor = supervisor;
     this.bodies = bodies;
     this.examiner = examiner;
@@ -109,15 +112,14 @@ final class ProgramCalls {
           "A program's name is up to 128 letters, digits, `_`, `-` and `.`, and starts with none of the last two.");
     }
     Optional<StartPoint> given = StartJson.ofQuery(exchange);
-    StartPoint startPoint = given.orElseGet(this::usualStart);
     boolean forced = isForced(exchange);
     Optional<LocalWork> localWork = localWork(exchange);
     Optional<Lane> priority =
         exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word));
-    bodies.whole(
+    withSourceAndStart(
         exchange,
-        MAX_SOURCE_BYTES,
-        bytes -> {
+        given,
+        (bytes, startPoint) -> {
           var change =
               new Change.AddProgram(
                   name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
@@ -146,12 +148,12 @@ final class ProgramCalls {
 
   /** What a program would cost if it were added with the same query. */
   void estimate(Exchange exchange) {
-    StartPoint startPoint = StartJson.ofQuery(exchange).orElseGet(this::usualStart);
+    Optional<StartPoint> given = StartJson.ofQuery(exchange);
     Optional<LocalWork> localWork = localWork(exchange);
-    bodies.whole(
+    withSourceAndStart(
         exchange,
-        MAX_SOURCE_BYTES,
-        bytes -> {
+        given,
+        (bytes, startPoint) -> {
           FleetProfile fleet = profile(exchange, Lane.NORMAL);
           examine(
               exchange,
@@ -164,8 +166,27 @@ final class ProgramCalls {
         });
   }
 
-  private StartPoint usualStart() {
-    return wallClock ? StartPoint.at(System.currentTimeMillis()) : StartPoint.BEGINNING;
+  /** The default start goes by the depots' clocks, which may have been set a moment ago. */
+  private void withSourceAndStart(
+      Exchange exchange, Optional<StartPoint> given, BiConsumer<byte[], StartPoint> then) {
+    long now = System.currentTimeMillis();
+    bodies.whole(
+        exchange,
+        MAX_SOURCE_BYTES,
+        bytes -> {
+          if (given.isPresent()) {
+            then.accept(bytes, given.get());
+            return;
+          }
+          var session = new Session<>(exchange, supervisor);
+          session.<Boolean>await(
+              (machines, done) -> machines.catalog().refresh(done),
+              _ -> {
+                Fleet fleet = session.ask(machines -> machines.catalog().current());
+                boolean wall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
+                then.accept(bytes, wall ? StartPoint.at(now) : StartPoint.BEGINNING);
+              });
+        });
   }
 
   private FleetProfile profile(Exchange exchange, Lane lane) {

@@ -16,10 +16,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class SchemaJson {
   private SchemaJson() {}
 
-  static ObjectNode of(Genesis genesis) {
-    return of(genesis, genesis.closeAllowanceMillis());
-  }
-
   static ObjectNode of(Genesis genesis, OptionalLong allowance) {
     Schema schema = genesis.schema();
     ObjectNode json = Json.object().put("clock", allowance.isPresent() ? "wall" : "manual");

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,9 +44,12 @@ final class Previewer {
   private final Clock clock;
   private final Frontier frontier;
   private final Evaluations evaluations;
+  private final BooleanSupplier closesByClock;
   private long restUntil = Long.MIN_VALUE;
 
-  Previewer(Clock clock, Frontier frontier, Evaluations evaluations) {
+  Previewer(
+      Clock clock, Frontier frontier, Evaluations evaluations, BooleanSupplier closesByClock) {
+    this.closesByClock = closesByClock;
     this.clock = clock;
     this.frontier = frontier;
     this.evaluations = evaluations;
@@ -69,7 +73,7 @@ final class Previewer {
   private Preview run(Evaluation evaluation, Preview.Question question, long start) {
     Planned planned = evaluation.planned();
     Cut real = frontier.cutOf(planned.id());
-    List<Long> closes = question.closes().isEmpty() ? leading(real, planned) : question.closes();
+    List<Long> closes = question.closes().isEmpty() ? leading(real) : question.closes();
     if (question.stage() < 1
         || question.stage() >= planned.plan().stages().size()
         || closes.size() != real.streams()) {
@@ -133,11 +137,8 @@ final class Previewer {
   /**
    * A close ahead of the clock does not set the pace, nor does one for ever unless most have left.
    */
-  private List<Long> leading(Cut cut, Planned planned) {
-    long limit =
-        planned.genesis().closeAllowanceMillis().isPresent()
-            ? clock.wallMillis()
-            : Time.FOR_EVER - 1;
+  private List<Long> leading(Cut cut) {
+    long limit = closesByClock.getAsBoolean() ? clock.wallMillis() : Time.FOR_EVER - 1;
     return IntStream.range(0, cut.streams())
         .mapToObj(
             stream ->

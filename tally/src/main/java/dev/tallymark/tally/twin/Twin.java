@@ -7,6 +7,7 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -170,7 +171,12 @@ public final class Twin {
     long room = kennel.maxQueuedBytes() / fleet.shards().size();
     intake = new DepotIntake(host.clock(), frontier, evaluations, budgets, backfills, turn, room);
     upkeep = new ArrangementUpkeep(arrangements, host.clock(), turn);
-    previewer = new Previewer(host.clock(), frontier, evaluations);
+    previewer =
+        new Previewer(
+            host.clock(),
+            frontier,
+            evaluations,
+            () -> ClosingClock.allowanceOf(this.fleet, genesis).isPresent());
     waitingReplies =
         new WaitingReplies(
             host.clock(),
