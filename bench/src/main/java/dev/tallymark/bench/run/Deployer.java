@@ -35,7 +35,6 @@ final class Deployer {
   private final Timetable timetable;
   private final long firstFact;
   private final boolean hasStart;
-  private final boolean startsNowByDefault;
 
   Deployer(Http http, Run run) {
     this.http = http;
@@ -49,13 +48,6 @@ final class Deployer {
             .json()
             .has("reads_from");
     remove(tallies, PROBE).join();
-    startsNowByDefault =
-        http.insist(HttpMethod.GET, tallies, "/v1/schema", "")
-            .join()
-            .json()
-            .path("clock")
-            .asString()
-            .equals("wall");
   }
 
   /** With no {@code start}, its answers start now. It fails if the program is refused. */
@@ -63,11 +55,9 @@ final class Deployer {
       List<Cluster.Node> nodes, Program program, OptionalLong start, boolean critical) {
     long time = Math.max(firstFact - 1, start.orElse(timetable.eventTime(Timetable.now())));
     long since = Math.max(firstFact, hasStart ? 0 : time - lookBack(program.source()));
-    boolean byDefault = hasStart && startsNowByDefault && start.isEmpty();
+    // The default start depends on the depots' clocks, which the benchmark switches as it begins.
     var query = new ArrayList<String>();
-    if (!byDefault) {
-      query.add(hasStart && time >= 0 ? "start=" + time : "since=" + since);
-    }
+    query.add(hasStart && time >= 0 ? "start=" + time : "since=" + since);
     if (critical) {
       query.add("priority=critical");
     }
@@ -80,7 +70,7 @@ final class Deployer {
             reply ->
                 new Terms(
                     hasStart ? Math.max(0, firstFact - WEEK) : since,
-                    byDefault ? timetable.eventTime(Timetable.now() + Timetable.SECOND) : time,
+                    time,
                     reply.json().findValue("outputs").findValue("coordination").asString()));
   }
 
