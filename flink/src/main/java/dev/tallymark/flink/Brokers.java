@@ -16,16 +16,20 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 
-/** Two Kafka brokers, each with a replica of everything. The first is the controller too. */
-record Brokers(String addresses, List<Cluster.Node> nodes) {
+/**
+ * Two Kafka brokers, each with a replica of everything. The first is the controller too. As our
+ * depots do, they sync each record to disk.
+ */
+record Brokers(String addresses, List<Cluster.Node> nodes, Path data) {
   /** The streams that neither program reads are made as durable, in a topic of their own. */
   static final String OTHER_STREAMS = "others";
 
   static final int OTHER_PARTITIONS = 8;
 
-  static Brokers start(Processes processes, boolean fsync) throws IOException {
+  static Brokers start(Processes processes) throws IOException {
     String cluster = Uuid.randomUuid().toString();
     String controller = "127.0.0.1:" + Processes.freePort();
+    Path data = processes.directory().resolve("kafka");
     var addresses = new ArrayList<String>();
     var nodes = new ArrayList<Cluster.Node>();
     for (int id = 0; id < 2; id++) {
@@ -42,11 +46,7 @@ record Brokers(String addresses, List<Cluster.Node> nodes) {
                       + addresses.getLast()
                       + (id == 0 ? ",CONTROLLER://" + controller : ""),
                   controller,
-                  processes.directory().resolve(name),
-                  fsync ? 1 : Long.MAX_VALUE,
-                  // Each of these threads syncs one partition at a time.
-                  fsync ? 16 : 1,
-                  fsync ? 32 : 8));
+                  data.resolve(name)));
       StorageTool.execute(
           new String[] {"format", "--cluster-id=" + cluster, "--config=" + file},
           new PrintStream(OutputStream.nullOutputStream()));
@@ -63,7 +63,12 @@ record Brokers(String addresses, List<Cluster.Node> nodes) {
               file.toString()));
       Processes.start(nodes.getLast());
     }
-    return new Brokers(String.join(",", addresses), nodes);
+    return new Brokers(String.join(",", addresses), nodes, data);
+  }
+
+  /** Of the logs alone, since the indexes are sparse files. */
+  long diskMib() {
+    return Processes.diskMib(data, name -> name.endsWith(".log"));
   }
 
   /** Waits for both brokers. */

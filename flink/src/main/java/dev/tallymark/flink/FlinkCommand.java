@@ -1,16 +1,22 @@
 package dev.tallymark.flink;
 
-import dev.tallymark.bench.programs.Programs;
+import dev.tallymark.bench.run.Crowd;
+import dev.tallymark.bench.run.History;
 import dev.tallymark.bench.run.Incident;
 import dev.tallymark.bench.run.Pauses;
 import dev.tallymark.bench.run.Report;
+import dev.tallymark.bench.run.RivalBench;
 import dev.tallymark.bench.run.Settings;
+import dev.tallymark.bench.traffic.Hot;
+import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.flink.job.Questions;
 import dev.tallymark.flink.job.Tuning;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -19,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Flink's side alone. The options that it shares with {@code tallymark bench} mean the same. */
 @Command(
@@ -36,7 +44,13 @@ final class FlinkCommand implements Callable<Integer> {
   private long rate = 11_112;
 
   @Option(names = "--speed")
-  private long speed = 3_600;
+  private long speed = 1;
+
+  @Option(names = "--history", paramLabel = "HOURS")
+  private int history;
+
+  @Option(names = "--sample")
+  private int sample;
 
   @Option(names = "--warmup")
   private int warmup = 30;
@@ -62,10 +76,10 @@ final class FlinkCommand implements Callable<Integer> {
   @Option(
       names = "--parallelism",
       description = "Of every operator; also the slots of each TaskManager.")
-  private int parallelism = 1;
+  private int parallelism = 2;
 
   @Option(names = "--buffer-ms", description = "The network buffers' timeout.")
-  private int bufferMillis = 1;
+  private int bufferMillis;
 
   @Option(names = "--eager-timers", description = "Moves a parcel's timer with each scan.")
   private boolean eagerTimers;
@@ -75,34 +89,29 @@ final class FlinkCommand implements Callable<Integer> {
       description = "The regional count tracks its own depots' closes, by hand.")
   private boolean closesAsData;
 
-  @Option(names = "--checkpoint-seconds", description = "Between checkpoints.")
-  private int checkpointSeconds = 10;
+  @Option(
+      names = "--checkpoint-seconds",
+      description = "Between checkpoints. One more is taken and metered at the end.")
+  private int checkpointSeconds = 3_600;
 
   @Option(
       names = "--heartbeat-timeout-ms",
       description = "After this silence a TaskManager is given up.")
-  private int heartbeatTimeout = 3_000;
-
-  @Option(
-      names = "--fsync",
-      description = "The brokers sync each record to disk, as our depots do.")
-  private boolean fsync;
+  private int heartbeatTimeout = 50_000;
 
   @Option(names = "--jvm", split = ",", description = "The TaskManagers' options.")
-  private List<String> jvm =
-      List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch");
+  private List<String> jvm = List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages");
 
-  @Option(names = "--analysts", description = "Also runs this many analysts' programs, a job each.")
+  @Option(names = "--analysts", description = "Puts this many analysts' programs in the job too.")
   private int analysts;
-
-  @Option(names = "--one-job", description = "Puts those in the main job, to share its source.")
-  private boolean oneJob;
 
   @Option(names = "--fetch-ms", description = "How long a broker gathers records for one fetch.")
   private int fetchMillis;
 
   @Override
   public Integer call() throws Exception {
+    long millis = Duration.ofHours(history).toMillis();
+    long from = speed == 1 ? System.currentTimeMillis() - millis : 0;
     var settings =
         new Settings(
             seed,
@@ -114,38 +123,44 @@ final class FlinkCommand implements Callable<Integer> {
             programs,
             1,
             Pauses.Mode.valueOf(pauses.toUpperCase(Locale.ROOT)),
-            incidents.stream().map(Incident::parse).toList());
+            incidents.stream().map(Incident::parse).toList(),
+            Hot.NONE,
+            Profile.HUB_SHARE,
+            Optional.empty(),
+            Optional.of(new Crowd(analysts, Questions.SHAPES, 0, Optional.empty())),
+            0,
+            new History(from, millis, 0, sample),
+            speed == 1,
+            1,
+            0);
     Path directory = Files.createTempDirectory("tallymark-flink-");
     boolean right = false;
     try (var processes = new Processes(directory)) {
       List<String> options =
-          Stream.concat(Stream.of("-Xms8g", "-Xmx8g", "-XX:ParallelGCThreads=4"), jvm.stream())
+          Stream.concat(
+                  Stream.of("-Xms20g", "-Xmx20g", "-Xmn2g", "-XX:ParallelGCThreads=4"),
+                  jvm.stream())
               .toList();
-      var session =
-          new Session(
-              processes, parallelism * (oneJob ? 1 : 1 + analysts), heartbeatTimeout, options);
-      var run =
-          new FlinkRun(
-              settings,
-              new Programs(settings.profile(), Questions.SHAPES).take(analysts),
-              new Tuning(
-                  parallelism,
-                  bufferMillis,
-                  eagerTimers,
-                  closesAsData,
-                  checkpointSeconds,
-                  fetchMillis,
-                  oneJob),
-              Brokers.start(processes, fsync),
-              session);
+      var session = new Session(processes, parallelism, heartbeatTimeout, options);
+      var tuning =
+          new Tuning(
+              parallelism, bufferMillis, eagerTimers, closesAsData, checkpointSeconds, fetchMillis);
+      var flink = new FlinkRival(settings, tuning, Brokers.start(processes), session);
       Report report =
-          run.run(
-              Path.of(System.getProperty("tallymark.home")),
-              Files.createDirectory(directory.resolve("records")));
+          new RivalBench(
+                  settings,
+                  flink,
+                  Path.of(System.getProperty("tallymark.home")),
+                  Files.createDirectory(directory.resolve("records")))
+              .run();
       if (json != null) {
-        Files.writeString(json, report.json() + "\n");
+        var figures = (ObjectNode) JsonMapper.shared().readTree(report.json());
+        figures.put("checkpoint_cpu_seconds", flink.checkpointCpuSeconds());
+        Files.writeString(json, figures.toPrettyString() + "\n");
       }
       System.out.println(report.text());
+      System.out.printf(
+          Locale.ROOT, "a checkpoint took %.1f CPU-s%n", flink.checkpointCpuSeconds());
       right = report.isRight();
     } finally {
       if (right) {

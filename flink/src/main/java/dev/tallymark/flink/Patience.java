@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Waits for something that is starting, and may refuse connections until then. */
 final class Patience {
-  private static final long NANOS = TimeUnit.SECONDS.toNanos(45);
+  private static final long NANOS = TimeUnit.SECONDS.toNanos(180);
 
   private Patience() {}
 

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.bench.run.Cluster;
+import dev.tallymark.bench.run.Footprint;
+import dev.tallymark.bench.run.Jcmd;
 import dev.tallymark.bench.run.Report;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
@@ -17,10 +20,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
 
 /** The JVMs of one run, each with a log and a pid file in one directory. */
 final class Processes implements AutoCloseable {
-  record Usage(long nanos, Map<Long, Duration> cpuByPid) {}
+  record Usage(long nanos, Map<Long, Duration> cpuByPid) {
+    double secondsSince(Usage earlier) {
+      return (totalMillis() - earlier.totalMillis()) / 1e3;
+    }
+
+    private long totalMillis() {
+      return cpuByPid.values().stream().mapToLong(Duration::toMillis).sum();
+    }
+  }
+
+  /** A class's line in a histogram. Fillers are the gaps that a collector left uncompacted. */
+  private static final Pattern LIVE_BYTES =
+      Pattern.compile("\\d+: +\\d+ +(\\d+) +(?!\\S*Filler)\\S");
 
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
@@ -93,7 +111,7 @@ final class Processes implements AutoCloseable {
   static Usage usage(List<Cluster.Node> nodes) throws IOException {
     var cpu = new TreeMap<Long, Duration>();
     for (Cluster.Node node : nodes) {
-      long pid = Long.parseLong(Files.readString(node.pidFile().orElseThrow()).strip());
+      long pid = pidOf(node);
       ProcessHandle.of(pid)
           .flatMap(process -> process.info().totalCpuDuration())
           .ifPresent(used -> cpu.put(pid, used));
@@ -119,11 +137,40 @@ final class Processes implements AutoCloseable {
         pids.size(), Report.Share.of(cores), Report.Share.of(memory), 0, 0, 0, 0);
   }
 
+  /** The heap is what is live after a collection. */
+  static Footprint.Role footprint(List<Cluster.Node> nodes, long diskMib) throws IOException {
+    long heap = 0;
+    double pss = 0;
+    for (Cluster.Node node : nodes) {
+      heap +=
+          LIVE_BYTES
+              .matcher(Jcmd.run(node, "GC.class_histogram"))
+              .results()
+              .mapToLong(line -> Long.parseLong(line.group(1)))
+              .sum();
+      pss += pssMib(pidOf(node));
+    }
+    return new Footprint.Role(Math.round(pss), heap >> 20, diskMib);
+  }
+
+  /** Of the files that match, under a directory. */
+  static long diskMib(Path directory, Predicate<String> name) {
+    return FileUtils.listFiles(directory.toFile(), null, true).stream()
+            .filter(file -> name.test(file.getName()))
+            .mapToLong(File::length)
+            .sum()
+        >> 20;
+  }
+
   @Override
   public void close() {
     List<ProcessHandle> children = ProcessHandle.current().children().toList();
     children.forEach(ProcessHandle::destroyForcibly);
     children.forEach(child -> child.onExit().join());
+  }
+
+  private static long pidOf(Cluster.Node node) throws IOException {
+    return Long.parseLong(Files.readString(node.pidFile().orElseThrow()).strip());
   }
 
   private static double pssMib(long pid) throws IOException {

@@ -4,6 +4,7 @@ import dev.tallymark.bench.run.Cluster;
 import dev.tallymark.flink.job.Job;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,9 +89,29 @@ final class Session {
         count + " TaskManagers", () -> overview().path("taskmanagers").asInt(0) == count);
   }
 
+  /** Takes a checkpoint now, and returns when it is complete. */
+  void checkpoint(JobClient job) throws IOException, InterruptedException {
+    String path = "/jobs/" + job.getJobID() + "/checkpoints";
+    String trigger = call("POST", path).path("request-id").asString();
+    Patience.until(
+        "a checkpoint",
+        () -> call("GET", path + "/" + trigger).at("/operation/checkpointId").isNumber());
+  }
+
+  long diskMib() {
+    return Processes.diskMib(directory.resolve("checkpoints"), _ -> true);
+  }
+
   private JsonNode overview() throws IOException {
-    try (InputStream in =
-        URI.create("http://127.0.0.1:" + restPort + "/overview").toURL().openStream()) {
+    return call("GET", "/overview");
+  }
+
+  private JsonNode call(String method, String path) throws IOException {
+    var connection =
+        (HttpURLConnection)
+            URI.create("http://127.0.0.1:" + restPort + path).toURL().openConnection();
+    connection.setRequestMethod(method);
+    try (InputStream in = connection.getInputStream()) {
       return JsonMapper.shared().readTree(in);
     }
   }

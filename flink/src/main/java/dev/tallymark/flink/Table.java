@@ -13,75 +13,74 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The reports in a directory as one Markdown table. A cell has every run, oldest first. */
+/**
+ * The reports in a directory as a Markdown table for each scenario. A cell has every run, oldest
+ * first.
+ */
 record Table(Path directory) {
-  private record Row(
-      Scenario scenario,
-      String title,
-      String format,
-      Side flink,
-      ToDoubleFunction<JsonNode> figure) {}
+  private record Row(String title, String format, ToDoubleFunction<JsonNode> figure) {}
 
   private static final String MISSING = "/programs/missing/waits/";
   private static final String REGIONAL = "/programs/scans_per_region/waits/";
+  private static final String EVALUATION = "/tally_nodes/cores/total";
+  private static final String INGEST = "/depot_nodes/cores/total";
+  private static final String CLIENTS = "/fleet/client_cores";
 
-  private static final List<Row> ROWS =
+  private static final List<Row> WITH_A_FULL_WINDOW =
       List.of(
-          millis(Scenario.STEADY, "alert p50 ms", MISSING + "all/p50_ms"),
-          millis(Scenario.STEADY, "alert p99 ms", MISSING + "all/p99_ms"),
-          new Row(
-              Scenario.STEADY,
-              "alert p50 ms, Kafka syncing",
-              "%.1f",
-              Side.FLINK_SYNCING,
-              at(MISSING + "all/p50_ms")),
-          new Row(
-              Scenario.STEADY,
-              "alert p99 ms, Kafka syncing",
-              "%.1f",
-              Side.FLINK_SYNCING,
-              at(MISSING + "all/p99_ms")),
-          millis(Scenario.STEADY, "regional p50 ms", REGIONAL + "all/p50_ms"),
-          millis(Scenario.STEADY, "regional p99 ms", REGIONAL + "all/p99_ms"),
-          millis(Scenario.STEADY, "close acked p99 ms", "/ingest/close/p99_ms"),
-          cores("evaluating cores", "/tally_nodes/cores/total"),
-          cores("ingest cores", "/depot_nodes/cores/total"),
-          millis(Scenario.DEPOT_PAUSES, "alert p99 ms", MISSING + "all/p99_ms"),
-          millis(Scenario.DEPOT_PAUSES, "alert past floor p99 ms", MISSING + "past_floor/p99_ms"),
-          millis(Scenario.DEPOT_PAUSES, "unpaused region p99 ms", REGIONAL + "unpaused/p99_ms"),
-          new Row(
-              Scenario.DEPOT_PAUSES,
-              "same, Flink by hand",
-              "%.1f",
-              Side.FLINK_BY_HAND,
-              at(REGIONAL + "unpaused/p99_ms")),
-          millis(Scenario.PAUSE, "longest alert ms", MISSING + "all/max_ms"),
-          millis(Scenario.KILL, "longest alert ms", MISSING + "all/max_ms"),
-          new Row(Scenario.PEAK, "facts/s", "%.0f", Side.FLINK, at("/ingest/facts_per_second")),
-          millis(Scenario.PEAK, "alert p99 ms", MISSING + "all/p99_ms"),
-          perMillion("evaluating CPU-s/M", "/tally_nodes/cores/total"),
-          perMillion("busiest process CPU-s/M", "/tally_nodes/cores/max"),
-          perMillion("ingest CPU-s/M", "/depot_nodes/cores/total"));
+          whole("facts in the window", "/fleet/census/in_window"),
+          whole("facts/s", "/ingest/facts_per_second"),
+          millis("alert p50", MISSING + "all/p50_ms"),
+          millis("alert p99", MISSING + "all/p99_ms"),
+          millis("analysts' progress p99", "/fleet/progress/narrow analysts/p99_ms"),
+          cores("tally nodes or Flink", EVALUATION),
+          cores("depots or Kafka", INGEST),
+          cores("clients", CLIENTS),
+          cores("all", EVALUATION, INGEST, CLIENTS),
+          new Row("one checkpoint, CPU-s", "%.1f", sum("/checkpoint_cpu_seconds")),
+          whole("evaluating live heap MiB", "/fleet/footprint/tally/heap_mib"),
+          whole("evaluating PSS MiB", "/tally_nodes/pss_mib/total"),
+          whole("evaluating disk MiB", "/fleet/footprint/tally/disk_mib"),
+          whole("ingest PSS MiB", "/depot_nodes/pss_mib/total"),
+          whole("ingest disk MiB", "/fleet/footprint/depots/disk_mib"));
+
+  private static final List<Row> WITH_A_FAULT =
+      List.of(
+          millis("alert p99", MISSING + "all/p99_ms"),
+          millis("alert past its floor p99", MISSING + "past_floor/p99_ms"),
+          millis("longest alert", MISSING + "all/max_ms"),
+          millis("unpaused region p99", REGIONAL + "unpaused/p99_ms"));
 
   Path newFile(Scenario scenario, Side side) {
     return directory.resolve(prefix(scenario, side) + System.currentTimeMillis() + ".json");
   }
 
   String text() throws IOException {
-    var lines = new ArrayList<>(List.of("| | Tallymark | Flink |", "|-|-|-|"));
-    for (Row row : ROWS) {
-      String ours = cell(row, Side.TALLYMARK);
-      String theirs = cell(row, row.flink);
-      if (!(ours + theirs).isEmpty()) {
-        lines.add("| %s: %s | %s | %s |".formatted(words(row.scenario), row.title, ours, theirs));
+    var lines = new ArrayList<String>();
+    for (Scenario scenario : Scenario.values()) {
+      if (reports(name -> name.startsWith(scenario + "-")).isEmpty()) {
+        continue;
       }
+      List<Side> sides = scenario.sides();
+      lines.add(line(words(scenario), sides.stream().map(Table::words).toList()));
+      lines.add(line("-", sides.stream().map(_ -> "-").toList()));
+      for (Row row : scenario.hasFullWindow() ? WITH_A_FULL_WINDOW : WITH_A_FAULT) {
+        var cells = new ArrayList<String>();
+        for (Side side : sides) {
+          cells.add(cell(row, scenario, side));
+        }
+        lines.add(line(row.title, cells));
+      }
+      lines.add("");
     }
-    lines.add("| answers checked | %s | %s |".formatted(verdict("-TALLYMARK"), verdict("-FLINK")));
+    lines.add(
+        "Answers checked: Tallymark %s; Flink %s."
+            .formatted(verdict("-TALLYMARK"), verdict("-FLINK")));
     return String.join("\n", lines);
   }
 
-  private String cell(Row row, Side side) throws IOException {
-    return reports(name -> name.startsWith(prefix(row.scenario, side))).stream()
+  private String cell(Row row, Scenario scenario, Side side) throws IOException {
+    return reports(name -> name.startsWith(prefix(scenario, side))).stream()
         .map(report -> String.format(Locale.ROOT, row.format, row.figure.applyAsDouble(report)))
         .collect(Collectors.joining(", "));
   }
@@ -90,7 +89,11 @@ record Table(Path directory) {
     List<JsonNode> reports = reports(name -> name.contains(side));
     long answers =
         reports.stream()
-            .flatMap(report -> report.findValues("expected").stream())
+            .flatMap(
+                report ->
+                    Stream.concat(
+                        report.get("programs").findValues("expected").stream(),
+                        Stream.of(report.at("/fleet/analysts/verdict/expected"))))
             .mapToLong(JsonNode::asLong)
             .sum();
     long failed = reports.stream().filter(report -> !report.get("right").asBoolean()).count();
@@ -111,31 +114,29 @@ record Table(Path directory) {
     return scenario + "-" + side + "-";
   }
 
-  private static String words(Scenario scenario) {
-    return scenario.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  private static String line(String title, List<String> cells) {
+    return "| " + title + " | " + String.join(" | ", cells) + " |";
   }
 
-  private static ToDoubleFunction<JsonNode> at(String pointer) {
-    return report -> report.requiredAt(pointer).asDouble();
+  private static String words(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
-  private static Row millis(Scenario scenario, String title, String pointer) {
-    return new Row(scenario, title, "%.1f", Side.FLINK, at(pointer));
+  /** A figure that a report lacks counts as 0. */
+  private static ToDoubleFunction<JsonNode> sum(String... pointers) {
+    return report ->
+        Stream.of(pointers).mapToDouble(pointer -> report.at(pointer).asDouble(0)).sum();
   }
 
-  private static Row cores(String title, String pointer) {
-    return new Row(Scenario.STEADY, title, "%.2f", Side.FLINK, at(pointer));
+  private static Row whole(String title, String pointer) {
+    return new Row(title, "%.0f", sum(pointer));
   }
 
-  private static Row perMillion(String title, String cores) {
-    return new Row(
-        Scenario.PEAK,
-        title,
-        "%.2f",
-        Side.FLINK,
-        report ->
-            1e6
-                * at(cores).applyAsDouble(report)
-                / at("/ingest/facts_per_second").applyAsDouble(report));
+  private static Row millis(String title, String pointer) {
+    return whole(title + " ms", pointer);
+  }
+
+  private static Row cores(String title, String... pointers) {
+    return new Row("cores: " + title, "%.2f", sum(pointers));
   }
 }

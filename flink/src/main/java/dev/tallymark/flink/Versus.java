@@ -19,23 +19,20 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     mixinStandardHelpOptions = true,
-    subcommands = {FlinkCommand.class, Crowds.class},
+    subcommands = FlinkCommand.class,
     description =
         "Runs Tallymark and Flink in turn on the same new traffic, checks every answer, and prints one table. Exits 1 if a run failed.")
 public final class Versus implements Callable<Integer> {
-  @Option(names = "--depots", description = "How many depots.")
-  private int depots = 100;
-
-  @Option(names = "--rate", description = "Facts a second, over the whole fleet.")
-  private long rate = 11_112;
-
-  @Option(names = "--peak-rate", description = "Facts a second in the scenario `peak`.")
-  private long peakRate = 300_000;
-
   @Option(
-      names = "--peak-depots",
-      description = "Depots in `peak`: few, so that each is as busy as a hub.")
-  private int peakDepots = 20;
+      names = "--depots",
+      description = "How many depots. Each has 1.6 million facts in the window.")
+  private int depots = 64;
+
+  @Option(names = "--sides", split = ",", description = "Which sides.")
+  private List<Side> sides = List.of(Side.values());
+
+  @Option(names = "--seed", description = "Of the first round. Each later one has the next.")
+  private int seed = new Random().nextInt(1_000_000);
 
   @Option(names = "--rounds", description = "How often each scenario is run on each side.")
   private int rounds = 3;
@@ -64,9 +61,10 @@ public final class Versus implements Callable<Integer> {
     boolean right = true;
     for (int round = 0; round < rounds; round++) {
       for (Scenario scenario : scenarios) {
-        int seed = new Random().nextInt(1_000_000);
         for (Side side : scenario.sides()) {
-          right &= run(scenario, side, seed, table.newFile(scenario, side));
+          if (sides.contains(side)) {
+            right &= run(scenario, side, seed + round, table.newFile(scenario, side));
+          }
         }
       }
     }
@@ -77,13 +75,9 @@ public final class Versus implements Callable<Integer> {
   private boolean run(Scenario scenario, Side side, int seed, Path report)
       throws IOException, InterruptedException {
     var command =
-        new ArrayList<>(scenario.command(side, Path.of(System.getProperty("tallymark.home"))));
-    command.addAll(
-        List.of(
-            "--depots=" + (scenario == Scenario.PEAK ? peakDepots : depots),
-            "--rate=" + (scenario == Scenario.PEAK ? peakRate : rate),
-            "--seed=" + seed,
-            "--json=" + report));
+        new ArrayList<>(
+            scenario.command(side, depots, Path.of(System.getProperty("tallymark.home"))));
+    command.addAll(List.of("--seed=" + seed, "--json=" + report));
     System.err.println(String.join(" ", command));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     process.getInputStream().transferTo(System.err);

@@ -15,10 +15,10 @@ rest.bind-address: 127.0.0.1
 taskmanager.cpu.cores: 4
 taskmanager.memory.framework.heap.size: 128m
 taskmanager.memory.framework.off-heap.size: 128m
-taskmanager.memory.task.heap.size: 8064m
+taskmanager.memory.task.heap.size: 20352m
 taskmanager.memory.task.off-heap.size: 128m
-taskmanager.memory.network.min: 256m
-taskmanager.memory.network.max: 256m
+taskmanager.memory.network.min: 512m
+taskmanager.memory.network.max: 512m
 taskmanager.memory.managed.size: 0m
 taskmanager.memory.jvm-metaspace.size: 256m
 taskmanager.memory.jvm-overhead.min: 256m
@@ -30,6 +30,7 @@ pipeline.generic-types: false
 # Watermarks are sent with each close, not by a timer.
 pipeline.auto-watermark-interval: 0 ms
 state.backend.type: hashmap
+execution.checkpointing.snapshot-compression: true
 # The sink is at least once, but the counts must be exact.
 execution.checkpointing.mode: EXACTLY_ONCE
 

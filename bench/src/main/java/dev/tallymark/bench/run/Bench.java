@@ -43,7 +43,6 @@ public final class Bench {
 
   private final Settings settings;
   private final Cluster cluster;
-  private final Ledger ledger;
   private final Sample sample;
   private final List<Program> named = new ArrayList<>();
   private final List<Http> threads = new CopyOnWriteArrayList<>();
@@ -65,7 +64,6 @@ public final class Bench {
   public Bench(Settings settings, Cluster cluster, Path home, Path records) throws IOException {
     this.settings = settings;
     this.cluster = cluster;
-    ledger = new Ledger(records);
     sample = new Sample(settings);
     for (String name : settings.programs()) {
       named.add(Workload.program(name, home));
@@ -81,7 +79,9 @@ public final class Bench {
     }
     timetable = new Timetable(settings, history.until() + 1, offsets);
     var pauses = new Pauses(settings.pauses(), settings.seed(), cluster);
-    run = new Run(settings, cluster, timetable, pauses, ledger, new Totals(), sample::holds);
+    run =
+        new Run(
+            settings, cluster, timetable, pauses, new Ledger(records), new Totals(), sample::holds);
     waits = new WaitRecorder(run);
     gateways = Gateway.forEachDepot(run, this::thread);
     var uplinks = new LinkedHashMap<String, Uplink>(gateways);
@@ -122,6 +122,7 @@ public final class Bench {
     Future<Meter> last =
         beside.submit(
             () -> Meter.readAt(timetable.measuredUntil() + Timetable.SECOND / 4, control, cluster));
+    Future<Double> clientCores = beside.submit(run::clientCores);
     var pending = new ArrayList<Future<?>>(run.startFaults(beside));
     pending.add(beside.submit(analysts::comeAndGo));
     Optional<Future<Recovery>> recovering = backlog.map(this::watchOutage);
@@ -144,7 +145,16 @@ public final class Bench {
     Optional<Recovery> recovery =
         recovering.isPresent() ? Optional.of(recovering.get().get()) : Optional.empty();
     var measured =
-        new Measured(first.get(), last.get(), growth.get(), census, recovery, steps, behind);
+        new Measured(
+            first.get(),
+            last.get(),
+            clientCores.get(),
+            growth.get(),
+            Footprint.read(end - settings.history().from(), control, cluster),
+            census,
+            recovery,
+            steps,
+            behind);
     beside.close();
     threads.forEach(Http::close);
     return judge(measured, end);
@@ -153,7 +163,9 @@ public final class Bench {
   private record Measured(
       Meter first,
       Meter last,
+      double clientCores,
       List<Footprint> growth,
+      Footprint footprint,
       Census census,
       Optional<Recovery> recovery,
       List<CloseSteps.Row> closeSteps,
@@ -165,13 +177,8 @@ public final class Bench {
 
   private Report judge(Measured measured, long end)
       throws IOException, InterruptedException, ExecutionException, SQLException {
-    System.err.println("the fleet is no longer needed; checking " + sample.text());
-    try (ledger) {
-      run.recordStatics(history.rest());
-      sample.writeHistory(ledger, history.until());
-    }
-    var judge = new CrowdJudge(run, analysts, waits);
-    judge.check(sample, end);
+    var judge = new CrowdJudge(run, analysts.everyone(), waits);
+    judge.check(sample, history, end);
     Optional<String> hub = Optional.of(cluster.depots().getFirst());
     var fleet =
         new FleetReport(
@@ -181,9 +188,10 @@ public final class Bench {
             waits.progress(),
             judge.stopped(),
             measured.behind,
-            judge.crowd(settings.crowd().map(Crowd::programs).orElse(0)),
-            measured.costOf(node -> node.depot().equals(hub)),
-            Footprint.of(end - settings.history().from(), measured.last),
+            judge.crowd(settings.crowd().map(Crowd::programs).orElse(0), analysts.deploying()),
+            Optional.of(measured.costOf(node -> node.depot().equals(hub))),
+            measured.clientCores,
+            measured.footprint,
             measured.growth,
             measured.recovery,
             measured.closeSteps,
@@ -192,7 +200,7 @@ public final class Bench {
         judge.named(),
         measured.costOf(Cluster.Node::isAtDepot),
         measured.costOf(Cluster.Node::isTally),
-        Optional.of(fleet));
+        fleet);
   }
 
   private void addPeak() {

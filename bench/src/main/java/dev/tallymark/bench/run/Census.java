@@ -23,13 +23,14 @@ public record Census(long facts, long atHub, double hours, long inWindow, long u
     List<OptionalLong> counts =
         cluster.depots().parallelStream().map(depot -> count(http, cluster.site(depot))).toList();
     long facts = counts.stream().mapToLong(count -> count.orElse(0)).sum();
+    long uncounted = counts.stream().filter(OptionalLong::isEmpty).count();
+    return of(facts, counts.getFirst().orElse(0), spanMillis, uncounted);
+  }
+
+  public static Census of(long facts, long atHub, long spanMillis, long uncounted) {
     double hours = spanMillis / 3.6e6;
     return new Census(
-        facts,
-        counts.getFirst().orElse(0),
-        hours,
-        Math.round(facts * Math.min(1, WINDOW_HOURS / hours)),
-        counts.stream().filter(OptionalLong::isEmpty).count());
+        facts, atHub, hours, Math.round(facts * Math.min(1, WINDOW_HOURS / hours)), uncounted);
   }
 
   String text() {

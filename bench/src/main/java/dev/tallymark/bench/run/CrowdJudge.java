@@ -1,5 +1,6 @@
 package dev.tallymark.bench.run;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,22 +23,27 @@ final class CrowdJudge {
 
   private final Run run;
   private final Timetable timetable;
-  private final Analysts analysts;
+  private final List<Analyst> everyone;
   private final WaitRecorder waits;
   private final Map<Analyst, Report.Verdict> verdicts = new ConcurrentHashMap<>();
 
-  CrowdJudge(Run run, Analysts analysts, WaitRecorder waits) {
+  CrowdJudge(Run run, List<Analyst> everyone, WaitRecorder waits) {
     this.run = run;
-    this.analysts = analysts;
+    this.everyone = everyone;
     this.waits = waits;
     timetable = run.timetable();
   }
 
-  /** The ledger must be closed. The scanners stopped at the event time {@code end}. */
-  void check(Sample sample, long end)
-      throws SQLException, InterruptedException, ExecutionException {
-    analysts.everyone().forEach(waits::finish);
-    var unchecked = new ConcurrentLinkedQueue<>(analysts.everyone());
+  /** Completes and closes the ledger first. The scanners stopped at the event time {@code end}. */
+  void check(Sample sample, Loader.Loaded history, long end)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    System.err.println("the fleet is no longer needed; checking " + sample.text());
+    try (Ledger ledger = run.ledger()) {
+      run.recordStatics(history.rest());
+      sample.writeHistory(ledger, history.until());
+    }
+    everyone.forEach(waits::finish);
+    var unchecked = new ConcurrentLinkedQueue<>(everyone);
     unchecked.removeIf(one -> one.terms().isEmpty() || !sample.decidesSomeOf(one.program()));
     long closed = run.settings().wallClock() ? end : timetable.through(timetable.lastClose());
     int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
@@ -63,7 +69,7 @@ final class CrowdJudge {
 
   Map<String, Report.Outcome> named() {
     var outcomes = new LinkedHashMap<String, Report.Outcome>();
-    for (Analyst analyst : analysts.with(Analyst.Role.NAMED)) {
+    for (Analyst analyst : with(Analyst.Role.NAMED)) {
       outcomes.put(
           analyst.program().name(),
           new Report.Outcome(
@@ -76,7 +82,7 @@ final class CrowdJudge {
 
   Map<String, Optional<Double>> backfills() {
     var times = new LinkedHashMap<String, Optional<Double>>();
-    for (Analyst analyst : analysts.with(Analyst.Role.NAMED)) {
+    for (Analyst analyst : with(Analyst.Role.NAMED)) {
       times.put(
           analyst.program().name(),
           analyst.live().stream().mapToObj(live -> seconds(live - analyst.added())).findFirst());
@@ -87,17 +93,20 @@ final class CrowdJudge {
   /** The named programs come first. */
   List<String> stopped() {
     return Stream.of(Analyst.Role.NAMED, Analyst.Role.CROWD)
-        .flatMap(role -> analysts.with(role).stream())
+        .flatMap(role -> with(role).stream())
         .flatMap(
             one -> one.suspension().map(reason -> one.program().name() + ": " + reason).stream())
         .toList();
   }
 
-  /** {@code first} is how many programs the crowd began with. */
-  CrowdReport crowd(int first) {
-    List<Analyst> crowd = analysts.with(Analyst.Role.CROWD);
+  /**
+   * {@code first} is how many programs the crowd began with, and {@code deploying} how long it took
+   * to add them.
+   */
+  CrowdReport crowd(int first, long deploying) {
+    List<Analyst> crowd = with(Analyst.Role.CROWD);
     var byShape = new TreeMap<String, Report.Verdict>();
-    Stream.concat(crowd.stream(), analysts.with(Analyst.Role.INTRUDER).stream())
+    Stream.concat(crowd.stream(), with(Analyst.Role.INTRUDER).stream())
         .forEach(
             one ->
                 byShape.merge(one.program().shape().name(), verdictOf(one), Report.Verdict::plus));
@@ -108,16 +117,20 @@ final class CrowdJudge {
         crowd.stream()
             .filter(one -> verdictOf(one).expected() > 0 || !one.heard().isEmpty())
             .count(),
-        seconds(analysts.deploying()),
+        seconds(deploying),
         answers.values().stream().mapToLong(Long::longValue).sum() / run.settings().seconds(),
         answers,
         untilLive(crowd.stream().limit(first)),
         untilLive(crowd.stream().skip(first).filter(one -> timetable.measures(one.added()))),
         waits.byGroup(),
-        analysts.with(Analyst.Role.INTRUDER).stream().findFirst().map(CrowdJudge::storyOf),
+        with(Analyst.Role.INTRUDER).stream().findFirst().map(CrowdJudge::storyOf),
         byShape,
         byShape.values().stream()
             .reduce(NOTHING.withEarly(waits.earlyInCrowd()), Report.Verdict::plus));
+  }
+
+  private List<Analyst> with(Analyst.Role role) {
+    return everyone.stream().filter(one -> one.role() == role).toList();
   }
 
   private Report.Verdict verdictOf(Analyst analyst) {

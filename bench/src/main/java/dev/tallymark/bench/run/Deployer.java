@@ -41,9 +41,11 @@ final class Deployer {
     timetable = run.timetable();
     firstFact = run.settings().history().from();
     List<Cluster.Node> tallies = run.cluster().tallies();
+    // Without a since, a fleet that has let facts expire would refuse it.
+    String probe = PROBE + "?since=" + Math.max(0, timetable.eventTime(Timetable.now()));
     hasStart =
         http.insist(
-                HttpMethod.PUT, tallies, PROBE, ".decl probe(n: number) .output probe probe(1).")
+                HttpMethod.PUT, tallies, probe, ".decl probe(n: number) .output probe probe(1).")
             .join()
             .json()
             .has("reads_from");

@@ -2,12 +2,13 @@ package dev.tallymark.bench.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * What a run says about a Tallymark fleet, beside the waits for its named programs.
+ * What a run says about the fleet, beside the waits for its named programs.
  *
  * @param clocks how the depots' clocks differed, if they closed by them
  * @param backfillSeconds for each named program, from its PUT until it was live, if it ever was
@@ -16,6 +17,9 @@ import java.util.stream.Collectors;
  * @param stopped the programs, other than an intruder, that were refused or suspended, with reasons
  * @param behind the others that had not reached the last close two minutes after it
  * @param closeSteps where the wait for a close went, if the depots closed by their clocks
+ * @param hubNodes empty where depots have no processes of their own
+ * @param clientCores of the benchmark itself, which makes the traffic and is all scanners and
+ *     subscribers
  * @param sample which answers were checked
  */
 public record FleetReport(
@@ -26,7 +30,8 @@ public record FleetReport(
     List<String> stopped,
     List<String> behind,
     CrowdReport analysts,
-    Report.Cost hubNodes,
+    Optional<Report.Cost> hubNodes,
+    double clientCores,
     Footprint footprint,
     List<Footprint> growth,
     Optional<Recovery> recovery,
@@ -41,7 +46,8 @@ public record FleetReport(
   List<String> lines() {
     var lines = new ArrayList<String>();
     lines.addAll(CloseSteps.lines(closeSteps));
-    lines.add("the hub, among the depots: " + hubNodes.text());
+    hubNodes.ifPresent(hub -> lines.add("the hub, among the depots: " + hub.text()));
+    lines.add(String.format(Locale.ROOT, "clients: %.2f cores", clientCores));
     recovery.ifPresent(outage -> lines.add(outage.text()));
     lines.add(Footprint.HEADING);
     growth.forEach(earlier -> lines.add(earlier.text()));

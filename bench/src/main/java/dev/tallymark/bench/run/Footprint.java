@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 
-/** The memory and disk of all nodes of each role, in MiB, so many days after the first fact. */
+/**
+ * The memory and disk of all nodes of each role, in MiB, so many days after the first fact. Tally
+ * nodes on this machine collect their garbage first, so their heap is what is live.
+ */
 public record Footprint(double day, Role depots, Role tally) {
   public record Role(long pssMib, long heapMib, long diskMib) {
     static Role of(Meter meter, Predicate<Cluster.Node> nodes) {
@@ -26,9 +29,14 @@ public record Footprint(double day, Role depots, Role tally) {
 
   private static final double DAY = 86_400_000;
 
-  static Footprint of(long time, Meter meter) {
-    return new Footprint(
-        time / DAY, Role.of(meter, Cluster.Node::isAtDepot), Role.of(meter, Cluster.Node::isTally));
+  static Footprint of(long time, Role depots, Role tally) {
+    return new Footprint(time / DAY, depots, tally);
+  }
+
+  static Footprint read(long time, Http http, Cluster cluster) throws InterruptedException {
+    cluster.tallies().forEach(node -> Jcmd.run(node, "GC.run"));
+    Meter meter = Meter.read(http, cluster);
+    return of(time, Role.of(meter, Cluster.Node::isAtDepot), Role.of(meter, Cluster.Node::isTally));
   }
 
   /** Takes readings all through a run, if its settings ask for them. */
@@ -42,9 +50,10 @@ public record Footprint(double day, Role depots, Role tally) {
       // Clear of the close, which a reading would delay.
       Timetable.sleepUntil(timetable.second(second) + Timetable.SECOND / 4);
       readings.add(
-          of(
+          read(
               timetable.eventTime(timetable.second(second)) - run.settings().history().from(),
-              Meter.read(http, run.cluster())));
+              http,
+              run.cluster()));
       System.err.println((readings.size() == 1 ? HEADING + "\n" : "") + readings.getLast().text());
     }
     return readings;

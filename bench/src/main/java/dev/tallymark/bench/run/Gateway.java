@@ -148,12 +148,10 @@ final class Gateway implements Uplink {
   }
 
   private void send(Batch batch, List<Fact> facts, Runnable done) {
-    var body = new StringBuilder();
-    facts.forEach(fact -> fact.appendJson(body));
     call(
         HttpMethod.POST,
         "/v1/facts/" + facts.getFirst().stream(),
-        body.toString(),
+        Fact.json(facts),
         reply -> {
           if (reply.status() == 200) {
             run.acked(members, batch.due(), facts);

@@ -14,7 +14,8 @@ import tools.jackson.databind.JsonNode;
  * @param depots that its label names: {@code all}, or names with commas between
  * @param row its values with spaces between
  */
-record Heard(long arrival, String link, String seal, OptionalLong need, String depots, String row) {
+public record Heard(
+    long arrival, String link, String seal, OptionalLong need, String depots, String row) {
   static Heard of(long arrival, String link, JsonNode answer) {
     JsonNode needs = answer.get("seal").get("needs");
     return new Heard(
@@ -30,19 +31,5 @@ record Heard(long arrival, String link, String seal, OptionalLong need, String d
             .distinct()
             .collect(Collectors.joining(",")),
         answer.get("row").valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
-  }
-
-  /** As the {@link Ledger} has it. */
-  String line() {
-    return arrival
-        + "\t"
-        + link
-        + "\t"
-        + (need.isPresent() ? need.getAsLong() : "")
-        + "\t"
-        + depots
-        + "\t"
-        + row
-        + "\n";
   }
 }

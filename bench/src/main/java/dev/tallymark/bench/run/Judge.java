@@ -5,19 +5,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 
 /**
- * Checks every answer with DuckDB, over the facts that were acknowledged. It shares nothing with
- * the fleet.
+ * The facts that were acknowledged, as tables in DuckDB, for an {@link Examiner} to check answers
+ * with. It shares nothing with the fleet.
  */
 final class Judge implements AutoCloseable {
   /**
@@ -57,41 +53,6 @@ final class Judge implements AutoCloseable {
     }
   }
 
-  Report.Verdict check(Workload workload, Consumer<Expected> each) throws SQLException {
-    load(
-        "heard(arrival BIGINT, link TEXT, need BIGINT, depots TEXT, answer TEXT)",
-        Ledger.answersOf(workload.name()));
-    sql.execute("CREATE OR REPLACE TABLE model AS " + workload.query());
-    List<String> columns = columnsOfModel();
-    boolean monotone = columns.removeLast().equals("\"sent\"");
-    sql.execute(
-        "CREATE OR REPLACE TABLE expected AS SELECT concat_ws(' ', "
-            + String.join(", ", columns)
-            + ") AS answer, "
-            + (monotone
-                ? "NULL::BIGINT AS need, sent FROM model"
-                : "need, 0 AS sent FROM model WHERE need <= getvariable('through')"));
-    try (ResultSet rows =
-        sql.executeQuery(
-            "SELECT any_value(e.need), any_value(sent), min(arrival), any_value(depots) FROM expected e LEFT JOIN heard USING (answer) GROUP BY answer")) {
-      while (rows.next()) {
-        each.accept(
-            new Expected(
-                optional(rows, 1),
-                rows.getLong(2),
-                optional(rows, 3),
-                Objects.requireNonNullElse(rows.getString(4), "")));
-      }
-    }
-    return new Report.Verdict(
-        count("(SELECT DISTINCT answer FROM expected)"),
-        count("(SELECT answer FROM heard EXCEPT SELECT answer FROM expected)"),
-        count("(SELECT answer FROM expected EXCEPT SELECT answer FROM heard)"),
-        count("heard h JOIN expected e USING (answer) WHERE h.need IS DISTINCT FROM e.need"),
-        count("(SELECT 1 FROM heard GROUP BY link, answer HAVING count(*) > 1)"),
-        0);
-  }
-
   /** Another connection to the same tables, for another thread. */
   Connection duplicate() throws SQLException {
     return connection.unwrap(DuckDBConnection.class).duplicate();
@@ -109,27 +70,5 @@ final class Judge implements AutoCloseable {
           "COPY %s FROM '%s' (DELIMITER '\t', HEADER false, QUOTE '', AUTO_DETECT false)"
               .formatted(table.substring(0, table.indexOf('(')), ledger.fileOf(file)));
     }
-  }
-
-  private List<String> columnsOfModel() throws SQLException {
-    var columns = new ArrayList<String>();
-    try (ResultSet rows = sql.executeQuery("DESCRIBE model")) {
-      while (rows.next()) {
-        columns.add('"' + rows.getString(1) + '"');
-      }
-    }
-    return columns;
-  }
-
-  private long count(String from) throws SQLException {
-    try (ResultSet rows = sql.executeQuery("SELECT count(*) FROM " + from)) {
-      rows.next();
-      return rows.getLong(1);
-    }
-  }
-
-  private static OptionalLong optional(ResultSet rows, int column) throws SQLException {
-    long value = rows.getLong(column);
-    return rows.wasNull() ? OptionalLong.empty() : OptionalLong.of(value);
   }
 }

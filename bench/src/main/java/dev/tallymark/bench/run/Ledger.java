@@ -17,11 +17,6 @@ public final class Ledger implements AutoCloseable {
     this.directory = directory;
   }
 
-  /** Columns: arrival, connection, the latest time needed, the depots needed, the row. */
-  public static String answersOf(String program) {
-    return "answers_" + program;
-  }
-
   public Path fileOf(String table) {
     return directory.resolve(table + ".tsv");
   }

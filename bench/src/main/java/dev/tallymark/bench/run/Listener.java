@@ -7,9 +7,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One program's subscription. If it is cut, it resumes at the next of its nodes. */
-final class Listener {
+public final class Listener {
   /** Is told what comes, on the listener's thread. */
-  interface Ear {
+  public interface Ear {
     void answer(Heard answer);
 
     void progress(long through);

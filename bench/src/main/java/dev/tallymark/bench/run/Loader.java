@@ -7,8 +7,6 @@ import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Selection;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.Upload;
-import io.vertx.core.http.HttpMethod;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,11 +14,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 
 /**
  * Gives some depots their traffic up to a time, as fast as they take it.
@@ -36,43 +34,47 @@ public final class Loader implements AutoCloseable {
 
   private static final int BATCH = 2_000;
   private static final int BATCHES_AT_ONCE = 128;
-  private static final int CONNECTIONS = 8;
-  private static final int THREADS = 2;
   private static final long BETWEEN_LINES = 10 * Timetable.SECOND;
 
   private record Lane(String depot, String stream) {}
 
+  /** Where the history goes. */
+  public interface Destination extends AutoCloseable {
+    /** How far each depot that is to be loaded has closed, once all have closed through a time. */
+    Map<String, Long> closeAtLeast(long through);
+
+    /** The facts are of one stream. */
+    CompletableFuture<?> upload(String depot, List<Fact> facts);
+
+    CompletableFuture<?> closeDepot(String depot, long through);
+
+    /** Some words on how it has grown. */
+    String describe();
+
+    @Override
+    void close();
+  }
+
   private final Settings settings;
   private final Profile profile;
-  private final List<String> mine;
-  private final SortedMap<String, List<Cluster.Node>> sites;
-  private final List<Http> threads;
-  private final Http control;
+  private final Destination destination;
+  private final Set<String> mine = new TreeSet<>();
   private final Semaphore room = new Semaphore(BATCHES_AT_ONCE);
   private final Map<Lane, List<Fact>> filling = new LinkedHashMap<>();
   private final Map<String, List<CompletableFuture<?>>> unacked = new HashMap<>();
   private final LongAdder acked = new LongAdder();
-  private long batches;
   private long lineAt = Timetable.now();
   private long lineAcked;
 
   /** Loads the depots whose first member is on a host, or else all of them. */
   public Loader(Settings settings, Cluster cluster, Optional<String> host) {
+    this(settings, new FleetDestination(cluster, host));
+  }
+
+  Loader(Settings settings, Destination destination) {
     this.settings = settings;
+    this.destination = destination;
     profile = settings.profile();
-    sites = cluster.sites();
-    mine =
-        cluster.depots().stream()
-            .filter(
-                depot ->
-                    host.stream()
-                        .allMatch(
-                            name ->
-                                name.equals(URI.create(site(depot).getFirst().url()).getHost())))
-            .toList();
-    threads =
-        Stream.generate(() -> new Http(cluster, CONNECTIONS / THREADS)).limit(THREADS).toList();
-    control = new Http(cluster, 1);
   }
 
   /**
@@ -83,10 +85,11 @@ public final class Loader implements AutoCloseable {
    */
   public record Loaded(long until, Traffic rest) {}
 
-  /** Leaves its depots with a manual clock. */
   public Loaded load() {
     long start = Timetable.now();
-    Map<String, Long> had = stopClocks();
+    var had = new HashMap<>(destination.closeAtLeast(profile.closableAt(profile.start() - 1)));
+    had.replaceAll((_, closed) -> closed + profile.disorder() + 1);
+    mine.addAll(had.keySet());
     long time = had.values().stream().min(Long::compare).orElseGet(this::target);
     var traffic = new Traffic(profile, Selection.ofDepots(had::containsKey, time));
     boolean busy = !traffic.geography().idleDepots().containsAll(mine);
@@ -127,26 +130,6 @@ public final class Loader implements AutoCloseable {
         : profile.start() + settings.history().millis() - 1;
   }
 
-  /** Returns the time up to which each depot has its uploads. */
-  private Map<String, Long> stopClocks() {
-    long first = profile.closableAt(profile.start() - 1);
-    var asked = new HashMap<String, CompletableFuture<Http.Reply>>();
-    for (String depot : mine) {
-      // A close of a time before any fact only asks.
-      asked.put(
-          depot,
-          control
-              .insist(HttpMethod.PUT, site(depot), Gateway.CLOCK, Gateway.MANUAL)
-              .thenCompose(_ -> close(depot, first)));
-    }
-    var had = new HashMap<String, Long>();
-    asked.forEach(
-        (depot, reply) ->
-            had.put(
-                depot, reply.join().json().path("already").asLong(first) + profile.disorder() + 1));
-    return had;
-  }
-
   private void add(Upload upload) {
     for (Fact fact : upload.facts()) {
       var lane = new Lane(upload.depot(), fact.stream());
@@ -161,14 +144,10 @@ public final class Loader implements AutoCloseable {
 
   private void send(Lane lane, List<Fact> facts) {
     room.acquireUninterruptibly();
-    Http http = threads.get((int) (batches++ % THREADS));
     int count = facts.size();
     CompletableFuture<?> sent =
-        CompletableFuture.supplyAsync(() -> json(facts), http::run)
-            .thenCompose(
-                body ->
-                    http.insist(
-                        HttpMethod.POST, site(lane.depot), "/v1/facts/" + lane.stream, body))
+        destination
+            .upload(lane.depot, facts)
             .thenRun(() -> acked.add(count))
             .whenComplete((_, _) -> room.release());
     unacked.computeIfAbsent(lane.depot, _ -> new ArrayList<>()).add(sent);
@@ -178,46 +157,28 @@ public final class Loader implements AutoCloseable {
     var closes = new ArrayList<CompletableFuture<?>>();
     for (String depot : mine) {
       closes.add(
-          all(unacked.getOrDefault(depot, List.of())).thenCompose(_ -> close(depot, through)));
+          all(unacked.getOrDefault(depot, List.of()))
+              .thenCompose(_ -> destination.closeDepot(depot, through)));
     }
     unacked.clear();
     return all(closes);
   }
 
-  private CompletableFuture<Http.Reply> close(String depot, long through) {
-    return control.insist(
-        HttpMethod.POST, site(depot), "/v1/close", "{\"through\":" + through + "}");
-  }
-
-  /** The rate since the last line, and how its first depot has grown. */
+  /** The rate since the last line, and how the destination has grown. */
   private void tell(long time) {
     long now = Timetable.now();
     if (now - lineAt >= BETWEEN_LINES) {
       long facts = acked.sum();
-      var stats =
-          control.insist(HttpMethod.GET, site(mine.getFirst()), "/v1/stats", "").join().json();
       System.err.printf(
           Locale.ROOT,
-          "hour %.1f: %d facts, %d facts/s; a member of %s has %d MiB on disk and %d MiB PSS%n",
+          "hour %.1f: %d facts, %d facts/s; %s%n",
           (time - profile.start()) / 3.6e6,
           facts,
           (facts - lineAcked) * Timetable.SECOND / (now - lineAt),
-          mine.getFirst(),
-          stats.path("disk_bytes").asLong(0) >> 20,
-          stats.path("pss_bytes").asLong(0) >> 20);
+          destination.describe());
       lineAt = now;
       lineAcked = facts;
     }
-  }
-
-  private List<Cluster.Node> site(String depot) {
-    return requireNonNull(sites.get(depot));
-  }
-
-  private static String json(List<Fact> facts) {
-    var body = new StringBuilder(160 * facts.size());
-    facts.forEach(fact -> fact.appendJson(body));
-    return body.toString();
   }
 
   private static CompletableFuture<Void> all(List<CompletableFuture<?>> futures) {
@@ -226,7 +187,6 @@ public final class Loader implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(Http::close);
-    control.close();
+    destination.close();
   }
 }

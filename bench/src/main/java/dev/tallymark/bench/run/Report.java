@@ -5,16 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * The figures of one run. Latencies and costs are of the measured seconds; verdicts are of all.
- *
- * @param fleet what only a run on Tallymark has, and one on another system lacks
- */
+/** The figures of one run. Latencies and costs are of the measured seconds; verdicts are of all. */
 public record Report(
     Settings settings,
     int tallies,
@@ -24,7 +19,7 @@ public record Report(
     Cost depotNodes,
     Cost tallyNodes,
     SortedMap<String, SortedMap<Long, Long>> worstMsBySecond,
-    Optional<FleetReport> fleet) {
+    FleetReport fleet) {
   public record Spread(long count, double p50Ms, double p99Ms, double maxMs) {
     String text() {
       return count == 0
@@ -118,13 +113,11 @@ public record Report(
 
   /** Whether no answer was wrong, and every program ran to the end. */
   public boolean isRight() {
-    return answersAreRight()
-        && ingest.unanswered == 0
-        && fleet.stream().allMatch(FleetReport::isComplete);
+    return answersAreRight() && ingest.unanswered == 0 && fleet.isComplete();
   }
 
   public boolean answersAreRight() {
-    return fleet.stream().allMatch(figures -> figures.analysts().verdict().isRight())
+    return fleet.analysts().verdict().isRight()
         && programs.values().stream().allMatch(outcome -> outcome.verdict.isRight());
   }
 
@@ -153,22 +146,14 @@ public record Report(
                 ? "real time"
                 : "event time at " + settings.speed() + " times the clock")
             + "; "
-            + fleet
-                .map(figures -> figures.census().text())
-                .orElse(
-                    "at most "
-                        + settings.profile().factsPerHour() * 24
-                        + " facts in the window of 24 hours"));
-    fleet.flatMap(FleetReport::clocks).ifPresent(lines::add);
+            + fleet.census().text());
+    fleet.clocks().ifPresent(lines::add);
     lines.add("%-40s%9s %9s %9s %9s".formatted("wait", "answers", "p50 ms", "p99 ms", "max ms"));
     programs.forEach((name, outcome) -> addWait(lines, name, outcome.waits));
-    fleet.ifPresent(
-        figures -> {
-          figures.analysts().waits().forEach((name, wait) -> addWait(lines, name, wait));
-          figures
-              .progress()
-              .forEach((name, spread) -> lines.add(row("close to progress: " + name, spread)));
-        });
+    fleet.analysts().waits().forEach((name, wait) -> addWait(lines, name, wait));
+    fleet
+        .progress()
+        .forEach((name, spread) -> lines.add(row("close to progress: " + name, spread)));
     if (ingest.close.count > 0) {
       lines.add(row("close acked", ingest.close));
       lines.add(row("  the slowest of each second", ingest.slowestClose));
@@ -188,7 +173,7 @@ public record Report(
     lines.add(
         "depots: " + depotNodes.text() + ", " + depotNodes.bytesOffSite + " of them leaving sites");
     lines.add("tally: " + tallyNodes.text());
-    fleet.ifPresent(figures -> lines.addAll(figures.lines()));
+    lines.addAll(fleet.lines());
     programs.forEach(
         (name, outcome) -> {
           if (!outcome.verdict.isRight()) {
@@ -197,12 +182,12 @@ public record Report(
         });
     long checked =
         programs.values().stream().mapToLong(outcome -> outcome.verdict.expected).sum()
-            + fleet.map(figures -> figures.analysts().verdict().expected).orElse(0L);
+            + fleet.analysts().verdict().expected;
     lines.add(
         "%d answers checked (%s): %s"
             .formatted(
                 checked,
-                fleet.map(FleetReport::sample).orElse("all answers"),
+                fleet.sample(),
                 isRight()
                     ? "all right"
                     : answersAreRight() ? "none is wrong, but the run is INCOMPLETE" : "FAILED"));

@@ -1,15 +1,12 @@
 package dev.tallymark.bench.run;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.bench.traffic.Traffic;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -27,28 +24,6 @@ public record Run(
     Ledger ledger,
     Totals totals,
     Predicate<Fact> kept) {
-
-  /** Keeps every fact. */
-  public Run(
-      Settings settings,
-      Cluster cluster,
-      Timetable timetable,
-      Pauses pauses,
-      Ledger ledger,
-      Totals totals) {
-    this(settings, cluster, timetable, pauses, ledger, totals, _ -> true);
-  }
-
-  /** Returns after the last close was due. The faults go on {@code beside}, and may last longer. */
-  public List<Future<Incident>> play(
-      Traffic traffic, Map<String, Uplink> uplinks, ExecutorService beside)
-      throws InterruptedException {
-    recordStatics(traffic);
-    List<Future<Incident>> incidents = startFaults(beside);
-    new Scanners(traffic, timetable, uplinks).play(() -> false);
-    return incidents;
-  }
-
   void recordStatics(Traffic traffic) {
     traffic
         .geography()
@@ -83,6 +58,20 @@ public record Run(
     ledger.add(facts.getFirst().stream(), lines);
   }
 
+  /** Waits through the metered seconds, and returns the cores that this process used in them. */
+  double clientCores() throws InterruptedException {
+    Timetable.sleepUntil(timetable.meteredFrom());
+    Duration before = ownCpu();
+    Timetable.sleepUntil(timetable.measuredUntil());
+    return ownCpu().minus(before).toNanos()
+        / 1e3
+        / (timetable.measuredUntil() - timetable.meteredFrom());
+  }
+
+  private static Duration ownCpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
   public void closed(long close) {
     if (timetable.measures(timetable.second(close))) {
       long took = Timetable.now() - timetable.second(close);
@@ -99,28 +88,6 @@ public record Run(
     return latency.spread();
   }
 
-  /** Judges the ledger, which must be closed. */
-  public Report report(
-      List<Workload> workloads,
-      Map<String, String> coordination,
-      Report.Cost depotNodes,
-      Report.Cost tallyNodes)
-      throws SQLException {
-    var outcomes = new LinkedHashMap<String, Report.Outcome>();
-    try (Judge judge = judge()) {
-      for (Workload workload : workloads) {
-        String kind = requireNonNull(coordination.get(workload.name()));
-        var waits =
-            new Waits(this, kind.equals("none") ? "streamed" : "sealed", timetable::measures);
-        Report.Verdict verdict = judge.check(workload, waits::add);
-        outcomes.put(
-            workload.name(),
-            new Report.Outcome(kind, verdict.withEarly(waits.early()), waits.summary()));
-      }
-    }
-    return report(outcomes, depotNodes, tallyNodes, Optional.empty());
-  }
-
   Judge judge() throws SQLException {
     return new Judge(ledger, timetable.through(timetable.lastClose()));
   }
@@ -129,7 +96,7 @@ public record Run(
       Map<String, Report.Outcome> outcomes,
       Report.Cost depotNodes,
       Report.Cost tallyNodes,
-      Optional<FleetReport> fleet) {
+      FleetReport fleet) {
     var ingest =
         new Report.Ingest(
             totals.measured().sum() / settings.seconds(),

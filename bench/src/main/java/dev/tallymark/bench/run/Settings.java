@@ -45,7 +45,7 @@ public record Settings(
   private static final long REAL_DISORDER_MILLIS = 2_000;
 
   /** With no hot key, outage, crowd, watch or history. */
-  public Settings(
+  Settings(
       long seed,
       int depots,
       long rate,

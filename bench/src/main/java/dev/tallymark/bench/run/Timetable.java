@@ -25,12 +25,6 @@ public final class Timetable {
   private final long origin;
   private volatile long warmupSeconds;
 
-  /** For a fleet that is ready, and holds no facts. */
-  public Timetable(Settings settings) {
-    this(settings, 0, new ClockOffsets());
-    warmupSeconds = settings.warmupSeconds();
-  }
-
   /** Goes on from a history that is loaded up to a time, and has no end until {@link #warmUp}. */
   Timetable(Settings settings, long loaded, ClockOffsets offsets) {
     this.settings = settings;

@@ -68,14 +68,6 @@ public record Workload(String name, String source, String query) {
             workload.query));
   }
 
-  /** An analyst's program that has run from the start. */
-  public static Workload of(Program program) {
-    return new Workload(
-        program.name(),
-        program.source(),
-        "WITH scan AS (FROM with_next) FROM (" + program.query() + ")");
-  }
-
   /** One of the examples under {@code home}, or one of the benchmark's own programs. */
   public static Workload named(String name, Path home) throws IOException {
     Optional<Workload> steps = Steps.named(name);

@@ -21,6 +21,13 @@ public sealed interface Fact {
   /** In the order of the columns: each a {@code String} or a {@code Long}. */
   List<Object> values();
 
+  /** The body of an upload. */
+  static String json(List<Fact> facts) {
+    var body = new StringBuilder(160 * facts.size());
+    facts.forEach(fact -> fact.appendJson(body));
+    return body.toString();
+  }
+
   /** Appends one line of an upload's body. */
   default void appendJson(StringBuilder out) {
     List<Object> values = values();

@@ -44,9 +44,10 @@ class ExaminerTest {
           @Override
           public void progressed(Analyst analyst, long from, long through) {}
         };
+    var timetable = new Timetable(SETTINGS, 0, new ClockOffsets());
+    timetable.warmUp();
     var analyst =
-        new Analyst(
-            SEEN, Analyst.Role.CROWD, new Timetable(SETTINGS), new Sample(SETTINGS), unobserved);
+        new Analyst(SEEN, Analyst.Role.CROWD, timetable, new Sample(SETTINGS), unobserved);
     analyst.accepted(new Deployer.Terms(since, start, "fleet"));
     needs.forEach(
         (row, need) -> analyst.answer(new Heard(0, "t0#1", "", OptionalLong.of(need), "all", row)));

@@ -79,7 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--programs",
       split = ",",
       description =
-          "Programs by name, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
+          "Programs by name, `none`, or `all` for Northgate's eleven, the default. There are also the twenty `variants` of missing, steps1, steps2, steps4, steps8, lulls, scans_per_region and heavy.")
   private @Nullable List<String> programs;
 
   @Option(
@@ -242,6 +242,7 @@ public final class BenchCommand implements Callable<Integer> {
   private static Stream<String> programsNamed(String name) {
     return switch (name) {
       case "all" -> Workload.NORTHGATE.stream();
+      case "none" -> Stream.empty();
       case "variants" -> Programs.missingVariants().stream().map(Program::name);
       default -> Stream.of(name);
     };

@@ -2,9 +2,11 @@ package dev.tallymark.flink.job;
 
 import dev.tallymark.bench.programs.Program;
 import dev.tallymark.bench.traffic.Geography;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.AbstractDeserializationSchema;
@@ -36,6 +38,8 @@ public record Job(
   public void define(StreamExecutionEnvironment flink, List<String> programs) {
     flink.setParallelism(tuning.parallelism()).setBufferTimeout(tuning.bufferMillis());
     flink.enableCheckpointing(1000L * tuning.checkpointSeconds());
+    // The first checkpoint comes at a random time, no sooner than this pause.
+    flink.getCheckpointConfig().setMinPauseBetweenCheckpoints(500L * tuning.checkpointSeconds());
     KafkaSource<byte[]> source =
         KafkaSource.<byte[]>builder()
             .setBootstrapServers(brokers)
@@ -54,11 +58,16 @@ public record Job(
             .build();
     DataStream<byte[]> entries =
         flink.fromSource(source, WatermarkStrategy.forGenerator(_ -> new Closes()), "depots");
-    for (Program program : analysts) {
-      Questions.ask(program, geography, new Blocks(entries))
-          .sinkTo(
-              new Answers(subscriberPort, program.name(), !program.shape().family().isMonotone()));
-    }
+    var blocks = new Blocks(entries);
+    var answers = new LinkedHashMap<Program, Supplier<DataStream<String>>>();
+    analysts.forEach(program -> answers.put(program, Questions.ask(program, geography, blocks)));
+    answers.forEach(
+        (program, stream) ->
+            stream
+                .get()
+                .sinkTo(
+                    new Answers(
+                        subscriberPort, program.name(), !program.shape().family().isMonotone())));
     for (String program : programs) {
       switch (program) {
         case "missing" -> missing(entries).sinkTo(new Answers(subscriberPort, program, true));

@@ -7,6 +7,7 @@ import dev.tallymark.bench.traffic.Geography;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -44,7 +45,7 @@ public final class Questions {
 
   private Questions() {}
 
-  static DataStream<String> ask(Program program, Geography geography, Blocks flow) {
+  static Supplier<DataStream<String>> ask(Program program, Geography geography, Blocks flow) {
     // The functions may hold only plain values. A constant that the shape lacks is never used.
     int depot = numberOf(program, "depot");
     int route = numberOf(program, "route");
@@ -133,12 +134,12 @@ public final class Questions {
       case "late_by_region" ->
           flow.count(s -> s.at() > s.due() + grace, s -> regions[s.depot()] + " ", window);
       case "missing_from_depot" ->
-          flow.silent(_ -> true, here, s -> s.barcode() + " " + s.at(), quiet);
+          flow.silentAnywhere(here, s -> s.barcode() + " " + s.at(), quiet);
       case "missing_on_route" ->
-          flow.silent(_ -> true, s -> s.route() == route && moving.test(s), sighting, quiet);
+          flow.silentAnywhere(s -> s.route() == route && moving.test(s), sighting, quiet);
       case "missing_in_region" ->
-          flow.silent(
-              _ -> true, s -> inRegion.get(s.depot()) && s.status() == status, sighting, quiet);
+          flow.silentAnywhere(
+              s -> inRegion.get(s.depot()) && s.status() == status, sighting, quiet);
       case "parcel_stalled" ->
           flow.silent(
               s -> s.parcel() == parcel, moving, s -> depots[s.depot()] + " " + s.at(), quiet);

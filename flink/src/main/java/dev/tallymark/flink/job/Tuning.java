@@ -6,7 +6,6 @@ package dev.tallymark.flink.job;
  * @param bufferMillis how long a network buffer may wait to fill
  * @param closesAsData whether the regional count keeps each depot's close itself
  * @param fetchMillis how long a broker gathers records for one fetch, or 0 to reply at once
- * @param oneJob whether the analysts' programs share the main job and its source
  */
 public record Tuning(
     int parallelism,
@@ -14,5 +13,4 @@ public record Tuning(
     boolean eagerTimers,
     boolean closesAsData,
     int checkpointSeconds,
-    int fetchMillis,
-    boolean oneJob) {}
+    int fetchMillis) {}
