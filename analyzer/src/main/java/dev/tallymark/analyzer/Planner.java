@@ -21,6 +21,7 @@ import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.NegateZeroCounts;
 import dev.tallymark.analyzer.rewrite.PartialAggregates;
 import dev.tallymark.analyzer.rewrite.PushDemand;
+import dev.tallymark.analyzer.rewrite.RecentInsertsInPlace;
 import dev.tallymark.analyzer.rewrite.SplitAtPoints;
 import dev.tallymark.analyzer.rewrite.SplitMeans;
 import dev.tallymark.analyzer.rewrite.Steps;
@@ -62,7 +63,11 @@ public final class Planner {
 
   private static Plan plan(Draft draft, Analysis analysis, Layout layout, Namespace names) {
     Program program = analysis.program();
-    Draft unfolded = UnfoldNegations.apply(draft, analysis.needs(), names);
+    Draft recent =
+        layout instanceof Layout.Fleet
+            ? RecentInsertsInPlace.apply(draft, analysis.needs(), names)
+            : draft;
+    Draft unfolded = UnfoldNegations.apply(recent, analysis.needs(), names);
     Draft monotone = StreamThresholds.apply(unfolded, analysis, names);
     Draft linear = LinearizeClosures.apply(monotone, names);
     Draft demanded = PushDemand.apply(AskBackwards.apply(linear, names), names);

@@ -69,6 +69,21 @@ class HardPlacementsTest {
     }
   }
 
+  @Test
+  void aStateGetsOnlyTheInsertsThatHoldForADayAndEveryPromiseIsKept() {
+    for (String shape : Variants.LATEST_VALUES) {
+      String program = Variants.member(shape, 1, new SplittableRandom(0));
+      Plan plan = Judge.compile(RandomCases.around(program, 0), new Layout.Fleet(2)).orElseThrow();
+      assertThat(PlanText.of(plan)).contains("+ 24h");
+      judge(
+          seed ->
+              Variants.inHours(
+                  seed % 2 == 0
+                      ? RandomCases.lengthyAround(program, seed)
+                      : RandomCases.around(program, seed)));
+    }
+  }
+
   private static void judge(LongFunction<Case> cases) {
     int answers = 0;
     for (int seed = 0; seed < SEEDS; seed++) {

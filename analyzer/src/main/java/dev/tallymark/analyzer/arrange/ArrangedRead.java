@@ -19,10 +19,9 @@ import java.util.Set;
  *
  * @param retention a row is of no more use once all of these are met
  * @param triggers one for each atom of a join that reads the table, or one that passes every row
- * @param keySources empty, unless a row matters only if one of these has its key
  * @param delay present if the rows are candidates that may be left unread for a time
- * @param onlyAnswers whether its rows lead straight to answers, by joins of arranged tables by one
- *     key
+ * @param onlyAnswers whether the triggers without a key source lead straight to answers, which wait
+ *     for no close beyond the rows that they join
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
  */
@@ -31,14 +30,18 @@ public record ArrangedRead(
     ArrangementSpec spec,
     List<Lag> retention,
     List<Trigger> triggers,
-    List<KeySource> keySources,
     Optional<Delay> delay,
     boolean onlyAnswers,
     Optional<KeyedSteps> keyed,
     Optional<WindowedCount> count) {
 
-  /** A row passes if it matches the atom, and satisfies the filters and every lookup. */
-  public record Trigger(Atom atom, List<Comparison> filters, List<Lookup> lookups) {}
+  /**
+   * A row passes if it matches the atom, and satisfies the filters and every lookup.
+   *
+   * @param keySource present if a row matters only if that table has its key
+   */
+  public record Trigger(
+      Atom atom, List<Comparison> filters, List<Lookup> lookups, Optional<KeySource> keySource) {}
 
   /** A column of a table that the engine keeps, and joins with the arranged table by its key. */
   public record KeySource(String relation, int column) {}

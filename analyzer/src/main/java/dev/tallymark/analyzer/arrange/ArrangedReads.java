@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -103,18 +104,15 @@ public final class ArrangedReads {
         table.arranged().orElseThrow(),
         retention(schema, table),
         uses.size() > MAX_TRIGGERS
-            ? List.of(new Trigger(everyRow, List.of(), List.of()))
+            ? List.of(new Trigger(everyRow, List.of(), List.of(), Optional.empty()))
             : uses.stream().map(use -> trigger(use.join, use.atom)).toList(),
-        keySources(uses),
         uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
-        uses.stream().allMatch(use -> givesOnlyAnswers(use.join, use.atom)),
+        uses.size() <= MAX_TRIGGERS
+            && uses.stream()
+                .allMatch(
+                    use -> keySource(use).isPresent() || givesOnlyAnswers(use.join, use.atom)),
         KeyedSteps.of(table, stage, schema),
         WindowedCount.of(table, stage, schema));
-  }
-
-  private List<KeySource> keySources(List<Use> uses) {
-    List<KeySource> sources = uses.stream().flatMap(use -> keySource(use).stream()).toList();
-    return sources.size() == uses.size() ? sources.stream().distinct().toList() : List.of();
   }
 
   /** With a second arranged atom, a derivation might be completed by a row and not by a search. */
@@ -131,11 +129,28 @@ public final class ArrangedReads {
   }
 
   private boolean givesOnlyAnswers(Step.Join join, Atom row) {
-    String head = join.head().relation();
+    String last =
+        soleReader(join.head()).orElse(null) instanceof Step.Decide decide
+                && waitsNoLongerThanItsRows(decide, join)
+            ? decide.head().relation()
+            : join.head().relation();
     return atomsOf(join.body()).stream().allMatch(atom -> sharesKey(atom, row) || isFixed(atom))
-        && !readersOf.containsKey(head)
+        && !readersOf.containsKey(last)
         && stage.sends().stream()
-            .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(head));
+            .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(last));
+  }
+
+  private boolean waitsNoLongerThanItsRows(Step.Decide decide, Step.Join join) {
+    Substitution names = inTermsOf(join.head(), decide, 1);
+    List<Linear> clocks =
+        atomsOf(join.body()).stream()
+            .filter(this::isArranged)
+            .map(atom -> Linear.of(atom.arguments().get(spec(atom).clockIndex(schema))))
+            .toList();
+    Predicate<Term> isPast =
+        time ->
+            clocks.stream().anyMatch(clock -> Order.atMost(Linear.of(names.apply(time)), clock));
+    return decide.need().stream().allMatch(wait -> wait.through().stream().anyMatch(isPast));
   }
 
   private Trigger trigger(Step.Join join, Atom atom) {
@@ -151,7 +166,8 @@ public final class ArrangedReads {
     return new Trigger(
         atom,
         comparisons.stream().filter(one -> own.containsAll(Variables.of(one))).toList(),
-        lookups);
+        lookups,
+        keySource(new Use(join, atom)));
   }
 
   /**

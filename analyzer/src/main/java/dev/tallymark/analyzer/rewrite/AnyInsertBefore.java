@@ -65,7 +65,7 @@ public final class AnyInsertBefore {
   }
 
   /** Whether the rule uses the insert's time only in its atom, one limit, and these negations. */
-  private static boolean isOneRead(Clause clause, NoneBetween inserts, NoneBetween deletes) {
+  static boolean isOneRead(Clause clause, NoneBetween inserts, NoneBetween deletes) {
     Variable at = inserts.from();
     List<Literal> uses =
         clause.rule().body().stream().filter(l -> Variables.of(l).contains(at)).toList();

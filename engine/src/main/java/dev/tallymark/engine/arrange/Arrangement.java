@@ -69,7 +69,7 @@ public final class Arrangement {
     keys = new SymbolTable(values.seed(), values.disk());
     decoder = new RowDecoder(spec.types(schema), keyColumn, keys, values);
     row = new long[fieldOf(spec.columns().size())];
-    arrivals = new ArrivalOrder(limits.watchedKeys());
+    arrivals = new ArrivalOrder(limits.earlyKeys());
   }
 
   public ArrivalOrder arrivals() {

@@ -22,5 +22,13 @@ public record ArrangementLimits(
     int pieceBytes,
     int watchedKeys) {
   public static final ArrangementLimits DEFAULT =
-      new ArrangementLimits(15, 128, 256, 32, 4_096, 256 << 10, 1 << 19);
+      new ArrangementLimits(15, 128, 256, 32, 4_096, 256 << 10, 1 << 21);
+
+  /**
+   * How many early keys, and followers of them, a backfill keeps track of: see {@link
+   * ArrivalOrder}.
+   */
+  public int earlyKeys() {
+    return 1 + watchedKeys / 4;
+  }
 }

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the new rows to sift, for a table that is only joined with tables of the engine.
+ * Chooses the new rows to sift, for the triggers that join a table with tables of the engine.
  *
  * <p>A new tuple of those searches the arrangement for its key, and finds the rows that are there.
  * So a later row matters only if its key has been searched. When too many have been, the keys are
@@ -26,9 +26,18 @@ final class JoinedKeys {
   private final Engine engine;
   private final int mostKeys;
   private final Consumer<byte[]> onSearch = this::add;
+  private final TriggerCursor cursor;
   private @Nullable KeyWatch watch;
 
-  JoinedKeys(ArrangedTable table, List<KeySource> sources, Engine engine, int mostKeys) {
+  /** Of the rows that are there already, those with a clock before {@code from} count as done. */
+  JoinedKeys(
+      ArrangedTable table,
+      List<KeySource> sources,
+      TriggerCursor cursor,
+      Engine engine,
+      int mostKeys,
+      long from) {
+    this.cursor = cursor;
     this.table = table;
     this.sources = sources;
     this.engine = engine;
@@ -36,19 +45,19 @@ final class JoinedKeys {
     arrangement = table.arrangement();
     table.searchListeners().add(onSearch);
     watchHeldKeys();
+    if (watch != null && watch.isEmpty()) {
+      cursor.skipNewRows();
+    } else {
+      cursor.queueNewRows(from);
+    }
   }
 
-  /** Whether the engine holds no tuple that a row could meet. */
-  boolean isEmpty() {
-    return watch != null && watch.isEmpty();
-  }
-
-  boolean hasNewRows(TriggerCursor cursor) {
+  boolean hasNewRows() {
     return watch != null && !watch.hasOverflowed() ? watch.hasRows() : cursor.hasNewRows();
   }
 
   /** Rows with a clock before {@code from} are repeats. */
-  void queueNewRows(TriggerCursor cursor, long from) {
+  void queueNewRows(long from) {
     if (watch != null && !watch.hasOverflowed()) {
       watch.takeRows(position -> cursor.queueRow(position, from));
       cursor.skipNewRows();

@@ -2,6 +2,8 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
+import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
+import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
@@ -44,7 +46,10 @@ final class SiftedInput extends ArrangedInput {
   private final LongSupplier wallMillis;
   private final @Nullable Delay delay;
   private @Nullable TriggerCursor cursor;
-  private @Nullable TriggerCursor aheadCursor;
+
+  /** All its rows are due: those that name a depot which is ahead, or else those of joined keys. */
+  private @Nullable TriggerCursor eagerCursor;
+
   private @Nullable JoinedKeys joinedKeys;
   private DueRows dueRows;
 
@@ -77,8 +82,8 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   public boolean hasNewRows() {
-    return cursor != null
-        && (joinedKeys == null ? cursor.hasNewRows() : joinedKeys.hasNewRows(cursor));
+    return (cursor != null && cursor.hasNewRows())
+        || (joinedKeys != null && joinedKeys.hasNewRows());
   }
 
   @Override
@@ -94,17 +99,19 @@ final class SiftedInput extends ArrangedInput {
   @Override
   void open() {
     close();
-    if (!read.triggers().isEmpty()) {
-      cursor = new TriggerCursor(table.arrangement(), newSifter());
-      if (!read.keySources().isEmpty()) {
-        joinedKeys = new JoinedKeys(table, read.keySources(), engine, watchedKeys);
-      }
-      if (joinedKeys != null && joinedKeys.isEmpty()) {
-        cursor.skipNewRows();
-      } else {
-        queueFrom(firstUnsifted(), cursor);
-      }
+    List<Trigger> plain = triggers(false);
+    if (!plain.isEmpty()) {
+      cursor = new TriggerCursor(table.arrangement(), newSifter(plain));
+      queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
+    }
+    List<Trigger> joined = triggers(true);
+    if (!joined.isEmpty()) {
+      eagerCursor = new TriggerCursor(table.arrangement(), newSifter(joined));
+      List<KeySource> sources =
+          joined.stream().flatMap(one -> one.keySource().stream()).distinct().toList();
+      joinedKeys =
+          new JoinedKeys(table, sources, eagerCursor, engine, watchedKeys, firstUnsifted());
     }
   }
 
@@ -118,35 +125,35 @@ final class SiftedInput extends ArrangedInput {
       joinedKeys.close();
       joinedKeys = null;
     }
-    closeAheadCursor();
+    closeEagerCursor();
   }
 
   @Override
   void aimAt(Cut cut) {
     DueRows before = dueRows;
     dueRows = dueUnder(cut);
-    if (!before.ahead.containsAll(dueRows.ahead) || dueRows.ahead.isEmpty()) {
+    if (delay != null && (!before.ahead.containsAll(dueRows.ahead) || dueRows.ahead.isEmpty())) {
       openAheadCursor();
     }
   }
 
   @Override
   void queueNewRows() {
-    if (cursor != null && joinedKeys != null) {
-      joinedKeys.queueNewRows(cursor, firstIncomplete());
-    } else if (cursor != null) {
+    if (cursor != null) {
       queueFrom(firstIncomplete(), cursor);
     }
-    if (aheadCursor != null) {
-      aheadCursor.queueNewRows(firstIncomplete());
+    if (joinedKeys != null) {
+      joinedKeys.queueNewRows(firstIncomplete());
+    } else if (eagerCursor != null) {
+      eagerCursor.queueNewRows(firstIncomplete());
     }
   }
 
   @Override
   OptionalLong nextDue() {
     OptionalLong earliest = cursor == null ? OptionalLong.empty() : cursor.earliest();
-    if (aheadCursor != null) {
-      earliest = LongStream.concat(earliest.stream(), aheadCursor.earliest().stream()).min();
+    if (eagerCursor != null) {
+      earliest = LongStream.concat(earliest.stream(), eagerCursor.earliest().stream()).min();
     }
     return earliest.isEmpty() || delay == null
         ? earliest
@@ -158,14 +165,14 @@ final class SiftedInput extends ArrangedInput {
     return (cursor != null
             && dueRows.dueThrough != Time.NEVER
             && cursor.hasRowsThrough(dueRows.dueThrough))
-        || (aheadCursor != null && aheadCursor.hasRowsThrough(Time.FOR_EVER));
+        || (eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER));
   }
 
   @Override
   int siftNext(RowBatch batch, Receiver survivors) {
-    boolean ahead = aheadCursor != null && aheadCursor.hasRowsThrough(Time.FOR_EVER);
-    TriggerCursor next = ahead ? aheadCursor : cursor;
-    long through = ahead ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
+    boolean eager = eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER);
+    TriggerCursor next = eager ? eagerCursor : cursor;
+    long through = eager ? Time.FOR_EVER : Saturating.add(dueRows.dueThrough, lookaheadMillis());
     return next == null
         ? 0
         : next.siftNext(
@@ -189,6 +196,7 @@ final class SiftedInput extends ArrangedInput {
     DueRows then = dueUnder(cut);
     return steps.isReachedBy(cut)
         || (cursor != null && cursor.hasRowsThrough(then.dueThrough))
+        || (eagerCursor != null && eagerCursor.hasRowsThrough(Time.FOR_EVER))
         || !dueRows.ahead.containsAll(then.ahead);
   }
 
@@ -227,19 +235,19 @@ final class SiftedInput extends ArrangedInput {
   }
 
   private void openAheadCursor() {
-    closeAheadCursor();
+    closeEagerCursor();
     if (delay != null && !dueRows.ahead.isEmpty()) {
-      Sifter sifter = newSifter();
+      Sifter sifter = newSifter(read.triggers());
       sifter.restrict(delay.depotColumn().orElseThrow(), dueRows.ahead);
-      aheadCursor = new TriggerCursor(table.arrangement(), sifter);
-      aheadCursor.queueNewRows(firstUnsifted());
+      eagerCursor = new TriggerCursor(table.arrangement(), sifter);
+      eagerCursor.queueNewRows(firstUnsifted());
     }
   }
 
-  private void closeAheadCursor() {
-    if (aheadCursor != null) {
-      aheadCursor.close();
-      aheadCursor = null;
+  private void closeEagerCursor() {
+    if (eagerCursor != null) {
+      eagerCursor.close();
+      eagerCursor = null;
     }
   }
 
@@ -251,8 +259,14 @@ final class SiftedInput extends ArrangedInput {
     }
   }
 
-  private Sifter newSifter() {
-    return new Sifter(read.relation(), read.triggers(), tables);
+  private List<Trigger> triggers(boolean withKeySource) {
+    return read.triggers().stream()
+        .filter(one -> one.keySource().isPresent() == withKeySource)
+        .toList();
+  }
+
+  private Sifter newSifter(List<Trigger> triggers) {
+    return new Sifter(read.relation(), triggers, tables);
   }
 
   private long lookaheadMillis() {

@@ -1,6 +1,11 @@
 package dev.tallymark.oracle.random;
 
+import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.Event;
+import dev.tallymark.oracle.Fact;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -193,6 +198,21 @@ public final class Variants {
           reached(p, a, c) :- reached(p, a, b), reached(p, b, c).
           out(cat(p, cat(a, b)), #) :- reached(p, a, b).""");
 
+  /** States whose deletes read them. Their numbers are hours: see {@link #inHours}. */
+  public static final List<String> LATEST_VALUES =
+      List.of(
+          """
+          .state latest(parcel: symbol, weight: number)
+          +latest(p, n) @ t :- scan{parcel: p, at: t, weight: n}, n != 0.
+          -latest(p, n) @ t :- scan{parcel: p, at: t, weight: m}, latest(p, n) @ t, n != m.
+          out(cat(p, to_string(n)), t) :- scan{parcel: p, at: t}, latest(p, n) @ t - # * 1h + 1h.""",
+          """
+          .state bound(parcel: symbol, next: symbol)
+          +bound(p, d) @ t :- move{parcel: p, next: d, at: t}.
+          -bound(p, d) @ t :- scan{parcel: p, at: t, weight: 1}, bound(p, d) @ t.
+          out(p, t) :- pack{item: p, at: t}, bound(p, "d001") @ t.
+          out(cat(p, d), t) :- pack{container: p, at: t}, bound(p, d) @ t + # * 1h.""");
+
   /** Tables that an engine compacts for itself, beside others that it searches in place. */
   public static final List<String> COMPACTED =
       List.of(
@@ -209,7 +229,26 @@ public final class Variants {
           "out(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, at: v}, v < t, scan{parcel: p, at: u}, t < u, u <= t + # }.",
           "out(p, u) :- move{parcel: p, at: t}, u = max v : { scan{parcel: p, at: v}, v < t - # }.");
 
+  private static final Map<String, Integer> CLOCK_COLUMNS = Map.of("scan", 2, "move", 3, "pack", 0);
+
   private Variants() {}
+
+  /** The same case with three hours for each unit of its clocks, so that it lasts for days. */
+  public static Case inHours(Case subject) {
+    long unit = 3 * 3_600_000L;
+    var history = new ArrayList<Event>();
+    for (Event event : subject.history()) {
+      if (event instanceof Fact(String stream, String depot, long clock, List<Object> values)) {
+        var stretched = new ArrayList<>(values);
+        stretched.set(CLOCK_COLUMNS.getOrDefault(stream, 0), clock * unit);
+        history.add(new Fact(stream, depot, clock * unit, stretched));
+      } else if (event instanceof Event.Close(String stream, String depot, long through)) {
+        history.add(
+            through == Event.FOR_EVER ? event : new Event.Close(stream, depot, through * unit));
+      }
+    }
+    return subject.withHistory(history);
+  }
 
   /** A program of that shape, with a length of time up to this. */
   public static String member(String shape, int longest, RandomGenerator random) {

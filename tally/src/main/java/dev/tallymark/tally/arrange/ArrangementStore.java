@@ -101,7 +101,7 @@ final class ArrangementStore {
   /** Those that are still being watched keep the filter that they share. */
   private void watchArrivals(SharedArrangement one, long expectedThrough) {
     if (live.values().stream().noneMatch(other -> other.rows.arrivals().isRunning())) {
-      earlyKeys = new KeyFilter(limits.watchedKeys());
+      earlyKeys = new KeyFilter(limits.earlyKeys());
     }
     one.rows.arrivals().start(earlyKeys);
     one.rows.arrivals().expectThrough(expectedThrough);

@@ -117,6 +117,19 @@ class ArrangementsTest {
   }
 
   @Test
+  void statesWhoseLastDayIsSearchedInPlace() {
+    for (long seed = FIRST_SEED;
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 30);
+        seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> programs = written(Variants.LATEST_VALUES, random);
+      Case subject = Variants.inHours(RandomCases.lengthyAround(String.join("\n", programs), seed));
+      new SharedTwinTrial(subject, programs, 1 + random.nextInt(2), random)
+          .runWithEarlyRefutations();
+    }
+  }
+
+  @Test
   void statesThatAreCompactedBesideArrangements() {
     List<SharedTwinTrial.Use> uses = trials(60, random -> written(Variants.COMPACTED, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 3);
