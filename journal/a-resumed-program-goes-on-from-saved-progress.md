@@ -23,3 +23,8 @@ Progress was not stored before, since the twins repeat it. It now rides in the r
 Two runs with different plans now overlap during a change of priority. So each run reads its answers with its own plan, and is held only to its own progress.
 
 **Not done by itself:** a program whose state is lost after its first facts have expired stays suspended until someone resumes it. Losing both twins is something that an operator should see.
+
+**The upgrade from version 1** uses the same path, but that version stored no progress. A twin's checkpoint says how far the depots had closed, and its answers are at most moments behind that,
+so the program goes on from there, less an eighth of the retention. Answers that come again are dropped as repeats.
+For a program that cannot go on, we weighed keeping the old checkpoint against refusing to start. The kept checkpoint would be useless, because the depots' stores are upgraded too and the old build then refuses them.
+So every node checks before it stamps its store. With real processes and the old build, `missing` went on with no answer lost, `reached` was named, and the old build still started after the refusal.

@@ -39,6 +39,7 @@ final class NodeServer {
   private final FleetConfig config;
   private final Genesis genesis;
   private final Path data;
+  private final UpgradeCheck upgrade;
   private final Access access;
   private final Optional<Tls> tls;
   private final Loop loop = new Loop(Loop.threads(1));
@@ -51,6 +52,7 @@ final class NodeServer {
     self = config.process(name);
     genesis = Inputs.genesis(dir, config, self);
     this.data = data;
+    upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
     var addresses = new HashMap<String, Address>();
@@ -104,7 +106,7 @@ final class NodeServer {
         self.name(),
         loop,
         transport::send,
-        new RocksPlace(data, settings),
+        new RocksPlace(data, settings, upgrade::objection),
         host -> make.apply(host.watchedBy(watchdog).tracedBy(closes)),
         Halt::now);
   }

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.In;
+import dev.tallymark.tally.upgrade.Version1Programs;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +66,26 @@ class UnreadableCheckpointsTest {
   }
 
   @Test
+  void oneWhoseLookBackIsStillStoredGoesOnFromItsCheckpoint() throws IOException {
+    upgradeFrom("expired-facts.gz");
+    fleet.close(60 * HOUR, "d000", "d001");
+
+    assertThat(answers("per_depot"))
+        .containsExactly(List.of("d000", HOUR, 1L), List.of("d001", 26 * HOUR, 1L));
+    assertThat(fleet.tally("t2").node().suspended(program("per_depot"))).isEmpty();
+  }
+
+  @Test
+  void everyNodeCanTellBeforehandWhichProgramsWouldLoseTheirState() throws IOException {
+    restoreFrom("expired-facts.gz");
+    for (String node : List.of("t0", "t2", "d000-a")) {
+      assertThat(losingTheirState(node)).containsExactly("missing", "page_once");
+    }
+    restoreFrom("all-facts.gz");
+    assertThat(losingTheirState("t0")).isEmpty();
+  }
+
+  @Test
   void twinsThatCannotReadTheirCheckpointsAreRebuilt() {
     runMissing();
     restartTalliesWith(this::garbledCheckpoint);
@@ -104,7 +128,20 @@ class UnreadableCheckpointsTest {
     fleet.world.run(300_000);
   }
 
+  private List<String> losingTheirState(String node) {
+    Disk disk = machine(node).disk().durableView();
+    Genesis genesis = fleet.genesis();
+    return new Version1Programs(
+            disk, genesis, Catalogs.savedOn(disk, genesis), program -> Planned.of(program, genesis))
+        .losingTheirState();
+  }
+
   private void upgradeFrom(String file) throws IOException {
+    restoreFrom(file);
+    start(Stream.concat(TALLIES.stream(), MEMBERS.stream()).toList());
+  }
+
+  private void restoreFrom(String file) throws IOException {
     try (var zip =
         new GZIPInputStream(getClass().getResourceAsStream("/store-version-1/" + file))) {
       var in = new In(zip.readAllBytes());
@@ -117,7 +154,6 @@ class UnreadableCheckpointsTest {
         machine.restore(new FakeDisk.Copy(items));
       }
     }
-    start(Stream.concat(TALLIES.stream(), MEMBERS.stream()).toList());
   }
 
   private void restartTalliesWith(Function<String, FakeDisk.Copy> disks) {

@@ -283,7 +283,7 @@ final class Berth {
     }
     if (warnings++ % (LOOKS_A_WARNING * LOOK_MILLIS / EAGER_MILLIS) == 0) {
       LOG.error(
-          "{} waits for a copy that it can read. Run the build that wrote its checkpoint, or remove the programs whose facts are gone: {}",
+          "{} waits for a copy that it can read. Run the build that wrote its checkpoint, or resume or remove the programs whose facts are gone: {}",
           shard,
           irreplaceable);
     }

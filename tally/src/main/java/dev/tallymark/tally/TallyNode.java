@@ -26,6 +26,7 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.twin.Twin;
+import dev.tallymark.tally.upgrade.Version1Programs;
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
@@ -83,6 +84,7 @@ public final class TallyNode implements Tally {
     diskQuotaBytes = genesis.quotas().diskBytes();
     pools = Kennel.forLanes(genesis.quotas(), heapBytes, host.disk().scratch(), host.watchdog());
     answers = new Answers(host, genesis, catalog.current(), this::planOf, this::suspendHere);
+    restoreProgressOfVersion1(genesis);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     for (int shard = 0; shard < genesis.fleet().shards().size(); shard++) {
       var handover = new ShardHandover(shard, host.clock(), propose);
@@ -223,6 +225,14 @@ public final class TallyNode implements Tally {
                 .map(node -> "copying answers from " + node)
                 .orElse("catching up with shard " + behind.getAsInt()))
         : new Health.Serving();
+  }
+
+  /** Before the twins drop the checkpoints of that version. */
+  private void restoreProgressOfVersion1(Genesis genesis) {
+    var old = new Version1Programs(host.disk(), genesis, catalog.current(), this::planOf);
+    for (Deployment program : old.withExpiredFacts()) {
+      old.progressOf(program).ifPresent(through -> answers.restoreProgress(program, through));
+    }
   }
 
   /** Without a quorum its own copy will do, unless that is empty, as after the loss of its disk. */

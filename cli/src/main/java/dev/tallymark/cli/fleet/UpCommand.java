@@ -7,6 +7,7 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -75,6 +76,11 @@ public final class UpCommand extends FleetCommand {
   private boolean noWait;
 
   @Option(
+      names = "--accept-state-loss",
+      description = "Upgrades the nodes even if programs whose facts have expired cannot go on.")
+  private boolean acceptStateLoss;
+
+  @Option(
       names = "--systemd",
       paramLabel = "DIR",
       description = "Starts nothing, and writes a systemd unit for each process there instead.")
@@ -104,6 +110,9 @@ public final class UpCommand extends FleetCommand {
   private Launch start(FleetDir dir) throws IOException, InterruptedException {
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       FleetConfig config = configure(dir);
+      if (acceptStateLoss) {
+        Files.write(dir.stateLossAcceptedFile(), new byte[0]);
+      }
       Share share = askedShare().remember(dir, config);
       List<Endpoint> processes = config.processes().stream().filter(share::has).toList();
       Image image = Image.install(dir);

@@ -40,6 +40,11 @@ public record FleetDir(Path root) {
     return root.resolve("config/manual-depots.txt");
   }
 
+  /** Its presence lets nodes upgrade a store of version 1, whatever programs lose by that. */
+  public Path stateLossAcceptedFile() {
+    return root.resolve("config/state-loss-accepted-1");
+  }
+
   public Path providerFile() {
     return root.resolve("config/oidc.json");
   }

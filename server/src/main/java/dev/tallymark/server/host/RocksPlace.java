@@ -2,6 +2,7 @@ package dev.tallymark.server.host;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,14 +11,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's data directory: {@code store}, and beside it any that were found damaged. */
-public record RocksPlace(Path data, RocksSettings settings) implements Store.Place {
+/**
+ * A node's data directory: {@code store}, and beside it any that were found damaged.
+ *
+ * @param objection says why a store of an older version must stay as it is, if it must
+ */
+public record RocksPlace(
+    Path data, RocksSettings settings, Function<Disk, Optional<String>> objection)
+    implements Store.Place {
   private static final Logger LOG = LoggerFactory.getLogger(RocksPlace.class);
+
+  public RocksPlace(Path data, RocksSettings settings) {
+    this(data, settings, _ -> Optional.empty());
+  }
 
   @Override
   public Store open() {
@@ -34,7 +47,7 @@ public record RocksPlace(Path data, RocksSettings settings) implements Store.Pla
     RocksStore opened = RocksStore.open(store, settings);
     try {
       opened.requireNoHole();
-      opened.requireFormat(store);
+      opened.requireFormat(store, objection);
       return opened;
     } catch (Failure | Store.Foreign refusal) {
       opened.close();

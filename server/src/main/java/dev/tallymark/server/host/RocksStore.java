@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -87,7 +89,7 @@ final class RocksStore implements Store {
    * Refuses a store that this build cannot read. Any other is stamped with this build's format, so
    * that an older build will not misread what is written from now on.
    */
-  void requireFormat(Path directory) {
+  void requireFormat(Path directory, Function<Disk, Optional<String>> objection) {
     byte[] stamp = get(FORMAT);
     boolean empty = stamp == null && scan(new byte[0], FORMAT, 1, 1).isEmpty();
     long version = stamp == null ? 0 : new In(stamp).natural();
@@ -97,6 +99,13 @@ final class RocksStore implements Store {
               .formatted(directory, version, Format.STORE));
     }
     if (version != Format.STORE.version()) {
+      Optional<String> reason =
+          empty
+              ? Optional.empty()
+              : objection.apply(new GroupCommitDisk(this, Runnable::run, Runnable::run));
+      if (reason.isPresent()) {
+        throw new Foreign(reason.get());
+      }
       write(new Batch().put(FORMAT, new Out().natural(Format.STORE.version()).toBytes()));
     }
   }

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A store with calls that block. Any of them may throw a {@link Failure}. */
 public interface Store extends AutoCloseable {
-  /** The store is sound, but of a format that this build cannot read. It is left as it is. */
+  /**
+   * The store is sound, but this build cannot read it, or must not upgrade it. It is left as it is.
+   */
   final class Foreign extends RuntimeException {
     Foreign(String message) {
       super(message);

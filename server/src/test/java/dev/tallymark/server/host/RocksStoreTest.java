@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +98,20 @@ class RocksStoreTest {
           .isInstanceOf(Store.Foreign.class)
           .hasMessageContaining("version 99 of the stored format");
     }
+  }
+
+  @Test
+  void anOlderStoreIsUpgradedOnlyIfNothingSpeaksAgainstIt() {
+    try (Store store = place().open()) {
+      store.write(new Batch().put(RocksStore.FORMAT, bytes(1)));
+    }
+    var objecting =
+        new RocksPlace(data.resolve("not/yet"), RocksSettings.DEPOT, _ -> Optional.of("not yet"));
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(objecting::open).isInstanceOf(Store.Foreign.class).hasMessage("not yet");
+    }
+    place().open().close();
+    objecting.open().close();
   }
 
   @Test

@@ -42,7 +42,7 @@ public final class TwinStore {
     prefixes = List.of(checkpointKey(shard), Outbox.keyOf(shard).toBytes());
     holdingsKey = holdingsKey(shard);
     partialKey = shard.keyIn(Space.COPY).octet(1).toBytes();
-    version1HoldingsKey = shard.keyIn(Space.COPY).octet(0).toBytes();
+    version1HoldingsKey = version1HoldingsKey(shard);
     stagedPrefix = shard.keyIn(Space.STAGED).toBytes();
     stagedWholeKey = new Out().raw(stagedPrefix).octet(1).toBytes();
   }
@@ -58,6 +58,10 @@ public final class TwinStore {
 
   public static Optional<byte[]> holdingsOn(Disk disk, LaneShard shard) {
     return Optional.ofNullable(disk.get(holdingsKey(shard)));
+  }
+
+  public static Optional<byte[]> version1HoldingsOn(Disk disk, LaneShard shard) {
+    return Optional.ofNullable(disk.get(version1HoldingsKey(shard)));
   }
 
   /** Empty without a checkpoint. */
@@ -165,6 +169,10 @@ public final class TwinStore {
 
   private static byte[] holdingsKey(LaneShard shard) {
     return shard.keyIn(Space.COPY).octet(2).toBytes();
+  }
+
+  private static byte[] version1HoldingsKey(LaneShard shard) {
+    return shard.keyIn(Space.COPY).octet(0).toBytes();
   }
 
   private byte[] stagedKey(long piece) {
