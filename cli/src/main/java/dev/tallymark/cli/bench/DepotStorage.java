@@ -8,9 +8,6 @@ import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.Values;
-import dev.tallymark.node.Batch;
-import dev.tallymark.node.Disk;
-import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.server.config.Inputs;
@@ -23,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a fact takes on one copy. It writes one depot's share of the benchmark's traffic to a real
@@ -44,7 +40,7 @@ public final class DepotStorage {
   private DepotStorage(Store store, Streams streams) {
     this.store = store;
     this.streams = streams;
-    log = new Log(new Unsynced(store), streams);
+    log = new Log(new UnsyncedDisk(store), streams);
     log.rename(1);
   }
 
@@ -76,7 +72,7 @@ public final class DepotStorage {
     place.open().close(); // turns the write-ahead log into a table
     long start = System.nanoTime();
     try (Store store = place.open()) {
-      long entries = new Log(new Unsynced(store), streams).length();
+      long entries = new Log(new UnsyncedDisk(store), streams).length();
       long opened = System.nanoTime();
       store.verify();
       System.out.printf(
@@ -131,27 +127,5 @@ public final class DepotStorage {
         streams.all().stream().map(s -> log.index().advance(s, last.get(s), through)).toList();
     log.append(List.of(new Entry.Close(marks)));
     log.commit(log.length());
-  }
-
-  private record Unsynced(Store store) implements Disk {
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return store.get(key);
-    }
-
-    @Override
-    public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
-      return store.scan(from, to, maxItems, maxBytes);
-    }
-
-    @Override
-    public void write(Batch batch) {
-      store.write(batch);
-    }
-
-    @Override
-    public void sync(Runnable done) {
-      done.run();
-    }
   }
 }
