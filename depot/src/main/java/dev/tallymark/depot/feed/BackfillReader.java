@@ -96,7 +96,7 @@ final class BackfillReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
-    convoy = parts.works().cohortConvoy().join();
+    convoy = parts.works().cohortConvoy().join(extracts);
     long passed = parts.dispatcher().passed();
     var members = new ArrayList<Member>();
     for (long id : order.programs()) {

@@ -40,7 +40,6 @@ final class LaggingParts {
   private final Works works;
   private final GuardIndex<StatefulPart> index;
   private final Owner owner;
-  private final LocatedFact fact = new LocatedFact();
 
   /** Each is either alone, or waits at its position, or is in the middle of a pass's entry. */
   private final Set<StatefulPart> all = new LinkedHashSet<>();
@@ -184,7 +183,7 @@ final class LaggingParts {
       members = group.getValue();
       fuel.spend(Fuel.A_READ + members.size() / 4);
       switch (works.log().read(position)) {
-        case Entry.Facts(int stream, var rows) -> offer(stream, FactBatch.of(rows), fuel);
+        case Entry.Facts(int stream, var rows) -> offer(stream, rows, fuel);
         case Entry.Close(var marks) -> {
           Cut cut = works.cut(marks);
           members.stream().filter(part -> part.awaits(cut)).forEach(woken::add);
@@ -193,17 +192,17 @@ final class LaggingParts {
       }
     }
 
-    private void offer(int stream, FactBatch facts, Fuel fuel) {
-      Consumer<StatefulPart> offer =
-          part -> {
-            if (members.contains(part)) {
-              woken.add(part);
-              part.offer(fact.toBytes());
-            }
-          };
-      for (int row = 0; row < facts.size(); row++) {
-        fact.open(facts, row);
-        index.find(stream, fact, offer);
+    private void offer(int stream, List<byte[]> facts, Fuel fuel) {
+      for (byte[] fact : facts) {
+        index.find(
+            stream,
+            fact,
+            part -> {
+              if (members.contains(part)) {
+                woken.add(part);
+                part.offer(fact);
+              }
+            });
       }
       fuel.spend(facts.size());
     }

@@ -11,6 +11,7 @@ import dev.tallymark.node.link.RowPace;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -67,7 +68,7 @@ final class RowFeed {
   RowFeed(Works works, int shard, RowOrder order) {
     log = works.log();
     chunks = new RowChunks(works, shard);
-    convoy = works.rowConvoy().join();
+    convoy = works.rowConvoy().join(new BitSet());
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : order.arrangements()) {
