@@ -31,3 +31,5 @@ that check blind, and it would have gone on passing. It now reads messages decod
 tap does.
 
 The loser is `alternatives/send-tuples-uncompressed.patch`.
+
+Zstandard [later replaced Deflate](one-pass-serves-all-twins.md#compression).

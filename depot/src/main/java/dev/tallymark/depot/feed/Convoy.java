@@ -10,7 +10,8 @@ import java.util.Set;
  * lane's thread is short of time, a flow leaves most of its turns to those behind it.
  *
  * <p>It yields only to a flow that has credit and is using all its time, so a slow or paused twin
- * holds nobody up. Nor does one that has more than twice as far to go, or that mostly wants other extracts.
+ * holds nobody up. Nor does one that has more than twice as far to go, or that mostly wants other
+ * extracts.
  */
 final class Convoy {
   /** A flow that yields still moves in one turn of so many. */
@@ -58,7 +59,8 @@ final class Convoy {
     private boolean isLike(Member other) {
       var common = (BitSet) extracts.clone();
       common.and(other.extracts);
-      return 2 * common.cardinality() >= Math.max(extracts.cardinality(), other.extracts.cardinality());
+      return 2 * common.cardinality()
+          >= Math.max(extracts.cardinality(), other.extracts.cardinality());
     }
   }
 

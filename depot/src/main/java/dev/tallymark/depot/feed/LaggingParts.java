@@ -1,7 +1,6 @@
 package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.Entry;
-import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.seal.Cut;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -9,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
