@@ -105,12 +105,13 @@ public final class Api {
     routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
     routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
     routes.add("DELETE", PROGRAM, gate.forAnalysts(programs::delete));
-    Consumer<Exchange> resume = gate.forAnalysts(programs::resume);
-    Consumer<Exchange> raise = gate.forAdmin(programs::resume);
+    var restarts = new RestartCalls(supervisor, programs);
+    Consumer<Exchange> resume = gate.forAnalysts(restarts::resume);
+    Consumer<Exchange> raise = gate.forAdmin(restarts::resume);
     routes.add(
         "POST", RESUME, call -> (call.query("quotas").isPresent() ? raise : resume).accept(call));
     routes.add(
-        "PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies, programs)::put));
+        "PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies, restarts)::put));
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", HELD, gate.forAnalysts(answers::held));

@@ -13,10 +13,10 @@ final class PriorityCalls {
 
   private final Supervisor<Tally> supervisor;
   private final Bodies bodies;
-  private final ProgramCalls programs;
+  private final RestartCalls restarts;
 
-  PriorityCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls programs) {
-    this.programs = programs;
+  PriorityCalls(Supervisor<Tally> supervisor, Bodies bodies, RestartCalls restarts) {
+    this.restarts = restarts;
     this.supervisor = supervisor;
     this.bodies = bodies;
   }
@@ -62,7 +62,7 @@ final class PriorityCalls {
             session.exchange().reply(200, ProgramCalls.summary(session, program));
             return;
           }
-          programs.restart(
+          restarts.restart(
               session,
               program,
               later -> new Change.SetPriority(program.id(), lane, later),

@@ -9,7 +9,6 @@ import dev.tallymark.node.estimate.FleetProfile;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
-import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -27,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -39,7 +37,6 @@ final class ProgramCalls {
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
 
-  private static final Pattern MULTIPLE = Pattern.compile("0|[1-9]\\d{0,3}");
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
   private final Genesis genesis;
@@ -63,7 +60,7 @@ final class ProgramCalls {
   /**
    * A program that keeps its lane from catching up must be removable, so this waits for no lane.
    */
-  private static Session<Tally> managing(Exchange exchange, Supervisor<Tally> supervisor) {
+  static Session<Tally> managing(Exchange exchange, Supervisor<Tally> supervisor) {
     var session = new Session<>(exchange, supervisor);
     session.requireServing(Tally::catalogHealth);
     return session;
@@ -323,91 +320,13 @@ final class ProgramCalls {
         });
   }
 
-  /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
-  void resume(Exchange exchange) {
-    Optional<Integer> quotas = exchange.query("quotas").map(ProgramCalls::multiple);
-    Session<Tally> session = managing(exchange, supervisor);
-    findWithUsage(
-        session,
-        (program, usage) -> {
-          requireAuthor(exchange, program);
-          int multiple = quotas.orElse(program.quotas());
-          ObjectNode body = summary(session, program);
-          if (usage.stops().isEmpty() && !body.has("suspended") && multiple == program.quotas()) {
-            exchange.reply(200, body);
-          } else {
-            restart(
-                session,
-                program,
-                later -> new Change.ResumeProgram(program.id(), multiple, later),
-                "Add it again with a later `start`, or with a `since`, instead.",
-                () -> {
-                  Deployment now = programs(session).getOrDefault(program.name(), program);
-                  exchange.reply(200, summary(session, now).without("suspended"));
-                });
-          }
-        });
-  }
-
-  private static void findWithUsage(
-      Session<Tally> session, BiConsumer<Deployment, Tally.Usage> then) {
+  static void findWithUsage(Session<Tally> session, BiConsumer<Deployment, Tally.Usage> then) {
     find(
         session,
         program ->
             session.<Tally.Usage>await(
                 (machines, done) -> machines.role().usage(program, done),
                 usage -> then.accept(program, usage)));
-  }
-
-  /**
-   * Proposes a change that evaluates the program afresh, from its last progress if that spares it
-   * some facts.
-   */
-  void restart(
-      Session<Tally> session,
-      Deployment program,
-      Function<Optional<CompiledProgram>, Change> change,
-      String adviceOnExpiry,
-      Runnable then) {
-    planFromProgress(
-        session,
-        program,
-        later ->
-            session.<Catalog.Outcome>await(
-                (machines, done) -> machines.catalog().propose(change.apply(later), done),
-                outcome -> {
-                  if (outcome == Catalog.Outcome.UNKNOWN) {
-                    throw Problem.noQuorum();
-                  }
-                  if (outcome == Catalog.Outcome.REFUSED) {
-                    long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
-                    RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
-                    throw new Problem(
-                        409, "There is no room for its new plan. " + ProgramQuota.RULES);
-                  }
-                  then.run();
-                }));
-  }
-
-  private void planFromProgress(
-      Session<Tally> session, Deployment program, Consumer<Optional<CompiledProgram>> then) {
-    session.<Long>await(
-        (machines, done) -> machines.role().savedProgress(program, done),
-        progress -> {
-          if (progress <= program.startPoint().start()) {
-            then.accept(Optional.empty());
-            return;
-          }
-          examine(
-              session.exchange(),
-              new Source(program.name() + ".dl", program.source()),
-              program.startAfter(progress),
-              Optional.of(program.options().localWork()),
-              FleetProfile.UNKNOWN,
-              accepted ->
-                  then.accept(Optional.of(accepted.compiled()).filter(program::readsMoreThan)),
-              _ -> then.accept(Optional.empty()));
-        });
   }
 
   void delete(Exchange exchange) {
@@ -442,7 +361,7 @@ final class ProgramCalls {
     }
   }
 
-  private void examine(
+  void examine(
       Exchange exchange,
       Source source,
       StartPoint startPoint,
@@ -470,7 +389,7 @@ final class ProgramCalls {
                 }));
   }
 
-  private static Map<String, Deployment> programs(Session<Tally> session) {
+  static Map<String, Deployment> programs(Session<Tally> session) {
     return session.ask(machines -> machines.catalog().current().programs());
   }
 
@@ -486,13 +405,6 @@ final class ProgramCalls {
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));
     return json;
-  }
-
-  private static int multiple(String text) {
-    if (!MULTIPLE.matcher(text).matches()) {
-      throw new Problem(400, "`quotas` is a multiple of the fleet's quotas, from 0 to 9999.");
-    }
-    return Integer.parseInt(text);
   }
 
   static String decode(byte[] bytes) {

@@ -1,0 +1,106 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.ProgramQuota;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Evaluating a program afresh under a new id: to resume it, or to move it to another lane. */
+record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
+  private static final Pattern MULTIPLE = Pattern.compile("0|[1-9]\\d{0,3}");
+
+  /** A program that no twin has stopped is left alone, so the call is safe to repeat. */
+  void resume(Exchange exchange) {
+    Optional<Integer> quotas = exchange.query("quotas").map(RestartCalls::multiple);
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    ProgramCalls.findWithUsage(
+        session,
+        (program, usage) -> {
+          ProgramCalls.requireAuthor(exchange, program);
+          int multiple = quotas.orElse(program.quotas());
+          ObjectNode body = ProgramCalls.summary(session, program);
+          if (usage.stops().isEmpty() && !body.has("suspended") && multiple == program.quotas()) {
+            exchange.reply(200, body);
+          } else {
+            restart(
+                session,
+                program,
+                later -> new Change.ResumeProgram(program.id(), multiple, later),
+                "Add it again with a later `start`, or with a `since`, instead.",
+                () -> {
+                  Deployment now =
+                      ProgramCalls.programs(session).getOrDefault(program.name(), program);
+                  exchange.reply(200, ProgramCalls.summary(session, now).without("suspended"));
+                });
+          }
+        });
+  }
+
+  /**
+   * Proposes a change that evaluates the program afresh, from its last progress if that spares it
+   * some facts.
+   */
+  void restart(
+      Session<Tally> session,
+      Deployment program,
+      Function<Optional<CompiledProgram>, Change> change,
+      String adviceOnExpiry,
+      Runnable then) {
+    planFromProgress(
+        session,
+        program,
+        later ->
+            session.<Catalog.Outcome>await(
+                (machines, done) -> machines.catalog().propose(change.apply(later), done),
+                outcome -> {
+                  if (outcome == Catalog.Outcome.UNKNOWN) {
+                    throw Problem.noQuorum();
+                  }
+                  if (outcome == Catalog.Outcome.REFUSED) {
+                    long since = later.map(it -> it.lookBack().earliest()).orElse(program.since());
+                    RetentionCalls.requireFactsSince(session, since, adviceOnExpiry);
+                    throw new Problem(
+                        409, "There is no room for its new plan. " + ProgramQuota.RULES);
+                  }
+                  then.run();
+                }));
+  }
+
+  private void planFromProgress(
+      Session<Tally> session, Deployment program, Consumer<Optional<CompiledProgram>> then) {
+    session.<Long>await(
+        (machines, done) -> machines.role().savedProgress(program, done),
+        progress -> {
+          if (progress <= program.startPoint().start()) {
+            then.accept(Optional.empty());
+            return;
+          }
+          programs.examine(
+              session.exchange(),
+              new Source(program.name() + ".dl", program.source()),
+              program.startAfter(progress),
+              Optional.of(program.options().localWork()),
+              FleetProfile.UNKNOWN,
+              accepted ->
+                  then.accept(Optional.of(accepted.compiled()).filter(program::readsMoreThan)),
+              _ -> then.accept(Optional.empty()));
+        });
+  }
+
+  private static int multiple(String text) {
+    if (!MULTIPLE.matcher(text).matches()) {
+      throw new Problem(400, "`quotas` is a multiple of the fleet's quotas, from 0 to 9999.");
+    }
+    return Integer.parseInt(text);
+  }
+}
