@@ -1,0 +1,35 @@
+# A store counts its writes, because checksums do not show a hole
+
+## The problem
+The state machines recover from two things that a disk can do. It can be condemned, and is then refilled. Or it can go back to an earlier moment, and is then reconciled as an old copy.
+The simulator has both, and we had assumed that RocksDB turns any damage into one of them. Nothing tested that assumption.
+
+`DamagedFilesTest` does. It tears, flips, zeroes and deletes each file of a real store, and requires one of those two outcomes. It found two others.
+
+## A torn manifest leaves a hole
+RocksDB takes a manifest that has lost its end for an ordinary crash. It forgets the last table file, deletes it, and replays the write-ahead log on top of what is left.
+The store then has the newest head of the log and lacks entries in the middle. Every checksum is right, so it passes its scrub, and its claim equals its partner's.
+It would count as a whole copy until the day that it was the only one. Stale index pages could also have let a fact be counted twice.
+
+| option | why not, or why |
+| --- | --- |
+| have the scrub look for every entry of the log | it must decompress the whole log, the node serves meanwhile, and tally nodes have the same weakness |
+| RocksDB's `track_and_verify_wals` | it is experimental, and as we read it, it does not link the logs of two runs, which is the case that failed. Not tried |
+| compare a count with RocksDB's sequence number | after a power cut the manifest's number can be ahead of the log. Both members of a site could then condemn sound stores |
+| **two keys in every write** | chosen. One is set to the write's number, and a merge adds one to the other. They differ exactly if an earlier write is missing, and a start reads only those two |
+
+The price is that a store's writes go one at a time, under a lock. A store of an older build has neither key, and starts counting from its next write.
+
+## One flipped bit kept a store from ever opening
+If the type of a record in the write-ahead log becomes one that only recycled logs have, RocksDB 11.8 loops for ever while it opens ([issue 13333](https://github.com/facebook/rocksdb/issues/13333)).
+We met it at the 300 places a file of a thorough run, and not at 40. The node would have said "it is opening its disk" until somebody came.
+`RecordHeaders` now walks the headers first, and ends the log at such a record, as RocksDB does at any other damage.
+A time limit on opening was the other option. It cannot tell this loop from a slow disk, and must never condemn a sound store.
+
+## What was already right
+Damage to table files was always reported, and a damaged write-ahead log otherwise gave an earlier moment. The simulator's corrupt block fails whichever read comes next, so nothing made sure
+that it was ever a backfill's or a retry's. `DamagedLogTest` now damages one old entry, or the index pages, and those cases passed as they were. `RestartIT` tears the log and the manifest of real processes.
+
+## What is left
+One bad block condemns a whole store, even if it is in an index page that could be rebuilt. So two members that each have one bad block both stop, though between them they have every fact.
+Their stores are kept, but no command joins them.
