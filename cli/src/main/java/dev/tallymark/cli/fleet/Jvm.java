@@ -91,7 +91,7 @@ public final class Jvm {
     Stream<String> later =
         SELDOM_RUN.stream()
             .map("-XX:CompileCommand=CompileThresholdScaling,%s/*.*,100.0"::formatted);
-    return join(Stream.concat(SMALL.stream(), later).toList(), heap);
+    return withHugePages(join(Stream.concat(SMALL.stream(), later).toList(), heap));
   }
 
   /** For the few and busy (tally nodes, the proxy, hubs): both compilers, and short pauses. */
@@ -106,9 +106,16 @@ public final class Jvm {
         heap);
   }
 
-  /** Their state is large and read at random, so with small pages most reads miss the TLB too. */
   static List<String> tally(String heap) {
-    var options = new ArrayList<>(busy(heap));
+    return withHugePages(busy(heap));
+  }
+
+  /**
+   * With small pages most reads miss the TLB too: at a tally node because its state is large, and
+   * at a depot because it wakes up cold for each call.
+   */
+  private static List<String> withHugePages(List<String> others) {
+    var options = new ArrayList<>(others);
     if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
       options.add("-XX:+UseTransparentHugePages");
     }
