@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProgramRun {
   private final Deployment program;
+  private final long resumedFrom;
   private final Function<Deployment, Planned> plans;
   private final AnswerLog log;
   private final Clerk clerk;
@@ -38,6 +39,7 @@ final class ProgramRun {
       Clerk clerk,
       int shards) {
     this.program = program;
+    resumedFrom = program.resumedFrom();
     this.plans = plans;
     this.clerk = clerk;
     this.log = log;
@@ -99,9 +101,11 @@ final class ProgramRun {
 
   /** One twin speaks for its whole shard. */
   void progressed(int shard, long through) {
-    progressByShard[shard] = Math.max(progressByShard[shard], through);
-    progress = Arrays.stream(progressByShard).min().orElseThrow();
-    log.progressed(program.resumedFrom(), progress);
+    if (through > progressByShard[shard]) {
+      progressByShard[shard] = through;
+      progress = Arrays.stream(progressByShard).min().orElseThrow();
+    }
+    log.progressed(resumedFrom, progress);
   }
 
   /** Whether it has come as far as any run had when this was last asked. */

@@ -21,6 +21,8 @@ import java.util.function.LongFunction;
 
 /** Words what a twin has finished, for the other shards and for the answers. */
 final class Statements {
+  private static final int LISTED_PER_MILLI = 16;
+
   private final Roster founders;
   private final Map<Gauge, ProgramSet> groups = new LinkedHashMap<>();
   private final Long2ObjectMap<Gauge> gauges = new Long2ObjectOpenHashMap<>();
@@ -66,6 +68,14 @@ final class Statements {
   /** All that follows from these cuts has left the engines. */
   void finish(Mostly<StageCuts> cuts) {
     finished = cuts;
+  }
+
+  /**
+   * How long the next statement should wait. Every other twin and node reads each program that this
+   * one lists, so thousands of backfills would otherwise fill their threads.
+   */
+  long restMillis() {
+    return finished.listed().size() / LISTED_PER_MILLI;
   }
 
   /** The progress of its engines at the last {@link #finish}. */

@@ -110,6 +110,7 @@ public final class Twin {
 
   private boolean sealsMoved = true;
   private long cutDue;
+  private long statementDue;
   private long beats;
   private boolean caughtUp;
   private int beatsBehind;
@@ -419,8 +420,10 @@ public final class Twin {
       checkpoints.touch();
     }
 
-    if (evaluations.haveChanged(busy) || catchesUp) {
+    if (catchesUp || (now() >= statementDue && evaluations.haveChanged(busy))) {
       restate();
+    } else if (now() < statementDue) {
+      turn.by(statementDue);
     }
     outboxes.state();
   }
@@ -444,6 +447,7 @@ public final class Twin {
 
   private void restate() {
     statements.finish(evaluations.finished());
+    statementDue = now() + statements.restMillis();
     outboxes.word(
         statements,
         statements.toAnswers(
