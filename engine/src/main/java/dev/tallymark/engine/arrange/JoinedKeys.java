@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * read anew from the engine's tables. While those are too large for that, every row is sifted.
  */
 final class JoinedKeys {
-  /** The smallest watch has room for this fraction of the limit. */
-  private static final int SMALLEST_DIVISOR = 256;
+  /** Every appended row is tried against every watch, so those with few keys must be small. */
+  private static final int FEWEST_KEYS = 32;
+
+  /** A watch notes at most one row for this many keys of the limit. */
+  private static final int KEYS_PER_NOTED_ROW = 32;
 
   /** A watch starts with at most this fraction of its room taken, so that few are made. */
   private static final int ROOM_PER_KEY = 3;
@@ -53,16 +56,21 @@ final class JoinedKeys {
   }
 
   boolean hasNewRows() {
-    return watch != null && !watch.hasOverflowed() ? watch.hasRows() : cursor.hasNewRows();
+    return watch != null && !watch.hasLostRows() ? watch.hasRows() : cursor.hasNewRows();
   }
 
   /** Rows with a clock before {@code from} are repeats. */
   void queueNewRows(long from) {
-    if (watch != null && !watch.hasOverflowed()) {
+    if (watch == null) {
+      cursor.queueNewRows(from);
+    } else if (watch.hasLostRows()) {
+      watch.forgetRows();
+      cursor.queueNewRows(from);
+    } else {
       watch.takeRows(position -> cursor.queueRow(position, from));
       cursor.skipNewRows();
-    } else {
-      cursor.queueNewRows(from);
+    }
+    if (watch == null || watch.isOverfull()) {
       watchHeldKeys();
     }
   }
@@ -86,7 +94,8 @@ final class JoinedKeys {
     stopWatching();
     long held = sources.stream().mapToLong(source -> engine.size(source.relation())).sum();
     if (held <= mostKeys) {
-      watch = new KeyWatch(ROOM_PER_KEY * (int) Math.max(held, 1 + mostKeys / SMALLEST_DIVISOR));
+      int room = ROOM_PER_KEY * (int) Math.max(held, Math.min(FEWEST_KEYS, mostKeys));
+      watch = new KeyWatch(room, 1 + mostKeys / KEYS_PER_NOTED_ROW);
       arrangement.watches().add(watch);
       sources.forEach(source -> engine.forEachValue(source.relation(), source.column(), onSearch));
     }

@@ -9,14 +9,14 @@ import java.util.function.LongConsumer;
  */
 final class KeyWatch {
   private final KeyFilter keys;
-  private final int capacity;
+  private final int mostRows;
   private final LongArrayList positions = new LongArrayList(0);
   private boolean lostRows;
 
-  /** It has room for so many keys, and for as many rows between two calls of {@link #takeRows}. */
-  KeyWatch(int capacity) {
-    this.capacity = capacity;
-    keys = new KeyFilter(capacity);
+  /** It can note so many rows between two calls of {@link #takeRows}. */
+  KeyWatch(int mostKeys, int mostRows) {
+    this.mostRows = mostRows;
+    keys = new KeyFilter(mostKeys);
   }
 
   void add(long hash) {
@@ -25,9 +25,12 @@ final class KeyWatch {
 
   /** Some rows have been appended at these positions, with these hashes of their keys. */
   void hear(long[] hashes, long[] appended, int count) {
-    for (int i = 0; i < count && !keys.isEmpty(); i++) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    for (int i = 0; i < count; i++) {
       if (keys.contains(hashes[i])) {
-        lostRows |= positions.size() == capacity;
+        lostRows |= positions.size() == mostRows;
         if (!lostRows) {
           positions.add(appended[i]);
         }
@@ -39,9 +42,13 @@ final class KeyWatch {
     return keys.isEmpty();
   }
 
-  /** Whether it has too many keys to be of use, or has had more rows than it could note. */
-  boolean hasOverflowed() {
-    return lostRows || keys.isOverfull();
+  /** Whether it has so many keys that it hears of many other rows. */
+  boolean isOverfull() {
+    return keys.isOverfull();
+  }
+
+  boolean hasLostRows() {
+    return lostRows;
   }
 
   boolean hasRows() {
@@ -51,7 +58,12 @@ final class KeyWatch {
   /** Hands over the positions that it has heard of since the last call, in ascending order. */
   void takeRows(LongConsumer taker) {
     positions.forEach(taker);
+    forgetRows();
+  }
+
+  void forgetRows() {
     positions.clear();
+    lostRows = false;
   }
 
   long bytes() {

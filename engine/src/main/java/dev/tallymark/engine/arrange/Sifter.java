@@ -1,5 +1,7 @@
 package dev.tallymark.engine.arrange;
 
+import java.util.function.Predicate;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
@@ -112,6 +114,17 @@ final class Sifter {
     constants.clear();
   }
 
+  /** A row's likeliest witness is in its own arrangement, where its key need not be looked up. */
+  private List<Lookup> cheapestFirst(List<Lookup> lookups) {
+    Predicate<Lookup> isElsewhere =
+        one -> requireNonNull(tables.get(one.atom().relation())).arrangement() != own.arrangement();
+    return lookups.stream()
+        .sorted(
+            Comparator.comparing(Lookup::negated)
+                .thenComparing(one -> one.negated() && isElsewhere.test(one)))
+        .toList();
+  }
+
   private void findGuard() {
     for (BatchOperator first :
         pipelines.isEmpty() ? List.<BatchOperator>of() : pipelines.getFirst()) {
@@ -131,7 +144,7 @@ final class Sifter {
     scope.test(trigger.filters());
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
     var tested = new HashSet<>(trigger.filters());
-    for (Lookup lookup : trigger.lookups()) {
+    for (Lookup lookup : cheapestFirst(trigger.lookups())) {
       ArrangedTable table = requireNonNull(tables.get(lookup.atom().relation()));
       Arrangement searched = table.arrangement();
       var inner = new Scope(scope.known);

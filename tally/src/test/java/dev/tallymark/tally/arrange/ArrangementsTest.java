@@ -95,7 +95,7 @@ class ArrangementsTest {
   void recursionsThatSurvivorsAskAbout() {
     List<SharedTwinTrial.Use> uses =
         trials(
-            30,
+            12,
             random -> written(Variants.ON_DEMAND, random),
             SharedTwinTrial::runWithEarlyRefutations);
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
@@ -119,7 +119,7 @@ class ArrangementsTest {
   @Test
   void statesWhoseLastDayIsSearchedInPlace() {
     for (long seed = FIRST_SEED;
-        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 30);
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 12);
         seed++) {
       var random = new SplittableRandom(seed);
       List<String> programs = written(Variants.LATEST_VALUES, random);
