@@ -54,6 +54,10 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Arrangements
 - [Programs search shared arrangements in place](programs-search-arrangements-in-place.md): memory follows the facts, and batch operators only sift. It replaces the sieve and the shelf.
 - [A twin orders its arrangements](a-twin-orders-its-arrangements.md): who decides their columns, and why each lane has its own.
+- [Narrow recursions share what they gather](narrow-recursions-share-what-they-gather.md): the sum of 3,000 programs, and its largest terms.
+- [A burst of deploys is backfilled in one pass](a-burst-of-deploys-is-backfilled-in-one-pass.md): and history is skipped, even past a wrong clock.
+- [A state keeps only what has held for a day](a-state-keeps-only-what-has-held-for-a-day.md): the rest is searched among the facts.
+- [Arranged rows are packed by the bit](arranged-rows-are-packed-by-the-bit.md): and cold keys go to disk.
 - [Recursions and streaming counts of one subject are recomputed from its rows](steps-of-one-subject-are-recomputed.md): a scratch engine in place of state.
 
 ## The depot

@@ -1,7 +1,5 @@
 package dev.tallymark.engine.arrange;
 
-import java.util.function.Predicate;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
@@ -24,12 +22,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * The triggers of one arranged table, compiled to batch operators. It discards only rows from which
