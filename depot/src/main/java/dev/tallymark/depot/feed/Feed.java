@@ -190,6 +190,9 @@ final class Feed {
           });
     }
     parts().dispatcher().yieldToFlows(flowsAreBusy);
+    if (flowsAreBusy) {
+      parts().works().filters().putOff();
+    }
     flowsAreBusy = false;
     parts().work();
     unjudged.entrySet().stream()

@@ -222,6 +222,7 @@ final class Parts {
   void stop() {
     leashed.forEach(Program::release);
     dispatcher.stop();
+    works.filters().stop();
   }
 
   void work() {
@@ -237,6 +238,7 @@ final class Parts {
       visit(awake.removeFirst(), fuel);
     }
     if (more || !awake.isEmpty() || !unstarted.isEmpty()) {
+      works.filters().putOff();
       again.run();
     }
   }

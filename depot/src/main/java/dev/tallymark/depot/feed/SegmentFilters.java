@@ -8,8 +8,11 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Clock;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Host;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -25,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * that lack them. A segment is a run of committed entries, and its filter has the values of their
  * public symbol columns.
  *
- * <p>The first reader that could use a filter builds and stores it, so taking facts costs nothing
- * more. A filter that is lost is built again. Lanes may store segments that overlap, and each is
- * true by itself.
+ * <p>Filters are built where such a reader has found none, once the lane is idle. So neither taking
+ * facts nor a backfill waits for them, and one that is lost is built again. Lanes may store
+ * segments that overlap, and each is true by itself.
  */
 final class SegmentFilters {
   private static final int MAX_FACTS = 16_384;
@@ -36,23 +39,36 @@ final class SegmentFilters {
   /** Fewer are quicker to read than to look up. */
   private static final int MIN_ENTRIES = 64;
 
-  private static final int MAX_BACK_OFF_SHIFT = 6;
+  private static final long IDLE_MILLIS = 200;
+
+  /** A millisecond of building, and then a rest, since the machine may have other depots. */
+  private static final long WORK_A_TURN = 10_000;
+
+  private static final long REST_MILLIS = 4;
   private static final long WORK_A_FACT = 3;
 
   /** The entries from {@code from} up to, but not including, {@code to}. */
   private record Segment(long from, long to, BloomFilter filter) {}
 
   private final Disk disk;
+  private final Clock clock;
+  private final Alarm building;
   private final CommittedLog log;
 
   /** For each stream, the columns that filters have, in ascending order. */
   private final int[][] columns;
 
-  /** One at a time. Whoever needs another first helps to finish this one. */
+  // The entries that readers have lacked filters for.
+  private long requestedFrom;
+  private long requestedTo;
+
+  private long busyUntil = Long.MIN_VALUE;
   private @Nullable Builder builder;
 
-  SegmentFilters(Disk disk, CommittedLog log, Schema schema) {
-    this.disk = disk;
+  SegmentFilters(Host host, CommittedLog log, Schema schema) {
+    disk = host.disk();
+    clock = host.clock();
+    building = new Alarm(clock, this::buildSome);
     this.log = log;
     columns = schema.streams().stream().map(SegmentFilters::publicSymbols).toArray(int[][]::new);
   }
@@ -62,14 +78,21 @@ final class SegmentFilters {
     return new Search(guards.stream().flatMap(guard -> guard.alternatives().stream()).toList());
   }
 
+  /** The lane has other work, so no filter is built for a while. */
+  void putOff() {
+    busyUntil = clock.steadyMillis() + IDLE_MILLIS;
+  }
+
+  void stop() {
+    building.stop();
+  }
+
   /** One reader's way through the log. */
   final class Search {
     private final List<Guard.Alternative> wanted;
 
     /** The entries before this one are read without asking a filter. */
     private long readUntil;
-
-    private int hitsInARow;
 
     private Search(List<Guard.Alternative> wanted) {
       this.wanted = wanted;
@@ -86,21 +109,16 @@ final class SegmentFilters {
       }
       long at = position;
       while (at >= readUntil && end - at >= MIN_ENTRIES && fuel.isLeft()) {
-        if (segmentAt(at, end, fuel) instanceof Segment segment) {
-          at = pass(segment, at, end);
+        Segment segment = firstEndingAfter(at, fuel);
+        if (segment == null || segment.from > at) {
+          readUntil = segment == null ? end : Math.min(end, segment.from);
+          request(at, readUntil);
+        } else if (wanted.stream().noneMatch(one -> mayPass(one, segment.filter))) {
+          at = Math.min(segment.to, end);
+        } else {
+          readUntil = segment.to;
         }
       }
-      return at;
-    }
-
-    private long pass(Segment segment, long at, long end) {
-      if (wanted.stream().noneMatch(one -> mayPass(one, segment.filter))) {
-        hitsInARow = 0;
-        return Math.min(segment.to, end);
-      }
-      // A value that is everywhere, such as a status, should not have the whole log read twice.
-      long segments = 1L << Math.min(hitsInARow++, MAX_BACK_OFF_SHIFT);
-      readUntil = segment.to + (segments - 1) * (segment.to - segment.from);
       return at;
     }
   }
@@ -123,28 +141,55 @@ final class SegmentFilters {
     return Arrays.binarySearch(columns[stream], among.column()) >= 0;
   }
 
-  /** Null if it has yet to be built. Some of the fuel has then gone into building. */
-  private @Nullable Segment segmentAt(long position, long end, Fuel fuel) {
+  private @Nullable Segment firstEndingAfter(long position, Fuel fuel) {
     fuel.spend(Fuel.A_READ);
     List<Disk.Item> next =
         disk.scan(SegmentKeys.endingAt(position + 1), SegmentKeys.afterAll(), 1, 1);
-    long gapEnd = end;
-    if (!next.isEmpty()) {
-      var in = new In(next.getFirst().value());
-      var stored = new Segment(in.natural(), in.natural(), new BloomFilter(in.bytes()));
-      if (stored.from <= position) {
-        return stored;
-      }
-      gapEnd = Math.min(end, stored.from);
+    if (next.isEmpty()) {
+      return null;
     }
-    if (builder == null || builder.from < log.start()) {
-      builder = new Builder(position, Math.min(gapEnd, position + MAX_ENTRIES));
+    var in = new In(next.getFirst().value());
+    return new Segment(in.natural(), in.natural(), new BloomFilter(in.bytes()));
+  }
+
+  private void request(long from, long to) {
+    requestedFrom = requestedFrom < requestedTo ? Math.min(requestedFrom, from) : from;
+    requestedTo = Math.max(requestedTo, to);
+    building.within(IDLE_MILLIS);
+  }
+
+  private void buildSome() {
+    if (clock.steadyMillis() < busyUntil) {
+      building.by(busyUntil);
+      return;
     }
-    if (builder.proceed(fuel)) {
-      builder.store();
+    requestedFrom = Math.max(requestedFrom, log.start());
+    if (builder != null && builder.from < log.start()) {
       builder = null;
     }
-    return null;
+    var fuel = new Fuel(WORK_A_TURN, clock);
+    while (fuel.isLeft() && (builder != null || requestedFrom < requestedTo)) {
+      if (builder == null) {
+        beginSegment(fuel);
+      } else if (builder.proceed(fuel)) {
+        builder.store();
+        builder = null;
+      }
+    }
+    if (builder != null || requestedFrom < requestedTo) {
+      building.within(REST_MILLIS);
+    }
+  }
+
+  /** Passes a segment that is stored, or else begins to build one. */
+  private void beginSegment(Fuel fuel) {
+    Segment next = firstEndingAfter(requestedFrom, fuel);
+    if (next != null && next.from <= requestedFrom) {
+      requestedFrom = next.to;
+    } else {
+      long gapEnd = next == null ? requestedTo : Math.min(requestedTo, next.from);
+      builder = new Builder(requestedFrom, Math.min(gapEnd, requestedFrom + MAX_ENTRIES));
+    }
   }
 
   private final class Builder {

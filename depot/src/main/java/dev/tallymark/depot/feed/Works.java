@@ -36,7 +36,7 @@ record Works(
         depot,
         lane,
         log,
-        new SegmentFilters(host.disk(), log, genesis.schema()),
+        new SegmentFilters(host, log, genesis.schema()),
         new Statics(genesis.statics()),
         new Unclaimed(host.clock(), log, twins),
         new Convoy(host.clock()),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.feed.SegmentFilters.Search;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
@@ -66,55 +67,69 @@ class SegmentFiltersTest {
     public void watch(Runnable watcher) {}
   }
 
-  private final Machine<Host> machine = new World(1).start("d", made -> made);
+  private final World world = new World(1);
+  private final Machine<Host> machine = world.start("d", made -> made);
   private final Parcels log = new Parcels();
+  private final SegmentFilters filters = new SegmentFilters(machine.node(), log, SCHEMA);
 
   @Test
-  void aSearchStopsAtEveryWantedFactWhereverItStartsAndHoweverLittleFuelItHas() {
+  void aSearchStopsAtEveryWantedFactWhileFiltersAreBuiltAroundIt() {
     var random = new SplittableRandom(1);
-    for (int trial = 0; trial < 30; trial++) {
+    for (int trial = 0; trial < 100; trial++) {
       int from = random.nextInt(ENTRIES - 2);
       long wanted = (from + 1 + random.nextInt(ENTRIES - from - 1)) & -2;
       Guard guard = guard(PARCEL, wanted + "." + random.nextInt(FACTS_PER_ENTRY));
-      assertThat(stops(guard, from, 1 + random.nextInt(20_000))).contains(wanted);
+      assertThat(stops(guard, from, 1 + random.nextInt(1_000))).contains(wanted);
+      world.run(random.nextInt(20));
     }
   }
 
   @Test
-  void aFilterThatIsBuiltInSlicesHasTheLastFactOfAnEntry() {
-    stops(guard(PARCEL, "none"), 0, Fuel.A_READ * 3);
-    assertThat(stops(guard(PARCEL, "10." + (FACTS_PER_ENTRY - 1)), 0, 10_000)).contains(10L);
+  void filtersThatAreBuiltInSlicesHaveTheLastFactOfEveryEntry() {
+    buildAll();
+    for (long entry = 0; entry < ENTRIES; entry += 2) {
+      Search search = filters.search(List.of(guard(PARCEL, entry + "." + (FACTS_PER_ENTRY - 1))));
+      assertThat(search.skip(entry, ENTRIES, new Fuel(10_000, machine.node().clock())))
+          .isEqualTo(entry);
+    }
   }
 
   @Test
   void aLaterSearchReadsOneSegmentAndTheFiltersTakeTwoBytesAValue() {
-    stops(guard(PARCEL, "none"), 0, 10_000);
-    log.reads = 0;
+    buildAll();
     assertThat(stops(guard(PARCEL, "1000.7"), 0, 10_000)).contains(1_000L).hasSizeLessThan(400);
-    assertThat(log.reads).isZero();
+    assertThat(stops(guard(STATUS, "ok"), 0, 10_000)).hasSize(ENTRIES);
     assertThat(machine.disk().items().values().stream().mapToInt(value -> value.length).sum())
         .isLessThan(21 * ENTRIES * FACTS_PER_ENTRY / 20);
   }
 
   @Test
-  void aValueThatIsEverywhereSoonBringsNoMoreFilters() {
-    assertThat(stops(guard(STATUS, "ok"), 0, 1_000_000)).hasSize(ENTRIES);
-    assertThat(log.reads).isLessThan(ENTRIES / 2);
+  void nothingIsBuiltWhileTheLaneIsBusy() {
+    assertThat(stops(guard(PARCEL, "none"), 0, 10_000)).hasSize(ENTRIES);
+    for (int turn = 0; turn < 100; turn++) {
+      filters.putOff();
+      world.run(100);
+    }
+    assertThat(log.reads).isZero();
   }
 
   @Test
   void aPrivateValueMakesNoDifferenceToWhatIsRead() {
+    buildAll();
     assertThat(stops(guard(WHO, "nobody"), 0, 10_000)).hasSize(ENTRIES);
-    assertThat(machine.disk().items()).isEmpty();
   }
 
-  /** The entries that a reader would read. Only the disk outlives a call, as in a restart. */
+  private void buildAll() {
+    stops(guard(PARCEL, "none"), 0, 10_000);
+    world.run(10_000);
+  }
+
+  /** The entries that a reader would read. */
   private List<Long> stops(Guard guard, long from, long fuel) {
-    Host host = machine.node();
-    var search = new SegmentFilters(host.disk(), log, SCHEMA).search(List.of(guard));
+    Search search = filters.search(List.of(guard));
     var stops = new ArrayList<Long>();
     for (long position = from; ; position++) {
-      position = search.skip(position, ENTRIES, new Fuel(fuel, host.clock()));
+      position = search.skip(position, ENTRIES, new Fuel(fuel, machine.node().clock()));
       if (position == ENTRIES) {
         return stops;
       }
