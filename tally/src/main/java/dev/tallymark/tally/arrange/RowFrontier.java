@@ -100,10 +100,17 @@ final class RowFrontier {
         .add(new Chunk(rows.arrangement(), rows.position(), rows.firstFact()));
   }
 
-  void sealed(String depot, DepotClaim whole, Collection<Long> arrangements, long nowMillis) {
+  /** {@code held} are the arrangements that stay where they are, whatever the seal says. */
+  void sealed(
+      String depot,
+      DepotClaim whole,
+      Collection<Long> arrangements,
+      Set<Long> held,
+      long nowMillis) {
     Source source = source(depot);
     RowClaim claim = whole.rows();
     var elsewhere = new TreeMap<>(claim.elsewhere());
+    held.forEach(id -> elsewhere.put(id, source.coverage.of(id)));
     elsewhere.keySet().retainAll(arrangements);
     elsewhere.putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
     var newer = new Coverage(whole.coverage().usual(), elsewhere);
@@ -112,7 +119,7 @@ final class RowFrontier {
         "an arrangement's seals never go back");
     source.coverage = newer;
     backfilling = null;
-    source.backfilling.removeIf(id -> id <= source.orderedThrough);
+    source.backfilling.removeIf(id -> id <= source.orderedThrough && !held.contains(id));
     claim.backfilling().stream().filter(arrangements::contains).forEach(source.backfilling::add);
     source.length = whole.length();
     source.outsets.keySet().retainAll(source.backfilling);

@@ -39,9 +39,23 @@ import java.util.stream.Stream;
  * its history, and a program is sealed no further than the arrangements that it reads.
  */
 public final class RowIntake {
+  /** About a millisecond, which is how long a backfill can keep the live programs waiting. */
+  private static final long HISTORY_BYTES_A_TURN = 128 << 10;
+
+  /** More than a step of a backfill brings. Beyond this, rows are appended as they come. */
+  private static final long MAX_HISTORY_BYTES = 24 << 20;
+
   private final ArrangementStore store;
   private final RowFrontier frontier = new RowFrontier();
   private final Set<SharedArrangement> grown = new LinkedHashSet<>();
+  private final HistoryRows history = new HistoryRows();
+
+  /** By depot, the last seal of its flow, if rows that it counts are still to be appended. */
+  private final Map<String, DepotClaim> heldClaims = new LinkedHashMap<>();
+
+  /** The depots of which some arrangement has just been given its last waiting rows. */
+  private final Set<String> relieved = new LinkedHashSet<>();
+
   private long generation;
 
   RowIntake(ArrangementStore store) {
@@ -55,6 +69,7 @@ public final class RowIntake {
 
   /** For a flow that is being opened. */
   public RowOrder order(String depot) {
+    heldClaims.remove(depot);
     frontier.ordered(depot, store.greatestId());
     store
         .all()
@@ -80,9 +95,49 @@ public final class RowIntake {
         batches.computeIfAbsent(target, _ -> new Out()).raw(rows.rows());
       }
     }
-    batches.forEach((target, rows) -> target.append(rows.toBytes()));
-    grown.addAll(batches.keySet());
+    batches.forEach(
+        (target, rows) -> {
+          if (frontier.backfillingAt(depot).contains(target.id)) {
+            history.add(new HistoryRows.Batch(depot, target.id, rows.toBytes()));
+          } else {
+            append(target, rows.toBytes());
+          }
+        });
+    appendHistoryBeyond(MAX_HISTORY_BYTES);
     return !batches.isEmpty();
+  }
+
+  /** Whether rows of a backfill, or the seals that count them, wait for {@link #appendHistory}. */
+  public boolean hasHistory() {
+    return !history.isEmpty() || !relieved.isEmpty();
+  }
+
+  /** Appends a few rows of backfills, and lets the seals take effect that have waited for them. */
+  public void appendHistory(long nowMillis) {
+    appendHistoryBeyond(history.bytes() - HISTORY_BYTES_A_TURN);
+    for (String depot : List.copyOf(relieved)) {
+      if (heldClaims.get(depot) instanceof DepotClaim claim) {
+        sealed(depot, claim, nowMillis);
+      }
+    }
+    relieved.clear();
+  }
+
+  private void appendHistoryBeyond(long bytes) {
+    while (!history.isEmpty() && history.bytes() > bytes) {
+      HistoryRows.Batch batch = history.remove();
+      if (store.get(batch.arrangement()) instanceof SharedArrangement target) {
+        append(target, batch.rows());
+      }
+      if (!history.waitingAt(batch.depot()).contains(batch.arrangement())) {
+        relieved.add(batch.depot());
+      }
+    }
+  }
+
+  private void append(SharedArrangement target, byte[] rows) {
+    target.append(rows);
+    grown.add(target);
   }
 
   public boolean hasNewRows() {
@@ -90,7 +145,13 @@ public final class RowIntake {
   }
 
   public void sealed(String depot, DepotClaim claim, long nowMillis) {
-    frontier.sealed(depot, claim, store.ids(), nowMillis);
+    Set<Long> waiting = history.waitingAt(depot);
+    frontier.sealed(depot, claim, store.ids(), waiting, nowMillis);
+    if (waiting.isEmpty()) {
+      heldClaims.remove(depot);
+    } else {
+      heldClaims.put(depot, claim);
+    }
   }
 
   /** By the id of an arrangement. */
@@ -108,7 +169,9 @@ public final class RowIntake {
   /**
    * The depot will send nothing again, so no other arrangement can be given the rows that it sent.
    */
-  public void fence(String depot) {
+  public void fence(String depot, long nowMillis) {
+    appendHistoryBeyond(-1);
+    appendHistory(nowMillis);
     frontier.fence(depot);
     store.all().forEach(one -> one.irreplaceableThrough = one.rows.greatestClock());
   }

@@ -142,6 +142,7 @@ final class DepotIntake {
     if (idle || ++turns % TURNS_A_CATCH_UP == 0) {
       took |= catchUp();
       took |= backfills.work();
+      took |= frontier.appendHistoryRows();
     }
     return took;
   }
@@ -170,7 +171,7 @@ final class DepotIntake {
   }
 
   boolean hasWaiting() {
-    return !late.isEmpty() || backfills.isBusy();
+    return !late.isEmpty() || backfills.isBusy() || frontier.hasHistoryRows();
   }
 
   void stop() {

@@ -194,7 +194,8 @@ final class Frontier {
   void fence(String depot) {
     Source source = enrol(depot);
     if (!source.fenced) {
-      rows.fence(depot);
+      rows.fence(depot, host.clock().steadyMillis());
+      cutsAreOld = true;
     }
     source.fenced = true;
     source.progress.abandon();
@@ -289,6 +290,21 @@ final class Frontier {
     Source source = source(depot);
     source.progress.backfilled(some, claimed, host.clock().steadyMillis());
     source.covered(claimed, true);
+  }
+
+  boolean hasHistoryRows() {
+    return rows.hasHistory();
+  }
+
+  /** Appends a few rows of the arrangements' backfills, and says whether there were any. */
+  boolean appendHistoryRows() {
+    if (!rows.hasHistory()) {
+      return false;
+    }
+    rows.appendHistory(host.clock().steadyMillis());
+    paceRowsSoon();
+    historyMoved();
+    return true;
   }
 
   /** Tells the depot that it has credit again. */
@@ -513,6 +529,12 @@ final class Frontier {
     return requireNonNull(sources.get(depot));
   }
 
+  private void historyMoved() {
+    cutsAreOld = true;
+    int behind = cuts == null ? 0 : cuts.listed().size();
+    historyMoved.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
+  }
+
   private void paceRows() {
     terms.setRowPace(
         rows.pace(
@@ -701,11 +723,10 @@ final class Frontier {
       if (sources.size() > known) {
         follow(fleet, programs, reigns);
       }
-      cutsAreOld = true;
       if (onlyHistory) {
-        int behind = cuts == null ? 0 : cuts.listed().size();
-        historyMoved.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
+        historyMoved();
       } else {
+        cutsAreOld = true;
         receiver.moved();
       }
     }

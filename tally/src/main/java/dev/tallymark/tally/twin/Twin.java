@@ -410,6 +410,7 @@ public final class Twin {
     boolean catchesUp =
         !caughtUp
             && !sealsMoved
+            && !frontier.hasHistoryRows()
             && evaluations.areSettled()
             && frontier.refusals().isEmpty()
             && frontier.isCurrent(this::mayStayBehind);

@@ -22,18 +22,18 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BusyReaderTest {
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       Language.schema(
               new Source(
                   "schema", ".stream scan(parcel: symbol, depot: symbol owner, at: time clock)"))
           .orElseThrow();
-  private static final String SILENT =
+  static final String SILENT =
       """
       .decl silent(parcel: symbol) .output silent
       silent(p) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 5 }.
       """;
 
-  private static final class BusyOwner implements InputOwner {
+  static final class BusyOwner implements InputOwner {
     boolean woken;
 
     @Override

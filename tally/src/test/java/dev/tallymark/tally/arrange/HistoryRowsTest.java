@@ -1,0 +1,82 @@
+package dev.tallymark.tally.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.fakes.World;
+import dev.tallymark.node.ArrangementMemory;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.Reach;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new arrangement has been sent one row of its history, and a seal that counts it. */
+class HistoryRowsTest {
+  private static final String DEPOT = "d000";
+
+  private final Host host = new World(1).start("twin", made -> made).node();
+  private final Arrangements arrangements =
+      new Arrangements(
+          host,
+          BusyReaderTest.SCHEMA,
+          Space.SHARD.key().toBytes(),
+          new ArrangementMemory(Long.MAX_VALUE, Long.MAX_VALUE, host.disk().scratch()),
+          ArrangementLimits.DEFAULT);
+  private final RowIntake intake = arrangements.intake();
+  private long id;
+
+  @BeforeEach
+  void sendOneRowAndItsSeal() throws IOException {
+    var _ = intake.order(DEPOT);
+    var genesis = SmallFleet.genesis(BusyReaderTest.SCHEMA, 1, 0, 1, 1);
+    var planned = Planned.of(new Deployment(1, "p", BusyReaderTest.SILENT, 0), genesis);
+    var _ =
+        arrangements.engine(
+            planned,
+            1,
+            new BusyReaderTest.BusyOwner(),
+            setup -> Optional.of(Engines.create(setup, (_, _) -> {})),
+            false);
+    id = intake.order(DEPOT).arrangements().getFirst().id();
+    var _ =
+        intake.take(DEPOT, List.of(new Item.Rows(id, 0, 0, 1, Values.encode(List.of("P1", 3L)))));
+    var reach = new Reach(5, 0, List.of(), 9, List.of());
+    intake.sealed(DEPOT, DepotClaim.ofBackfill(Coverage.level(reach), true), 0);
+  }
+
+  @Test
+  void theSealTakesEffectOnlyOnceTheRowHasBeenAppended() {
+    assertThat(arrangements.census().rows()).isZero();
+    assertThat(position()).isZero();
+
+    intake.appendHistory(0);
+
+    assertThat(arrangements.census().rows()).isEqualTo(1);
+    assertThat(position()).isEqualTo(5);
+    assertThat(intake.hasHistory()).isFalse();
+  }
+
+  @Test
+  void aDepotThatIsFencedHasItsRowsAppendedFirst() {
+    intake.fence(DEPOT, 0);
+
+    assertThat(arrangements.census().rows()).isEqualTo(1);
+    assertThat(position()).isEqualTo(5);
+  }
+
+  private long position() {
+    return intake.coverage(DEPOT).of(id).position();
+  }
+}
