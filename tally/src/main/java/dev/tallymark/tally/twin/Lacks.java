@@ -7,7 +7,6 @@ import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Verdict;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -51,12 +50,12 @@ public final class Lacks {
 
   /** Rises with each new refusal. */
   public long news() {
-    return inbox.refusalsHeard() + frontier.refusalsHeard();
+    return inbox.refusalsHeard() + frontier.refusals().count();
   }
 
   public boolean areEasedBy(Holdings others) {
     return inbox.isHelpedBy(others.trails())
-        || frontier.refusals().entrySet().stream()
+        || frontier.refusals().byDepot().entrySet().stream()
             .anyMatch(refusal -> isAhead(others, refusal.getKey(), refusal.getValue()));
   }
 
@@ -71,7 +70,9 @@ public final class Lacks {
                 evaluations.ids().stream().filter(program -> program <= last).toList(),
                 "no node has what other shards sent to one of its shards"));
     if (verdict == Verdict.NOBODY_HAS_IT) {
-      new TreeMap<>(frontier.refusals())
+      frontier
+          .refusals()
+          .byDepot()
           .forEach(
               (depot, programs) ->
                   lose(

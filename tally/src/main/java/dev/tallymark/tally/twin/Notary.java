@@ -100,7 +100,7 @@ final class Notary {
 
   private boolean release(Item.Derived answer) {
     Need need = answer.tuple().need();
-    if (!need.parts().isEmpty() && !frontier.cutOf(answer.program()).covers(need)) {
+    if (!need.parts().isEmpty() && !frontier.cuts().of(answer.program()).covers(need)) {
       return false;
     }
     need.parts().forEach(this::show);
@@ -137,7 +137,7 @@ final class Notary {
         least =
             Math.min(
                 least,
-                frontier.isWrittenOff(depot) && shownThrough < part.through()
+                frontier.cuts().isWrittenOff(depot) && shownThrough < part.through()
                     ? Time.FOR_EVER
                     : shownThrough);
       }

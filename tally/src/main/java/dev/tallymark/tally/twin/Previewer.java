@@ -72,7 +72,7 @@ final class Previewer {
 
   private Preview run(Evaluation evaluation, Preview.Question question, long start) {
     Planned planned = evaluation.planned();
-    Cut real = frontier.cutOf(planned.id());
+    Cut real = frontier.cuts().of(planned.id());
     List<Long> closes = question.closes().isEmpty() ? leading(real) : question.closes();
     if (question.stage() < 1
         || question.stage() >= planned.plan().stages().size()

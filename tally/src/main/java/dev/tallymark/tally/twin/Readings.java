@@ -21,7 +21,7 @@ public final class Readings {
   public Optional<Meters> meters(long program) {
     return program > evaluations.version()
         ? Optional.empty()
-        : Optional.of(evaluations.meters(program).plus(frontier.meters(program)));
+        : Optional.of(evaluations.meters(program).plus(frontier.status().meters(program)));
   }
 
   public TwinView view() {
@@ -29,6 +29,6 @@ public final class Readings {
         evaluations.all().stream()
             .map(one -> new TwinView.Cost(one.program().id(), one.leash().bill()))
             .toList();
-    return new TwinView(caughtUp, evaluations.backlog(), frontier.view(), costs);
+    return new TwinView(caughtUp, evaluations.backlog(), frontier.status().view(), costs);
   }
 }

@@ -248,8 +248,8 @@ public final class Twin {
   public boolean hasRebuiltItsState() {
     return !programs.isEmpty()
         && caughtUp
-        && frontier.isCurrent(evaluations::strains)
-        && frontier.hasHeardEveryDepot();
+        && frontier.status().isCurrent(evaluations::strains)
+        && frontier.status().hasHeardEveryDepot();
   }
 
   /** Whether it counts as one of its shard's two copies. */
@@ -355,7 +355,7 @@ public final class Twin {
           .remarks()
           .suspended()
           .forEach(one -> evaluations.suspend(one.program(), one.reason()));
-      evaluations.sealed(neighbours.inputs(frontier.cuts()));
+      evaluations.sealed(neighbours.inputs(frontier.cuts().current()));
       notary.retry();
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
@@ -413,7 +413,7 @@ public final class Twin {
             && !frontier.hasHistoryRows()
             && evaluations.areSettled()
             && frontier.refusals().isEmpty()
-            && frontier.isCurrent(this::mayStayBehind);
+            && frontier.status().isCurrent(this::mayStayBehind);
     caughtUp |= catchesUp;
     // With the founding catalog, a node that has lost its disk has yet to hear of its programs.
     if (catchesUp && evaluations.version() > 0) {
@@ -477,7 +477,7 @@ public final class Twin {
   private void beat() {
     beatsBehind = caughtUp ? 0 : beatsBehind + 1;
     if (!caughtUp || established.lacksAnyOf(programs)) {
-      frontier.farBehind().ifPresent(this::excuseFirstBackfills);
+      frontier.status().farBehind().ifPresent(this::excuseFirstBackfills);
     }
     if (fleet.shards().get(shard).stream().anyMatch(outboxes.to(Route.ANSWERS)::isUnheardBy)) {
       checkpoints.putOff();
@@ -512,7 +512,7 @@ public final class Twin {
    * no sender may drop anything on its word (I8).
    */
   private boolean isServedByAll() {
-    return frontier.hasHeardEveryDepot()
+    return frontier.status().hasHeardEveryDepot()
         && inbox.hasHeardEveryShard()
         && !lacks.any()
         && suspendedAlone().isEmpty()

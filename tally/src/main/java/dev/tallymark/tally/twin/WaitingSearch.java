@@ -52,7 +52,7 @@ final class WaitingSearch implements WaitingReplies.Search {
 
   @Override
   public List<Tally.Waiting> depots() {
-    Cut cut = frontier.cutOf(program);
+    Cut cut = frontier.cuts().of(program);
     return Stream.concat(
             searches().stream().flatMap(search -> search.holdups(cut).stream()),
             frontier.remarks().holdups(program).stream())

@@ -75,7 +75,7 @@ final class WriteOffFence {
       settled = true;
       state = state.won();
       closed = lost;
-      frontier.closeForEver(lost.depots());
+      frontier.cuts().closeForEver(lost.depots());
       parts.exchangeIn(OptionalLong.of(state.round()));
     }
   }

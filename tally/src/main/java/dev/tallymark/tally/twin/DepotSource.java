@@ -1,0 +1,316 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.link.ClaimCodec;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.Inlink;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.node.link.Reigns;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.node.link.RowPace;
+import dev.tallymark.node.link.Saved;
+import dev.tallymark.node.link.Squeeze;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.arrange.RowIntake;
+import dev.tallymark.tally.view.TwinView;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One depot as a twin hears it: the live flow, and how far that and the backfills have come. */
+final class DepotSource implements Inlink.Receiver {
+  /** What all the depots of a twin have in common. */
+  record Context(
+      Host host,
+      LaneShard place,
+      int streams,
+      RowIntake rows,
+      RowPacer pacer,
+      Terms terms,
+      Remarks remarks,
+      Refusals refusals,
+      FurthestPoints furthest,
+      SwitchedOffDepots switchedOff,
+      Frontier.Receiver receiver,
+      Owner owner) {}
+
+  /** The frontier, which says what to order and makes cuts of what has come. */
+  interface Owner {
+    ProgramSet programs();
+
+    Reigns reigns();
+
+    List<String> speakers(String depot);
+
+    /** A live seal has brought this close. */
+    void closed(long through);
+
+    /**
+     * A seal has taken effect. {@code onlyHistory} if it is one of many that no live answer awaits.
+     */
+    void covered(Coverage coverage, boolean onlyHistory);
+  }
+
+  /** A depot that has been silent this long does not keep a node from serving what it has. */
+  private static final long PATIENCE_MILLIS = 3_000;
+
+  /**
+   * The same for a depot that is heard, but opens no flow. It may still be starting its programs.
+   */
+  private static final long UNSERVED_PATIENCE_MILLIS = 15_000;
+
+  private final Context context;
+  private final String depot;
+  private final Stillness stillness;
+  private final DepotProgress progress = new DepotProgress();
+  private boolean fenced;
+  private ClaimCodec codec = new ClaimCodec();
+  private Saved saved = Saved.NOTHING;
+  private boolean current;
+  private boolean heard;
+
+  /** The end of the last close ahead for which a checkpoint has been asked. */
+  private long hurriedFor;
+
+  private @Nullable Inlink link;
+
+  DepotSource(Context context, String depot) {
+    this.context = context;
+    this.depot = depot;
+    stillness = new Stillness(context.streams, now());
+  }
+
+  String depot() {
+    return depot;
+  }
+
+  DepotProgress progress() {
+    return progress;
+  }
+
+  boolean isFenced() {
+    return fenced;
+  }
+
+  /** Whether it has sealed since the twin started. */
+  boolean hasSealed() {
+    return heard;
+  }
+
+  /** Whether a seal has said that every program which it runs has reached the end of its log. */
+  boolean isCurrent() {
+    return current;
+  }
+
+  boolean isSilent() {
+    return link().silentMillis() > PATIENCE_MILLIS;
+  }
+
+  /** Hears nothing more from it. */
+  void fence() {
+    if (!fenced) {
+      context.rows.fence(depot, now());
+    }
+    fenced = true;
+    progress.abandon();
+    link().stop();
+    context.refusals.forget(depot);
+    context.remarks.forget(depot);
+  }
+
+  /** What it is told from now on, when it asks what the twin has saved. */
+  void vouchFor(Saved durable) {
+    saved = durable;
+  }
+
+  /** Whether a close ahead has come since this last said so. */
+  boolean hasNewCloseAhead() {
+    long end = context.switchedOff.logOf(depot).map(log -> log.end().position()).orElse(0L);
+    boolean isNew =
+        end > Math.max(hurriedFor, saved.position())
+            && coverage().least(context.owner.programs().size()) >= end;
+    hurriedFor = isNew ? end : hurriedFor;
+    return isNew;
+  }
+
+  Mark newestMark(int stream) {
+    Stream<Mark> ahead =
+        context
+            .switchedOff
+            .logOf(depot)
+            .filter(log -> stream < log.marks().size())
+            .map(log -> log.marks().get(stream))
+            .stream();
+    return Stream.concat(coverage().reaches().map(reach -> reach.mark(stream)), ahead)
+        .max(Comparator.comparingLong(Mark::through))
+        .orElseThrow();
+  }
+
+  List<String> joined() {
+    Stream<String> ahead =
+        context.switchedOff.logOf(depot).stream().flatMap(log -> log.joined().stream());
+    return Stream.concat(coverage().reaches().flatMap(reach -> reach.joined().stream()), ahead)
+        .distinct()
+        .toList();
+  }
+
+  TwinView.Depot view() {
+    int programs = context.owner.programs().size();
+    return stillness.describe(
+        depot, coverage(), programs, progress.countBehind(programs), link().silentMillis(), now());
+  }
+
+  Coverage coverage() {
+    return progress.coverage();
+  }
+
+  Inlink link() {
+    if (link == null) {
+      link = new Inlink(context.host, context.place.from(Route.DEPOT), this);
+    }
+    return link;
+  }
+
+  void disconnect() {
+    if (link != null) {
+      link.stop();
+    }
+    link = null;
+    heard = false;
+  }
+
+  /** Whether the twin has all of a log that will get no fact with a clock before today's. */
+  boolean isClosedAhead() {
+    return context
+        .switchedOff
+        .logOf(depot)
+        .filter(log -> log.through() > context.host.clock().wallMillis())
+        .filter(log -> coverage().usual().position() >= log.end().position())
+        .isPresent();
+  }
+
+  boolean isOutOfReach() {
+    return fenced || isSilent() || link().unservedMillis() > UNSERVED_PATIENCE_MILLIS;
+  }
+
+  boolean hasLeft() {
+    return IntStream.range(0, context.streams)
+        .allMatch(stream -> coverage().usual().mark(stream).through() == Time.FOR_EVER);
+  }
+
+  void reorder(ProgramSet added) {
+    context.refusals.forget(depot);
+    progress.follow(context.owner.programs(), added);
+    current &= added.isEmpty();
+    if (link != null) {
+      link.reopen();
+    }
+  }
+
+  @Override
+  public byte[] have() {
+    progress.opened();
+    codec = new ClaimCodec();
+    return new Order(
+            context.owner.programs(),
+            context.owner.reigns(),
+            coverage(),
+            context.furthest.of(depot),
+            context.rows.order(depot))
+        .encode();
+  }
+
+  @Override
+  public byte[] saved() {
+    return (context.receiver.mayVouch() ? saved : Saved.NOTHING).encode();
+  }
+
+  @Override
+  public void expired(List<Long> refused, long keptFrom) {
+    List<Long> readers = context.rows.programsRefused(refused, keptFrom);
+    if (readers.isEmpty()) {
+      context.receiver.moved();
+    } else {
+      context.refusals.heard(depot, readers);
+    }
+  }
+
+  @Override
+  public List<String> speakers() {
+    return context.owner.speakers(depot);
+  }
+
+  @Override
+  public boolean take(byte[] body) {
+    List<Item> items = Item.readAll(Squeeze.unpack(body));
+    if (context.rows.take(depot, items)) {
+      context.pacer.soon();
+    }
+    context.receiver.take(items);
+    return true;
+  }
+
+  @Override
+  public void sealed(byte[] bytes) {
+    DepotClaim claim;
+    try {
+      claim = codec.decode(bytes).ofStreams(context.streams);
+    } catch (In.Malformed e) {
+      // Later seals of this flow may rely on its lists.
+      link().reopen();
+      throw e;
+    }
+    boolean onlyHistory =
+        claim.late()
+            || (!claim.rows().backfilling().isEmpty()
+                && claim.coverage().usual().marks().equals(coverage().usual().marks()));
+    if (claim.coverage().usual().horizon() > coverage().usual().horizon()) {
+      context.owner.closed(claim.coverage().usual().horizon());
+    }
+    progress.claimed(claim, context.owner.programs().size(), now());
+    Coverage coverage = coverage();
+    heard = true;
+    context.furthest.heard(depot, coverage.usual().point());
+    context.refusals.forget(depot);
+    current |= claim.current();
+
+    stillness.heard(coverage.usual(), now());
+    context.remarks.claimed(depot, claim);
+    context.rows.sealed(depot, claim, now());
+    if (!claim.rows().backfilling().isEmpty() && context.terms.rowPace().equals(RowPace.FREE)) {
+      // The acknowledgement of this seal must carry terms, or the depot would not ask again.
+      context.pacer.pace();
+    }
+    if (!progress.stranded().isEmpty()) {
+      context.receiver.stranded(depot);
+    }
+    context.owner.covered(coverage, onlyHistory);
+  }
+
+  @Override
+  public boolean delaysAcks() {
+    return true;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return context.receiver.hasRoom(depot);
+  }
+
+  @Override
+  public byte[] terms() {
+    return context.terms.tell(link());
+  }
+
+  private long now() {
+    return context.host.clock().steadyMillis();
+  }
+}

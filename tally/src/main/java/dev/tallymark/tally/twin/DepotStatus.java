@@ -1,0 +1,91 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.link.ProgramSet;
+import dev.tallymark.tally.Meters;
+import dev.tallymark.tally.view.TwinView;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+
+/**
+ * What a twin can tell of its depots at one moment, for health and for people. It changes nothing.
+ */
+final class DepotStatus {
+  private final DepotSource.Context context;
+  private final Collection<DepotSource> sources;
+  private final ProgramSet programs;
+  private final boolean dormant;
+
+  DepotStatus(
+      DepotSource.Context context,
+      Collection<DepotSource> sources,
+      ProgramSet programs,
+      boolean dormant) {
+    this.context = context;
+    this.sources = sources;
+    this.programs = programs;
+    this.dormant = dormant;
+  }
+
+  /** A depot that is far behind with {@code excused} programs alone counts as current. */
+  boolean isCurrent(LongPredicate excused) {
+    return dormant
+        || sources.stream()
+            .allMatch(
+                source ->
+                    source.isCurrent()
+                        || !context.terms().rowPace().stops().isEmpty()
+                        || source.isOutOfReach()
+                        || source.progress().isExcused(programs, excused));
+  }
+
+  /** The programs that are far behind at some depot. Empty until all within reach have said. */
+  Optional<ProgramSet> farBehind() {
+    ProgramSet behind = context.rows().readersOfBackfills();
+    for (DepotSource source : sources) {
+      if (!dormant && !source.isOutOfReach()) {
+        if (!source.hasSealed()) {
+          return Optional.empty();
+        }
+        behind = behind.union(source.progress().farBehind(programs));
+      }
+    }
+    return Optional.of(behind);
+  }
+
+  /**
+   * Whether every depot has sealed since the twin started, but for those that have left or may be
+   * off.
+   */
+  boolean hasHeardEveryDepot() {
+    return dormant
+        || sources.stream()
+            .allMatch(
+                source ->
+                    source.hasSealed()
+                        || source.isFenced()
+                        || source.hasLeft()
+                        || source.isClosedAhead());
+  }
+
+  /** What the depots know of a program. Each tells every shard, so only the first counts it. */
+  Meters meters(long program) {
+    long undefined = context.place().shard() == 0 ? context.remarks().undefinedResults(program) : 0;
+    long now = context.host().clock().steadyMillis();
+    Meters.Backfill backfill =
+        sources.stream()
+            .map(
+                source ->
+                    context
+                        .rows()
+                        .backfillOf(program, source.depot(), now)
+                        .orElseGet(() -> source.progress().meters(program, now)))
+            .reduce(Meters.Backfill.NONE, Meters.Backfill::plus);
+    return new Meters(0, 0, 0, 0, undefined, backfill);
+  }
+
+  List<TwinView.Depot> view() {
+    return dormant ? List.of() : sources.stream().map(DepotSource::view).toList();
+  }
+}

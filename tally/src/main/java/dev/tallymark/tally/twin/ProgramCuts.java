@@ -1,0 +1,111 @@
+package dev.tallymark.tally.twin;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.link.Coverage;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.tally.arrange.RowIntake;
+import dev.tallymark.tally.exchange.Mostly;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cuts under which a twin has all that the depots derive for each program, and all the rows of
+ * its arrangements. They are made anew only when they are asked for, since one serves many seals.
+ */
+final class ProgramCuts {
+  /** A cut visits every depot, and a backfill brings a seal with nearly every message. */
+  private static final long HISTORY_CUT_MILLIS = 40;
+
+  /** It also visits every program that is behind, so it waits a millisecond more for so many. */
+  private static final int PROGRAMS_A_MILLI = 8;
+
+  private final DepotSource.Context context;
+  private final Collection<DepotSource> sources;
+  private final Supplier<Roster> roster;
+  private final DepotCuts ofPrograms;
+  private final DepotCuts ofRows;
+  private final Alarm historyDue;
+  private final Set<String> writtenOff = new HashSet<>();
+  private @Nullable Mostly<Cut> cuts;
+  private boolean old;
+
+  /** {@code sources} is a live view, in the order of the roster. */
+  ProgramCuts(
+      DepotSource.Context context, Collection<DepotSource> sources, Supplier<Roster> roster) {
+    this.context = context;
+    this.sources = sources;
+    this.roster = roster;
+    ofPrograms = new DepotCuts(context.streams());
+    ofRows = new DepotCuts(context.streams());
+    historyDue = new Alarm(context.host().clock(), context.receiver()::moved);
+  }
+
+  Mostly<Cut> current() {
+    if (cuts == null || old) {
+      Roster depots = roster.get();
+      RowIntake rows = context.rows();
+      var lost = new BitSet();
+      writtenOff.forEach(depot -> lost.set(depots.indexOf(depot)));
+      Mostly<Cut> made =
+          ofPrograms.of(depots, sources.stream().map(this::coverageOf).toList(), lost);
+      if (!rows.isEmpty()) {
+        made =
+            rows.restrict(
+                made,
+                ofRows.of(depots, depots.names().stream().map(rows::coverage).toList(), lost));
+      }
+      cuts = context.switchedOff().raise(made);
+      old = false;
+    }
+    return cuts;
+  }
+
+  /**
+   * As of the last {@link #current}, since making them anew after each seal would cost too much.
+   */
+  Cut of(long program) {
+    return (cuts == null ? current() : cuts).of(program);
+  }
+
+  /** A seal has taken effect. {@code onlyHistory} if no live answer awaits it. */
+  void moved(boolean onlyHistory) {
+    old = true;
+    if (onlyHistory) {
+      int behind = cuts == null ? 0 : cuts.listed().size();
+      historyDue.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
+    } else {
+      context.receiver().moved();
+    }
+  }
+
+  /** The programs or the depots have changed, so the last cuts must not be used again. */
+  void discard() {
+    cuts = null;
+  }
+
+  void closeForEver(List<String> depots) {
+    writtenOff.addAll(depots);
+    discard();
+  }
+
+  boolean isWrittenOff(String depot) {
+    return writtenOff.contains(depot);
+  }
+
+  void stop() {
+    historyDue.stop();
+  }
+
+  /** Every later program is listed at a depot that is written off, to no purpose. */
+  private Coverage coverageOf(DepotSource source) {
+    return isWrittenOff(source.depot())
+        ? Coverage.level(source.coverage().usual())
+        : source.coverage();
+  }
+}
