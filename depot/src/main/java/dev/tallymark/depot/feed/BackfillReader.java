@@ -36,8 +36,11 @@ final class BackfillReader implements Outlink.Cursor {
   /** About a millisecond, which is how long it can keep the lane's live readers waiting. */
   private static final long WORK_A_TURN = 10_000;
 
-  /** A seal that follows no data only shows progress, so it can wait this long. */
+  /** Less than a full message can wait this long, and so can a seal that only shows progress. */
   private static final long QUIET_SEAL_MILLIS = 100;
+
+  /** A twin hears every depot for every cohort, so they wait a millisecond more for so many. */
+  private static final int DEPOTS_A_MILLI = 2;
 
   private static final class Member {
     final Program program;
@@ -83,6 +86,9 @@ final class BackfillReader implements Outlink.Cursor {
   private SegmentFilters.@Nullable Search search;
 
   private @Nullable Harvest begun;
+  private final long quietMillis;
+  private @Nullable FlowWriter gathered;
+  private Fuel turnFuel;
   private long position;
   private boolean ended;
   private boolean derivedAlone;
@@ -96,6 +102,8 @@ final class BackfillReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
+    quietMillis = QUIET_SEAL_MILLIS + parts.genesis().fleet().sites().size() / DEPOTS_A_MILLI;
+    turnFuel = parts.fuel(0);
     convoy = parts.works().cohortConvoy().join(extracts);
     long passed = parts.dispatcher().passed();
     var members = new ArrayList<Member>();
@@ -126,7 +134,10 @@ final class BackfillReader implements Outlink.Cursor {
       return;
     }
     Fuel fuel = parts.fuel(WORK_A_TURN);
-    var writer = new FlowWriter(flow, now, () -> fuel);
+    turnFuel = fuel;
+    FlowWriter writer = gathered == null ? new FlowWriter(flow, now, () -> turnFuel) : gathered;
+    gathered = writer;
+    writer.resume(now);
     long end = parts.dispatcher().passed();
     if (flow.hasRoomToSpare() && convoy.yields(position, end)) {
       fuel.exhaust();
@@ -134,10 +145,9 @@ final class BackfillReader implements Outlink.Cursor {
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
       position = riding.isEmpty() ? nextBoarding(end) : nextOfUse(end, fuel);
     }
-    writer.flush();
     sentSinceSeal |= writer.hasSent();
     ended = position >= end;
-    seal(flow, now);
+    seal(flow, writer, now);
     if (!ended && !fuel.isLeft()) {
       convoy.wantsMore(position);
       again.accept(0);
@@ -281,21 +291,25 @@ final class BackfillReader implements Outlink.Cursor {
     others.forEach(this::board);
   }
 
-  /** The twin keeps the depots in step by their closes, so it hears of each that follows data. */
-  private void seal(Outflow flow, long now) {
+  /**
+   * The twin keeps the depots in step by their closes, so it hears of each that follows a full
+   * message.
+   */
+  private void seal(Outflow flow, FlowWriter writer, long now) {
     if (!ended && position == sealed.position()) {
       return;
     }
     Reach reach = Sealer.reach(log, position);
     if (ended
-        || now >= sealedAt + QUIET_SEAL_MILLIS
+        || now >= sealedAt + quietMillis
         || (sentSinceSeal && reach.horizon() > sealed.horizon())) {
+      writer.flush();
       flow.seal(DepotClaim.ofBackfill(new Coverage(reach, left), ended).encode(), now);
       sealed = reach;
       sealedAt = now;
       sentSinceSeal = false;
     } else {
-      again.accept(sealedAt + QUIET_SEAL_MILLIS - now);
+      again.accept(sealedAt + quietMillis - now);
     }
   }
 

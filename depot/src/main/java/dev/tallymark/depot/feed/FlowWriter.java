@@ -15,7 +15,7 @@ final class FlowWriter {
   private static final int LEAST_BYTES_APART = 1_024;
 
   private final Outflow flow;
-  private final long now;
+  private long now;
   private final Supplier<Fuel> fuel;
 
   /** The compressed parts of the next message, and the items that follow them. */
@@ -29,6 +29,12 @@ final class FlowWriter {
     this.flow = flow;
     this.now = now;
     this.fuel = fuel;
+  }
+
+  /** For a writer that keeps what it has gathered from one turn to the next. */
+  void resume(long time) {
+    now = time;
+    sent = false;
   }
 
   void add(Item item) {

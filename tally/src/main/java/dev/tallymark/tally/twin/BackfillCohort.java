@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,15 +58,16 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private static final int TUPLES_A_TURN = 2_048;
 
   /** What a message counts as, so that a turn takes only so many seals. */
-  private static final int TUPLES_A_MESSAGE = 64;
+  private static final int TUPLES_A_MESSAGE = 16;
 
   /** A member that needs more than this, and more for each tuple, slows the others too much. */
   private static final long SPARE_WORK = 50_000_000;
 
   private static final long WORK_A_TUPLE = 200;
 
-  /** Weighing visits every member and flow, so it waits a millisecond for so many. */
-  private static final int VISITS_A_MILLI = 2;
+  // Weighing visits every member and flow, and waits the longer the more there are.
+  private static final int MEMBERS_A_MILLI = 2;
+  private static final long MILLIS_A_FLOW = 3;
 
   private final Context context;
   private final long number;
@@ -73,6 +75,10 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private final Map<Long, Member> members = new HashMap<>();
   private final Map<String, BackfillFlow> flows = new LinkedHashMap<>();
   private final OldestFirst<BackfillFlow> oldestFirst = new OldestFirst<>();
+
+  /** The flows that have had a seal since the last review. */
+  private final Set<BackfillFlow> moved = new LinkedHashSet<>();
+
   private final Map<Long, List<Reader>> readers = new HashMap<>();
 
   /** The extracts that some program outside the cohort reads too. */
@@ -175,21 +181,22 @@ final class BackfillCohort implements BackfillFlow.Owner {
    */
   List<Long> review(Consumer<String> passEnded) {
     dropRemoved();
-    for (String depot : List.copyOf(flows.keySet())) {
-      BackfillFlow flow = requireNonNull(flows.get(depot));
+    long now = context.host.clock().steadyMillis();
+    // Only a flow that has fallen silent can end without having moved.
+    for (BackfillFlow flow : List.copyOf(now < weighDue ? moved : flows.values())) {
       flow.publish();
       if (flow.isOver() || flow.members().isEmpty()) {
         stop(flow);
-        context.frontier.reopen(depot);
-        flows.remove(depot);
-        passEnded.accept(depot);
+        context.frontier.reopen(flow.depot());
+        flows.remove(flow.depot());
+        passEnded.accept(flow.depot());
       }
     }
-    long now = context.host.clock().steadyMillis();
+    moved.clear();
     if (now < weighDue) {
       return List.of();
     }
-    weighDue = now + (members.size() + flows.size()) / VISITS_A_MILLI;
+    weighDue = now + members.size() / MEMBERS_A_MILLI + flows.size() * MILLIS_A_FLOW;
     factsLeft = flows.values().stream().mapToLong(BackfillFlow::factsLeft).max().orElse(0);
     stateBytes = members.values().stream().mapToLong(one -> one.evaluation.weighedBytes()).sum();
     ProgramSet heavy = ids.filter(this::isHeavy);
@@ -227,6 +234,13 @@ final class BackfillCohort implements BackfillFlow.Owner {
   }
 
   @Override
+  public void moved(BackfillFlow flow) {
+    if (flow.equals(flows.get(flow.depot()))) {
+      moved.add(flow);
+    }
+  }
+
+  @Override
   public void afterTaken(Runnable task) {
     steps.add(
         () -> {
@@ -238,6 +252,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private void stop(BackfillFlow flow) {
     flow.stop();
     oldestFirst.forget(flow);
+    moved.remove(flow);
   }
 
   private void dropRemoved() {

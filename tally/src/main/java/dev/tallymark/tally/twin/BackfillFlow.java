@@ -25,6 +25,9 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
     /** Runs the task once all that has been taken so far has been handed out. */
     void afterTaken(Runnable task);
+
+    /** The flow has progress to publish. */
+    void moved(BackfillFlow flow);
   }
 
   /** A depot greets a twin every two seconds for as long as it serves the flow. */
@@ -55,6 +58,10 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     Coverage.Cursor coverage = frontier.coverage(depot).cursor();
     horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
     link = new Inlink(host, route, this);
+  }
+
+  String depot() {
+    return depot;
   }
 
   /** The programs that it was opened for, and that are still in the cohort. */
@@ -148,5 +155,6 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   private void apply(DepotClaim claim) {
     unpublished = claim.coverage();
     ended |= claim.current();
+    owner.moved(this);
   }
 }

@@ -7,6 +7,8 @@ import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +41,7 @@ final class BackfillScheduler {
   private final Map<String, ProgramSet> assigned = new HashMap<>();
 
   private long lastNumber;
+  private boolean shortestsTurn;
 
   /** Of the largest depot that has left a program behind. */
   private long mostFacts;
@@ -84,8 +87,16 @@ final class BackfillScheduler {
     return false;
   }
 
-  /** Lets the next cohort that can do so take a little, and says whether one did. */
+  /**
+   * Lets a cohort take a little, and says whether one did. Every other turn goes to the shortest.
+   */
   boolean work() {
+    shortestsTurn = !shortestsTurn;
+    if (shortestsTurn) {
+      var shortestFirst = new ArrayList<>(cohorts);
+      shortestFirst.sort(Comparator.comparingInt(cohort -> cohort.kind().scale()));
+      return shortestFirst.stream().anyMatch(BackfillCohort::work);
+    }
     for (int left = cohorts.size(); left > 0; left--) {
       cohorts.add(cohorts.remove());
       if (cohorts.getLast().work()) {
@@ -162,7 +173,8 @@ final class BackfillScheduler {
         Math.max(SwitchedOffDepots.owedFrom(evaluation.planned()), coverage.of(program).horizon());
     long behind =
         from == Time.NEVER ? Long.MAX_VALUE : Saturating.subtract(coverage.usual().horizon(), from);
-    return CohortPlanner.Kind.behindBy(behind, dropped.remove(program));
+    return CohortPlanner.Kind.behindBy(
+        behind, evaluation.planned().outline().remainder().isPresent(), dropped.remove(program));
   }
 
   private void start(CohortPlanner.Start due) {

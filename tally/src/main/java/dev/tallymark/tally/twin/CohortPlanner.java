@@ -20,12 +20,13 @@ final class CohortPlanner {
    *
    * @param scale 0 for programs that are less than a minute behind, and one more for each factor of
    *     four
+   * @param stateful whether depots must first derive their state, which a pass has to wait for
    * @param heavy whether they could not keep up with the cohorts that they were in
    */
-  record Kind(int scale, boolean heavy) {
-    static Kind behindBy(long millis, boolean heavy) {
+  record Kind(int scale, boolean stateful, boolean heavy) {
+    static Kind behindBy(long millis, boolean stateful, boolean heavy) {
       int bits = Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, millis) / MINUTE_MILLIS);
-      return new Kind(Math.min(Math.ceilDiv(bits, 2), GREATEST_SCALE), heavy);
+      return new Kind(Math.min(Math.ceilDiv(bits, 2), GREATEST_SCALE), stateful, heavy);
     }
 
     /** Its programs are about this far behind, or further. */
@@ -116,7 +117,9 @@ final class CohortPlanner {
     long factsLeft = alike.stream().mapToLong(Running::factsLeft).max().orElse(0);
     // A program that is hardly behind must be live within a second.
     long each =
-        kind.scale == 0 ? SHORTEST_GAP_MILLIS : PATIENCE_MILLIS + factsLeft / FEWEST_FACTS_A_MILLI;
+        kind.scale == 0 && alike.size() < 2
+            ? SHORTEST_GAP_MILLIS
+            : PATIENCE_MILLIS + factsLeft / FEWEST_FACTS_A_MILLI;
     return each * alike.size() * alike.size();
   }
 }

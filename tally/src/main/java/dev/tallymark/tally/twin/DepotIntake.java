@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * together, and they stay at one place in each log.
  *
  * <p>Depots that are live go first. Those that are far behind, and backfills, get the time that is
- * left, and one turn in five however busy the twin is.
+ * left, and about a fifth of it however busy the twin is.
  */
 final class DepotIntake {
   /** Tuples that the programs have taken since they last rested, beyond which messages wait. */
@@ -33,6 +33,11 @@ final class DepotIntake {
   private static final int BYTES_A_COUNT = 2_048;
 
   private static final int TURNS_A_CATCH_UP = 5;
+
+  /** About what one round of catching up takes. A turn has more of them if it comes late. */
+  private static final long ROUND_MILLIS = 1;
+
+  private static final int MOST_ROUNDS = 16;
 
   /** A change of pace is a message to every depot that waits. */
   private static final long REVIEW_MILLIS = 20;
@@ -87,6 +92,8 @@ final class DepotIntake {
   private long weighedAt;
   private long reviewedAt;
   private long turns;
+  private long catchUpEndedAt;
+  private boolean caughtUpSome;
 
   /** {@code roomBytes} is the memory that there is for tuples that wait in the engines. */
   DepotIntake(
@@ -139,12 +146,23 @@ final class DepotIntake {
       took = true;
     }
     boolean idle = blocked.isEmpty() && evaluations.awake().allMatch(program -> !isLive(program));
-    if (idle || ++turns % TURNS_A_CATCH_UP == 0) {
-      took |= catchUp();
-      took |= backfills.work();
-      took |= frontier.appendHistoryRows();
+    long waited = caughtUpSome ? now() - catchUpEndedAt : 0;
+    if (idle || ++turns % TURNS_A_CATCH_UP == 0 || waited >= TURNS_A_CATCH_UP * ROUND_MILLIS) {
+      // Messages are handled between turns, so a flooded twin has few turns, and they must do more.
+      long rounds = Math.min(1 + waited / (TURNS_A_CATCH_UP * ROUND_MILLIS), MOST_ROUNDS);
+      for (caughtUpSome = false; rounds > 0 && catchUpRound(); rounds--) {
+        caughtUpSome = true;
+      }
+      catchUpEndedAt = now();
+      took |= caughtUpSome;
     }
     return took;
+  }
+
+  private boolean catchUpRound() {
+    boolean took = catchUp();
+    took |= backfills.work();
+    return frontier.appendHistoryRows() || took;
   }
 
   /** To be called at the end of a turn. Says whether a further one could let something in. */

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 class CohortPlannerTest {
   private static final long HOUR = 3_600_000;
   private static final long HUB_FACTS = 200_000_000;
-  private static final Kind SECONDS = Kind.behindBy(20_000, false);
-  private static final Kind AN_HOUR = Kind.behindBy(HOUR, false);
-  private static final Kind A_DAY = Kind.behindBy(24 * HOUR, false);
+  private static final Kind SECONDS = Kind.behindBy(20_000, false, false);
+  private static final Kind AN_HOUR = Kind.behindBy(HOUR, false, false);
+  private static final Kind A_DAY = Kind.behindBy(24 * HOUR, false, false);
 
   private final CohortPlanner planner = new CohortPlanner();
 
