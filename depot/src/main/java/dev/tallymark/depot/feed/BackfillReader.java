@@ -102,7 +102,7 @@ final class BackfillReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
-    quietMillis = QUIET_SEAL_MILLIS + parts.genesis().fleet().sites().size() / DEPOTS_A_MILLI;
+    quietMillis = QUIET_SEAL_MILLIS + parts.depotCount() / DEPOTS_A_MILLI;
     turnFuel = parts.fuel(0);
     convoy = parts.works().cohortConvoy().join(extracts);
     long passed = parts.dispatcher().passed();

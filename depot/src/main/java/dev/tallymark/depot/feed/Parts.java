@@ -120,6 +120,11 @@ final class Parts {
     return starts;
   }
 
+  /** Of the fleet as it was founded. */
+  int depotCount() {
+    return works.genesis().fleet().sites().size();
+  }
+
   int runningCount() {
     return running.size();
   }

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  */
 public final class RowIntake {
   /** About a millisecond, which is how long a backfill can keep the live programs waiting. */
-  private static final long HISTORY_BYTES_A_TURN = 128 << 10;
+  private static final long HISTORY_BYTES_A_TURN = 32 << 10;
 
   /** More than a step of a backfill brings. Beyond this, rows are appended as they come. */
   private static final long MAX_HISTORY_BYTES = 24 << 20;

@@ -97,6 +97,9 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private long factsLeft;
   private long weighDue;
 
+  /** False once it has found no message to take, until another comes or it is reviewed. */
+  private boolean mayTake;
+
   BackfillCohort(Context context, long number, CohortPlanner.Kind kind, Set<Long> programs) {
     this.context = context;
     this.number = number;
@@ -157,13 +160,13 @@ final class BackfillCohort implements BackfillFlow.Owner {
   }
 
   void receive(String from, Forward message) {
+    mayTake = true;
     context.frontier.heardFrom(from).map(flows::get).ifPresent(flow -> flow.receive(from, message));
   }
 
   /** Takes a little, if the members have worked through the last. Says whether it did. */
   boolean work() {
-    if (context.evaluations.awake().filter(this::has).mapToLong(this::backlogOf).sum()
-        > 2 * TUPLES_A_TURN) {
+    if ((steps.isEmpty() && !mayTake) || backlog() > 2 * TUPLES_A_TURN) {
       return false;
     }
     int done = 0;
@@ -193,6 +196,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
       }
     }
     moved.clear();
+    mayTake = true;
     if (now < weighDue) {
       return List.of();
     }
@@ -281,7 +285,8 @@ final class BackfillCohort implements BackfillFlow.Owner {
     } catch (In.Malformed e) {
       LOG.warn("dropped a malformed message", e);
     }
-    return next.isPresent();
+    mayTake = next.isPresent();
+    return mayTake;
   }
 
   private boolean hasMemoryFor(BackfillFlow flow) {
@@ -348,7 +353,11 @@ final class BackfillCohort implements BackfillFlow.Owner {
             > SPARE_WORK + WORK_A_TUPLE * (evaluation.tuplesReceived() - member.tuples);
   }
 
-  private long backlogOf(long program) {
-    return context.evaluations.get(program).map(Evaluation::backlog).orElse(0L);
+  private long backlog() {
+    long backlog = 0;
+    for (Evaluation evaluation : context.evaluations.backlogged()) {
+      backlog += has(evaluation.program().id()) ? evaluation.backlog() : 0;
+    }
+    return backlog;
   }
 }

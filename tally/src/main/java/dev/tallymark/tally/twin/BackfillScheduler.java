@@ -40,6 +40,9 @@ final class BackfillScheduler {
   /** By depot, the programs that it had left behind when they were last given to cohorts. */
   private final Map<String, ProgramSet> assigned = new HashMap<>();
 
+  /** Of all the cohorts. */
+  private ProgramSet members = ProgramSet.NONE;
+
   private long lastNumber;
   private boolean shortestsTurn;
 
@@ -79,12 +82,7 @@ final class BackfillScheduler {
   }
 
   boolean has(long program) {
-    for (BackfillCohort cohort : cohorts) {
-      if (cohort.has(program)) {
-        return true;
-      }
-    }
-    return false;
+    return members.has(program);
   }
 
   /**
@@ -133,6 +131,8 @@ final class BackfillScheduler {
       planner.takeDue(running, mostFacts, now()).forEach(this::start);
     }
     reporting.removeIf(this::assign);
+    members =
+        cohorts.stream().map(BackfillCohort::members).reduce(ProgramSet.NONE, ProgramSet::union);
     if (!cohorts.isEmpty()) {
       turn.within(0);
     }

@@ -32,6 +32,9 @@ final class DepotIntake {
   /** Adding the backlogs up visits every busy program, so it is done only after so many bytes. */
   private static final int BYTES_A_COUNT = 2_048;
 
+  /** And after so many more for each busy program. */
+  private static final int BYTES_A_PROGRAM = 128;
+
   private static final int TURNS_A_CATCH_UP = 5;
 
   /** About what one round of catching up takes. A turn has more of them if it comes late. */
@@ -140,7 +143,6 @@ final class DepotIntake {
   /** Takes some of what has waited, and says whether it took any. */
   boolean admit() {
     boolean took = false;
-    count();
     while (!blocked.isEmpty() && hasRoom(maxBacklog)) {
       pass(blocked.getFirst());
       took = true;
@@ -253,7 +255,7 @@ final class DepotIntake {
   }
 
   private boolean hasRoom(long limit) {
-    if (uncountedBytes > BYTES_A_COUNT) {
+    if (uncountedBytes > BYTES_A_COUNT + (long) BYTES_A_PROGRAM * evaluations.awakeCount()) {
       count();
     }
     return backlog <= limit;
@@ -261,13 +263,10 @@ final class DepotIntake {
 
   private void count() {
     uncountedBytes = 0;
-    backlog =
-        evaluations
-            .awake()
-            .filter(this::isLive)
-            .flatMap(program -> evaluations.get(program).stream())
-            .mapToLong(Evaluation::backlog)
-            .sum();
+    backlog = 0;
+    for (Evaluation evaluation : evaluations.backlogged()) {
+      backlog += isLive(evaluation.program().id()) ? evaluation.backlog() : 0;
+    }
   }
 
   private boolean isLive(long program) {

@@ -60,6 +60,7 @@ final class Evaluations {
   private final RunQueue awake =
       new RunQueue(id -> requireNonNull(running.get(id)).program().author());
 
+  private final Set<Evaluation> backlogged = new LinkedHashSet<>();
   private final Sleepers sleepers = new Sleepers();
 
   /** Those that have come to rest since the last cut, and may wait for something else now. */
@@ -192,6 +193,15 @@ final class Evaluations {
   /** The same, for one program that runs. */
   StageCuts finished(long program) {
     return awake.has(program) ? requireNonNull(running.get(program)).finished() : inputOf(program);
+  }
+
+  int awakeCount() {
+    return awake.size();
+  }
+
+  /** Those that have taken tuples since they last rested. */
+  Collection<Evaluation> backlogged() {
+    return backlogged;
   }
 
   Stream<Long> awake() {
@@ -344,6 +354,9 @@ final class Evaluations {
 
   private void rouse(Evaluation evaluation) {
     long program = evaluation.program().id();
+    if (evaluation.backlog() > 0) {
+      backlogged.add(evaluation);
+    }
     if (awake.add(program)) {
       evaluation.sleptThrough(inputOf(program));
     }
@@ -354,6 +367,7 @@ final class Evaluations {
     long before = evaluation.leash().work();
     if (evaluation.work(inputOf(program))) {
       awake.remove(program);
+      backlogged.remove(evaluation);
       unfiled.add(program);
     } else if (evaluation.workSinceRest() > LONG_WORK) {
       awake.slowDown(program);
@@ -384,6 +398,7 @@ final class Evaluations {
     sleepers.forget(program);
     unfiled.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
+    backlogged.remove(evaluation);
     evaluation.leash().release();
     extracts.remove(evaluation.planned());
     arrangements.remove(program);

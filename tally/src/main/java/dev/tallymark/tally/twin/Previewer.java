@@ -153,7 +153,7 @@ final class Previewer {
             * cut.roster().names().stream()
                 .filter(
                     depot ->
-                        !frontier.isWrittenOff(depot)
+                        !frontier.cuts().isWrittenOff(depot)
                             && cut.through(stream, depot) == Time.FOR_EVER)
                 .count()
         >= cut.roster().size();
