@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,14 +180,22 @@ public final class Leash {
 
   /** Whether the engine has done all that it was given. Never true once it is stopped. */
   public boolean run(Engine engine) {
+    stir();
+    return charge(engine, () -> engine.run(SLICE));
+  }
+
+  /**
+   * Runs a step of the engine within the program's bounds, without ending its rest. Returns what
+   * the step says, or false if the program is stopped.
+   */
+  public boolean charge(Engine engine, Supplier<Boolean> step) {
     if (stopped != null) {
       return false;
     }
-    stir();
     long before = engine.work();
     boolean done;
     try {
-      done = watchdog.watch(mark, stateBytes, () -> engine.run(SLICE));
+      done = watchdog.watch(mark, stateBytes, step);
     } catch (RuntimeException | StackOverflowError e) {
       failed(e);
       return false;

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.tally.arrange.Arrangements;
@@ -92,6 +93,11 @@ final class Tenant implements InputOwner {
   @Override
   public boolean isAtRest() {
     return true;
+  }
+
+  @Override
+  public boolean poll(ArrangedEngine engine, long fuel) {
+    return engine.poll(fuel);
   }
 
   @Override

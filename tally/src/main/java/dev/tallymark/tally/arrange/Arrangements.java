@@ -154,7 +154,7 @@ public final class Arrangements {
       for (Binding reader : grown.readers) {
         // A program that is busy may be so in another stage, and this one must not sleep on.
         if (reader.input.hasNewRows()
-            && (!reader.owner.isAtRest() || reader.engine.poll(POLL_FUEL))) {
+            && (!reader.owner.isAtRest() || reader.owner.poll(reader.engine, POLL_FUEL))) {
           reader.owner.wake();
         }
       }

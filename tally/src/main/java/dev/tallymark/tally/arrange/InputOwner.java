@@ -12,6 +12,12 @@ public interface InputOwner extends ArrangedEngine.Listener {
 
   boolean isAtRest();
 
+  /**
+   * Calls {@link ArrangedEngine#poll} within the program's bounds, since that evaluates its rules.
+   * Says whether the program must be woken.
+   */
+  boolean poll(ArrangedEngine engine, long fuel);
+
   /** Suspends the program. The reason is for its author. */
   void stop(String reason);
 }

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
@@ -153,6 +154,20 @@ final class Evaluation implements InputOwner {
   @Override
   public boolean isAtRest() {
     return keeper.isAtRest(planned.id());
+  }
+
+  @Override
+  public boolean poll(ArrangedEngine engine, long fuel) {
+    boolean idle = leash.charge(engine, () -> !engine.poll(fuel));
+    workAtRest = leash.work();
+    if (leash.work() >= weighAt) {
+      weighAt = leash.work() + WORK_A_WEIGHING;
+      if (ownBytes() != weighedBytes) {
+        weigh();
+      }
+    }
+    // A stopped program must not sleep through a cut, for that would count as finishing it.
+    return !idle || leash.stopped().isPresent();
   }
 
   @Override

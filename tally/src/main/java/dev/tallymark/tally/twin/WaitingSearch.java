@@ -1,11 +1,13 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Finds who holds one program's candidates back, on this twin or at the depots. */
@@ -15,7 +17,7 @@ final class WaitingSearch implements WaitingReplies.Search {
   private final Evaluations evaluations;
   private final long program;
   private final String author;
-  private final List<Engine.HoldupSearch> stages;
+  private List<Engine.HoldupSearch> stages;
   private int stagesDone;
 
   private WaitingSearch(Schema schema, Frontier frontier, Evaluations evaluations, long program) {
@@ -44,7 +46,8 @@ final class WaitingSearch implements WaitingReplies.Search {
   @Override
   public boolean run(long fuel) {
     List<Engine.HoldupSearch> searches = searches();
-    while (stagesDone < searches.size() && searches.get(stagesDone).run(fuel)) {
+    while (stagesDone < searches.size()
+        && attempt(() -> searches.get(stagesDone).run(fuel), true)) {
       stagesDone++;
     }
     return stagesDone >= searches.size();
@@ -54,7 +57,10 @@ final class WaitingSearch implements WaitingReplies.Search {
   public List<Tally.Waiting> depots() {
     Cut cut = frontier.cuts().of(program);
     return Stream.concat(
-            searches().stream().flatMap(search -> search.holdups(cut).stream()),
+            searches().stream()
+                .flatMap(
+                    search ->
+                        attempt(() -> search.holdups(cut), List.<Engine.Holdup>of()).stream()),
             frontier.remarks().holdups(program).stream())
         .map(
             holdup ->
@@ -64,6 +70,19 @@ final class WaitingSearch implements WaitingReplies.Search {
                     cut.through(holdup.stream(), holdup.depot()),
                     holdup.needed()))
         .toList();
+  }
+
+  /**
+   * A search evaluates rules ahead of their time, and so can pass a bound of the engine. That ends
+   * the search alone: a question must not end the node, or suspend somebody else's program.
+   */
+  private <T> T attempt(Supplier<T> step, T otherwise) {
+    try {
+      return step.get();
+    } catch (Runaway | StackOverflowError _) {
+      stages = List.of();
+      return otherwise;
+    }
   }
 
   /** The engines of a program that has been removed or suspended must not be touched again. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangementLimits;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
@@ -50,6 +51,11 @@ class BusyReaderTest {
     @Override
     public boolean isAtRest() {
       return false;
+    }
+
+    @Override
+    public boolean poll(ArrangedEngine engine, long fuel) {
+      return engine.poll(fuel);
     }
 
     @Override

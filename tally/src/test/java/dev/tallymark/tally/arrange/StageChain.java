@@ -5,6 +5,7 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
 import java.io.ByteArrayInputStream;
@@ -165,6 +166,11 @@ final class StageChain implements InputOwner {
   @Override
   public boolean isAtRest() {
     return !resting.contains(false);
+  }
+
+  @Override
+  public boolean poll(ArrangedEngine engine, long fuel) {
+    return engine.poll(fuel);
   }
 
   @Override
