@@ -84,9 +84,7 @@ final class ArrangeInputs {
     var arranged =
         new ArrayList<>(
             CountOnSubjectShards.apply(outlines, feedsOf(outlines, ambient, names), layout, names));
-    arranged.addAll(
-        ArrangeKeyedSteps.apply(
-            outlines, feedsOf(outlines, ambient, names), layout, excluded, names));
+    arranged.addAll(ArrangeKeyedSteps.apply(outlines, ambient, layout, excluded, names));
     var pass = new ArrangeInputs(outlines, ambient, layout.localWork(), names);
     var taken = new HashSet<>(excluded);
     arranged.forEach(counted -> taken.add(counted.table()));

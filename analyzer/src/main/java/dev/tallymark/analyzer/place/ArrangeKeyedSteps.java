@@ -57,11 +57,12 @@ final class ArrangeKeyedSteps {
   /** Steps that would keep one of the tables in {@code excluded} stay as they are. */
   static List<Arranged> apply(
       List<Outline> outlines,
-      Feeds feeds,
+      List<Step> ambient,
       Layout.Fleet layout,
       Set<String> excluded,
       Namespace names) {
     Outline depots = outlines.getFirst();
+    Feeds feeds = ArrangeInputs.feedsOf(outlines, ambient, names);
     var groups = new LinkedHashMap<List<Integer>, List<Input>>();
     for (Send send : depots.sends) {
       if (send instanceof Send.ByKey byKey && !isSentByShards(send.relation(), outlines)) {
@@ -80,7 +81,8 @@ final class ArrangeKeyedSteps {
     var arranged = new ArrayList<Arranged>();
     for (List<Input> inputs : groups.values()) {
       Outline stage = outlines.get(inputs.getFirst().send.stage());
-      new ArrangeKeyedSteps(depots, stage, inputs, feeds)
+      // An earlier group may have added a table to this stage.
+      new ArrangeKeyedSteps(depots, stage, inputs, ArrangeInputs.feedsOf(outlines, ambient, names))
           .arrange(excluded, names)
           .ifPresent(arranged::add);
     }

@@ -52,6 +52,23 @@ class PlacementTest {
   }
 
   @Test
+  void twoStreamsCanEachHaveStepsThatAreRecomputedInOneStage() {
+    String program =
+        """
+        .decl seen(parcel: symbol, at: time, period: time)
+        seen(p, t, w) :- scan{parcel: p, at: t}, w = bucket(t, 12h).
+        .decl sent(parcel: symbol, at: time, period: time)
+        sent(p, t, w) :- dispatch{parcel: p, at: t}, w = bucket(t, 12h).
+        .decl often(parcel: symbol, period: time) .output often
+        often(p, w) :- seen(p, _, w), count : { seen(p, _, w) } >= 4.
+        .decl restless(parcel: symbol, period: time) .output restless
+        restless(p, w) :- sent(p, _, w), count : { sent(p, _, w) } >= 4.""";
+    assertThat(Plans.sends(Plans.plan(program, Plans.SHARDED), 0))
+        .hasSize(2)
+        .allMatch(send -> send.contains("/arranged"));
+  }
+
+  @Test
   void aScanThatIsBothCandidateAndWitnessIsSentOnce() {
     // A bound that is not a constant keeps these rows out of arrangements.
     Plan plan =
