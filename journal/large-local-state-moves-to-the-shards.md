@@ -42,7 +42,9 @@ On a twin, the moved programs cost 5 to 116 ns a fact each, and keep under 200 K
 **What stays.** A large state is saved only once replaying the log would cost about four times as much as saving it, so saving follows the facts and not the size. A guard now tests `at > due + 1h` where the fact lies,
 which is the gain for `page_once`. A depot outside a program's region no longer keeps witnesses for candidates that it cannot have.
 
-**With real processes.** @@AB@@
+**With real processes.** We ran `bench --depots 2 --analysts 300 --rate 200` with only the 15 shapes that have state at depots, once on each side and on a busy machine. The larger depot held 28 million facts.
+At 93bcd7a8, 47 programs were suspended, and others were not live after seven minutes. Afterwards 81 ran on the shards, none was suspended, all were live in 161 s, and the checked answers were right.
+The largest depot process fell from 2,299 to 1,173 MiB, and a tally node rose from 1,489 to 1,923. That build also had the depots' shared passes over the log, which share in the gain in time.
 
 **What went wrong.** After the benchmark's shapes had moved, we wrote 21 other natural programs, and three kinds were placed badly.
 
