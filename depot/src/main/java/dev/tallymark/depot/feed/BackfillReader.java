@@ -36,6 +36,12 @@ final class BackfillReader implements Outlink.Cursor {
   /** About a millisecond, which is how long it can keep the lane's live readers waiting. */
   private static final long WORK_A_TURN = 10_000;
 
+  /**
+   * While rows of arrangements wait for time, all cohorts together rest this many times as long as
+   * they have worked. The rows would otherwise get less of the thread with each further cohort.
+   */
+  static final int REST_FACTOR = 2;
+
   /** Less than a full message can wait this long, and so can a seal that only shows progress. */
   private static final long QUIET_SEAL_MILLIS = 100;
 
@@ -139,11 +145,17 @@ final class BackfillReader implements Outlink.Cursor {
     gathered = writer;
     writer.resume(now);
     long end = parts.dispatcher().passed();
-    if (flow.hasRoomToSpare() && convoy.yields(position, end)) {
+    Works works = parts.works();
+    boolean rests = works.rowConvoy().isBusy() && works.cohortDuty().isResting();
+    long began = works.now();
+    if (flow.hasRoomToSpare() && (rests || convoy.yields(position, end))) {
       fuel.exhaust();
     }
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
       position = riding.isEmpty() ? nextBoarding(end) : nextOfUse(end, fuel);
+    }
+    if (!rests) {
+      works.cohortDuty().workedSince(began);
     }
     sentSinceSeal |= writer.hasSent();
     ended = position >= end;

@@ -33,8 +33,9 @@ final class Convoy {
 
     /** Whether the flow should leave this turn to others, and ask for another. */
     boolean yields(long from, long end) {
-      long now = clock.steadyMillis();
-      busy.removeIf(other -> now - other.reportedAt > STALE_MILLIS);
+      if (!isBusy()) {
+        return false;
+      }
       for (Member other : busy) {
         if (other.position < from && end - other.position <= 2 * (end - from) && isLike(other)) {
           return ++yielded % SLOWDOWN != 0;
@@ -69,6 +70,13 @@ final class Convoy {
 
   Convoy(Clock clock) {
     this.clock = clock;
+  }
+
+  /** Whether any flow has more to send, and lacks only time. */
+  boolean isBusy() {
+    long now = clock.steadyMillis();
+    busy.removeIf(other -> now - other.reportedAt > STALE_MILLIS);
+    return !busy.isEmpty();
   }
 
   /** The set has the slots of the extracts that the flow wants, and may change later. */

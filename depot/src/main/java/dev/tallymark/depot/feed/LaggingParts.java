@@ -38,6 +38,7 @@ final class LaggingParts {
   private final Works works;
   private final GuardIndex<StatefulPart> index;
   private final Owner owner;
+  private final DutyCycle duty;
 
   /** Each is either alone, or waits at its position, or is in the middle of a pass's entry. */
   private final Set<StatefulPart> all = new LinkedHashSet<>();
@@ -49,13 +50,13 @@ final class LaggingParts {
   private final List<Pass> passes = List.of(foremost, hindmost);
   private long turns;
   private boolean yielding;
-  private long restUntil = Long.MIN_VALUE;
 
   /** The index has every part of the depot's lane. */
   LaggingParts(Works works, GuardIndex<StatefulPart> index, Owner owner) {
     this.works = works;
     this.index = index;
     this.owner = owner;
+    duty = new DutyCycle(works.host().clock(), REST_FACTOR);
   }
 
   /** Not to be changed. */
@@ -102,7 +103,7 @@ final class LaggingParts {
   /** Works on the entries before {@code end}, which is where the dispatcher stands. */
   void work(long end, Supplier<Fuel> fuels) {
     long began = works.now();
-    if (all.isEmpty() || (yielding && began < restUntil)) {
+    if (all.isEmpty() || (yielding && duty.isResting())) {
       return;
     }
     Fuel fuel = fuels.get();
@@ -115,8 +116,7 @@ final class LaggingParts {
     }
     foremost.work(end, ++turns % SLOWDOWN == 0 || isAnyFarAhead(end), fuels.get());
     hindmost.work(end, true, fuels.get());
-    long ended = works.now();
-    restUntil = ended + REST_FACTOR * (ended - began);
+    duty.workedSince(began);
   }
 
   /** Whether some parts have at most half as far to go as the hindmost. */

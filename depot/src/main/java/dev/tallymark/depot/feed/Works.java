@@ -27,6 +27,7 @@ record Works(
     Unclaimed unclaimed,
     Convoy rowConvoy,
     Convoy cohortConvoy,
+    DutyCycle cohortDuty,
     Repeats.Room room) {
   static Works of(
       Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
@@ -41,6 +42,7 @@ record Works(
         new Unclaimed(host.clock(), log, twins),
         new Convoy(host.clock()),
         new Convoy(host.clock()),
+        new DutyCycle(host.clock(), BackfillReader.REST_FACTOR),
         new Repeats.Room());
   }
 
