@@ -40,6 +40,7 @@ public final class Arrangement {
   private final RowDecoder decoder;
   private final long[] row;
   private final long[] appended = new long[RowDecoder.BATCH_ROWS];
+  private final long[] clocks = new long[RowDecoder.BATCH_ROWS];
   private final ArrivalOrder arrivals;
   private final List<KeyWatch> watches = new ArrayList<>();
 
@@ -104,10 +105,10 @@ public final class Arrangement {
       for (int i = 0; i < count; i++) {
         appended[i] = head;
         decoder.decode(i, row, fieldOf(0));
-        long clock = appendRow();
-        arrivals.appended(appended[i], clock, decoder.hashes[i]);
-        latest = Math.max(latest, clock);
+        clocks[i] = appendRow();
+        latest = Math.max(latest, clocks[i]);
       }
+      arrivals.appended(appended, clocks, decoder.hashes, count);
       for (KeyWatch watch : watches) {
         watch.hear(decoder.hashes, appended, count);
       }
@@ -328,7 +329,7 @@ public final class Arrangement {
         segments[slotOf(position)] = old[(int) (position >>> segmentBits) & (old.length - 1)];
       }
     }
-    segments[slotOf(head)] = new Segment(row.length);
+    segments[slotOf(head)] = new Segment(row.length, Math.clamp(rows / 4, 8, 1 << Math.max(3, segmentBits)));
   }
 
   private void endSegment(Segment open) {

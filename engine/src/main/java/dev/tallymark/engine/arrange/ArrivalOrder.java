@@ -67,17 +67,20 @@ public final class ArrivalOrder {
     }
   }
 
-  void appended(long position, long clock, long keyHash) {
+  /** Some rows have been appended at these positions. */
+  void appended(long[] positions, long[] clocks, long[] keyHashes, int count) {
     if (earlyKeys == null) {
       return;
     }
-    if (earlyKeys.contains(keyHash)) {
-      followers.add(position);
-    }
-    if (clock > expectedThrough) {
-      earlyKeys.add(keyHash);
-    } else {
-      reached = Math.max(reached, clock);
+    for (int i = 0; i < count; i++) {
+      if (earlyKeys.contains(keyHashes[i])) {
+        followers.add(positions[i]);
+      }
+      if (clocks[i] > expectedThrough) {
+        earlyKeys.add(keyHashes[i]);
+      } else {
+        reached = Math.max(reached, clocks[i]);
+      }
     }
     if (followers.size() > mostFollowers) {
       stop();

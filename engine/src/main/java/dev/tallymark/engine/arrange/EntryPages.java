@@ -16,7 +16,7 @@ import java.util.Optional;
  * <p>An entry is read at {@link #offsetOf} in the array that {@link #arrayOf} has just returned.
  */
 final class EntryPages {
-  private static final int PAGE_BITS = 12;
+  private static final int PAGE_BITS = 14;
   private static final int PAGE_IDS = 1 << PAGE_BITS;
 
   /** A page is cold once the others have had one write for this many ids of the table. */
@@ -61,6 +61,13 @@ final class EntryPages {
 
   int offsetOf(int id) {
     return pages[id >>> PAGE_BITS].length > 0 ? (id & (PAGE_IDS - 1)) * strideOf(id) : 0;
+  }
+
+  /** Loads both ends of an entry that is on the heap. The result means nothing. */
+  long touch(int id) {
+    byte[] page = pages[id >>> PAGE_BITS];
+    int offset = (id & (PAGE_IDS - 1)) * strideOf(id);
+    return page.length == 0 ? 0 : page[offset] + page[offset + strideOf(id) - 1];
   }
 
   /** The entry has been changed in its array. */

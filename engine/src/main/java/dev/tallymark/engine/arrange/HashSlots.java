@@ -13,6 +13,7 @@ final class HashSlots {
   /** A smaller partition is kept emptier, since that is faster and costs next to nothing. */
   private static final int SMALL_SLOTS = 64;
 
+  private static final int SLOTS_PER_LINE = 8;
   private static final long[] NO_SLOTS = new long[1];
 
   // A slot holds the low half of a hash and then the id plus one. An empty slot is zero.
@@ -28,10 +29,11 @@ final class HashSlots {
     return bytes;
   }
 
-  /** The first slot that a search would read. It serves to load memory ahead of need. */
-  long homeSlot(long hash) {
+  /** Loads the slots that a search is likely to read. The result means nothing. */
+  long touch(long hash) {
     long[] slots = partitions[partitionOf(hash)];
-    return slots[homeOf((int) hash, slots)];
+    int home = homeOf((int) hash, slots);
+    return slots[home] + slots[Math.min(home + SLOTS_PER_LINE, slots.length - 1)];
   }
 
   /** One of the ids that may have this hash, after skipping so many, or a negative number. */

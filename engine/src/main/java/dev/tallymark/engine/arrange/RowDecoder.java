@@ -26,6 +26,12 @@ final class RowDecoder {
   /** Row by row, each number, and where each symbol starts and how long it is. */
   private final long[] parsed;
 
+  /** In the same order, the hash of each symbol that does not repeat the row before. */
+  private final long[] symbolHashes;
+
+  private final boolean[] repeated;
+  private final long[] rareHashes;
+  private final int[] rareIds;
   private byte[] encoded = {};
 
   RowDecoder(List<Type> types, int keyColumn, SymbolTable keys, ValueDictionary values) {
@@ -37,6 +43,10 @@ final class RowDecoder {
       symbolic[column] = types.get(column) == Type.SYMBOL;
     }
     parsed = new long[BATCH_ROWS * symbolic.length];
+    symbolHashes = new long[parsed.length];
+    repeated = new boolean[parsed.length];
+    rareHashes = new long[parsed.length];
+    rareIds = new int[parsed.length];
   }
 
   /** Whether the column's words are ids in the dictionary. */
@@ -69,6 +79,7 @@ final class RowDecoder {
       }
     }
     keys.prefetch(hashes, count, likelyIds);
+    prefetchSymbols(count);
     return count;
   }
 
@@ -80,18 +91,36 @@ final class RowDecoder {
    */
   void decode(int row, long[] words, int first) {
     for (int column = 0; column < symbolic.length; column++) {
-      long value = parsed[row * symbolic.length + column];
+      int at = row * symbolic.length + column;
+      long value = parsed[at];
       int start = (int) (value >>> Integer.SIZE);
       if (column == keyColumn) {
         words[first + column] = intern(row, start, (int) value);
       } else if (!symbolic[column]) {
         words[first + column] = value;
-      } else if (row > 0 && repeats(value, parsed[(row - 1) * symbolic.length + column])) {
+      } else if (repeated[at]) {
         values.retain((int) words[first + column]);
       } else {
-        words[first + column] = values.retain(encoded, start, (int) value);
+        words[first + column] = values.retain(symbolHashes[at], encoded, start, (int) value);
       }
     }
+  }
+
+  private void prefetchSymbols(int rows) {
+    int width = symbolic.length;
+    int rare = 0;
+    for (int column = 0; column < width; column++) {
+      for (int at = column; isInDictionary(column) && at < rows * width; at += width) {
+        repeated[at] = at >= width && repeats(parsed[at], parsed[at - width]);
+        if (!repeated[at]) {
+          long hash = values.hash(encoded, (int) (parsed[at] >>> Integer.SIZE), (int) parsed[at]);
+          symbolHashes[at] = hash;
+          rareHashes[rare] = hash;
+          rare += values.isPopular(hash) ? 0 : 1;
+        }
+      }
+    }
+    values.prefetch(rareHashes, rare, rareIds);
   }
 
   private int intern(int row, int start, int length) {

@@ -42,6 +42,7 @@ final class Segment {
   private static final int ROWS_PER_LISTED_VALUE = 16;
 
   private final int fields;
+  private final int firstCapacity;
   private long[] layout;
   private byte[] bytes = {};
   private List<MemorySegment> spilled = List.of();
@@ -57,7 +58,9 @@ final class Segment {
   private int scannedSize;
   private long scannedLeast;
 
-  Segment(int fields) {
+  /** It first makes room for so many rows. */
+  Segment(int fields, int firstCapacity) {
+    this.firstCapacity = firstCapacity;
     this.fields = fields;
     layout = new long[LAYOUT_WORDS * fields];
     stride = Long.BYTES * fields;
@@ -104,7 +107,7 @@ final class Segment {
 
   void append(long[] row, long clock) {
     if ((size + 1) * stride > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(8, 2 * size) * stride);
+      bytes = Arrays.copyOf(bytes, Math.max(firstCapacity, 2 * size) * stride);
     }
     for (int field = 0; field < fields; field++) {
       LONGS.set(bytes, size * stride + Long.BYTES * field, row[field]);
@@ -192,10 +195,10 @@ final class Segment {
     long[] values = new long[size];
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
-    var places = new Long2IntOpenHashMap();
     int mostListed = size / ROWS_PER_LISTED_VALUE;
+    var places = new Long2IntOpenHashMap(2 * mostListed);
     for (int row = 0; row < size; row++) {
-      values[row] = get(row, field);
+      values[row] = (long) LONGS.get(bytes, row * stride + Long.BYTES * field);
       least = Math.min(least, values[row]);
       greatest = Math.max(greatest, values[row]);
       if (places.size() <= mostListed && (row == 0 || values[row] != values[row - 1])) {

@@ -105,13 +105,13 @@ final class SymbolTable {
   void prefetch(long[] hashes, int count, int[] ids) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += slots.homeSlot(hashes[i]);
+      sum += slots.touch(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
       ids[i] = slots.candidate(hashes[i], 0);
     }
     for (int i = 0; i < count; i++) {
-      sum += ids[i] < 0 ? 0 : word(ids[i]);
+      sum += ids[i] < 0 ? 0 : entries.touch(ids[i]);
     }
     prefetched = sum;
   }
@@ -130,7 +130,7 @@ final class SymbolTable {
     for (int first = 0; first < count; first += batchHashes.length) {
       int size = Math.min(batchHashes.length, count - first);
       for (int i = 0; i < size; i++) {
-        prefetched += other.word((int) ids[first + i]);
+        prefetched += other.entries.touch((int) ids[first + i]);
       }
       for (int i = 0; i < size; i++) {
         batchHashes[i] = other.hashOf((int) ids[first + i]);

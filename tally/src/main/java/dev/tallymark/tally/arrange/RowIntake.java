@@ -45,6 +45,8 @@ public final class RowIntake {
   /** More than a step of a backfill brings. Beyond this, rows are appended as they come. */
   private static final long MAX_HISTORY_BYTES = 24 << 20;
 
+  private static final long HOUR_MILLIS = 3_600_000;
+
   private final ArrangementStore store;
   private final RowFrontier frontier = new RowFrontier();
   private final Set<SharedArrangement> grown = new LinkedHashSet<>();
@@ -257,6 +259,16 @@ public final class RowIntake {
     return stops;
   }
 
+  /**
+   * Depots go somewhat past their limit, and at first it may lie far before their logs. So a row is
+   * early only if it is nearer to the present than to the limit, and within an hour of the present.
+   */
+  private static void expectRows(SharedArrangement one, long present) {
+    long limit = one.backfill.limit();
+    long halfway = Math.max(limit, limit / 2 + present / 2);
+    one.rows.arrivals().expectThrough(Math.max(halfway, Saturating.subtract(present, HOUR_MILLIS)));
+  }
+
   private boolean isCrowded() {
     return !isEmpty() && store.isCrowded();
   }
@@ -303,9 +315,7 @@ public final class RowIntake {
     behind.forEach(one -> limits.put(one.id, one.backfill.limit()));
     for (SharedArrangement one : store.all()) {
       if (limits.containsKey(one.id)) {
-        // Depots go somewhat past their limit, and a row is early only if it is far beyond that.
-        long limit = one.backfill.limit();
-        one.rows.arrivals().expectThrough(Math.max(limit, limit / 2 + present / 2));
+        expectRows(one, present);
       } else {
         one.rows.arrivals().stop();
       }
@@ -323,6 +333,7 @@ public final class RowIntake {
 
   void added(SharedArrangement arrangement) {
     frontier.add(arrangement.id);
+    expectRows(arrangement, present());
     generation++;
   }
 
