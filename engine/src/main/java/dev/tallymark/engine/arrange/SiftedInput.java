@@ -101,13 +101,13 @@ final class SiftedInput extends ArrangedInput {
     close();
     List<Trigger> plain = triggers(false);
     if (!plain.isEmpty()) {
-      cursor = new TriggerCursor(table.arrangement(), newSifter(plain));
+      cursor = new TriggerCursor(table.arrangement(), newSifter(plain), lookaheadMillis() / 4);
       queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
     }
     List<Trigger> joined = triggers(true);
     if (!joined.isEmpty()) {
-      eagerCursor = new TriggerCursor(table.arrangement(), newSifter(joined));
+      eagerCursor = new TriggerCursor(table.arrangement(), newSifter(joined), 0);
       List<KeySource> sources =
           joined.stream().flatMap(one -> one.keySource().stream()).distinct().toList();
       joinedKeys =
@@ -239,7 +239,7 @@ final class SiftedInput extends ArrangedInput {
     if (delay != null && !dueRows.ahead.isEmpty()) {
       Sifter sifter = newSifter(read.triggers());
       sifter.restrict(delay.depotColumn().orElseThrow(), dueRows.ahead);
-      eagerCursor = new TriggerCursor(table.arrangement(), sifter);
+      eagerCursor = new TriggerCursor(table.arrangement(), sifter, 0);
       eagerCursor.queueNewRows(firstUnsifted());
     }
   }

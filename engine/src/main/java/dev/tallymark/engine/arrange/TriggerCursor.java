@@ -1,5 +1,6 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
 import java.util.Comparator;
 import java.util.OptionalLong;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TriggerCursor {
   /** Positions of one segment. Of their rows, those with a clock from {@code from} on are left. */
-  private static final class Range {
+  private final class Range {
     final long start;
     long end;
     long from;
@@ -27,17 +28,25 @@ final class TriggerCursor {
       this.end = end;
       this.from = from;
     }
+
+    /** The clock by which it falls due. */
+    long due() {
+      return Saturating.subtract(from, Math.unsignedMultiplyHigh(start * GOLDEN_RATIO, spreadMillis));
+    }
   }
 
   /** Several times what a usual anti-join takes. With costlier operators a preview is shorter. */
   private static final long PREVIEW_VALUES_PER_ROW = 128;
 
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   private final Arrangement arrangement;
+  private final long spreadMillis;
   private final Sifter sifter;
   private final BatchExpression clock;
   private final PriorityQueue<Range> ranges =
       new PriorityQueue<>(
-          Comparator.comparingLong((Range range) -> range.from)
+          Comparator.comparingLong(Range::due)
               .thenComparingLong(range -> range.start));
 
   /** The range that was queued last, while more rows can still be added to it. */
@@ -55,7 +64,12 @@ final class TriggerCursor {
   private long limit;
   private OptionalLong skipped = OptionalLong.empty();
 
-  TriggerCursor(Arrangement arrangement, Sifter sifter) {
+  /**
+   * @param spreadMillis ranges fall due early, by different parts of this. A backfill leaves many
+   *     segments with the same earliest clock, which would otherwise all be sifted at one close.
+   */
+  TriggerCursor(Arrangement arrangement, Sifter sifter, long spreadMillis) {
+    this.spreadMillis = spreadMillis;
     this.arrangement = arrangement;
     this.sifter = sifter;
     clock = new BatchExpression.OwnColumn(arrangement, arrangement.clockColumn());
@@ -118,13 +132,13 @@ final class TriggerCursor {
   /** A lower bound on the clocks of the rows that are queued and not yet sifted. */
   OptionalLong earliest() {
     Range next = ranges.peek();
-    Range first = current == null || (next != null && next.from < current.from) ? next : current;
-    return first == null ? OptionalLong.empty() : OptionalLong.of(first.from);
+    Range first = current == null || (next != null && next.due() < current.due()) ? next : current;
+    return first == null ? OptionalLong.empty() : OptionalLong.of(first.due());
   }
 
   /** Whether a row with a clock up to this one may be left. */
   boolean hasRowsThrough(long due) {
-    return current != null || (ranges.peek() instanceof Range next && next.from <= due);
+    return current != null || (ranges.peek() instanceof Range next && next.due() <= due);
   }
 
   /**
