@@ -329,7 +329,8 @@ public final class Arrangement {
         segments[slotOf(position)] = old[(int) (position >>> segmentBits) & (old.length - 1)];
       }
     }
-    segments[slotOf(head)] = new Segment(row.length, Math.clamp(rows / 4, 8, 1 << Math.max(3, segmentBits)));
+    segments[slotOf(head)] =
+        new Segment(row.length, Math.clamp(rows / 4, 8, 1 << Math.max(3, segmentBits)));
   }
 
   private void endSegment(Segment open) {

@@ -31,7 +31,8 @@ final class TriggerCursor {
 
     /** The clock by which it falls due. */
     long due() {
-      return Saturating.subtract(from, Math.unsignedMultiplyHigh(start * GOLDEN_RATIO, spreadMillis));
+      return Saturating.subtract(
+          from, Math.unsignedMultiplyHigh(start * GOLDEN_RATIO, spreadMillis));
     }
   }
 
@@ -46,8 +47,7 @@ final class TriggerCursor {
   private final BatchExpression clock;
   private final PriorityQueue<Range> ranges =
       new PriorityQueue<>(
-          Comparator.comparingLong(Range::due)
-              .thenComparingLong(range -> range.start));
+          Comparator.comparingLong(Range::due).thenComparingLong(range -> range.start));
 
   /** The range that was queued last, while more rows can still be added to it. */
   private @Nullable Range growing;
