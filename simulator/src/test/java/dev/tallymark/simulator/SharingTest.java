@@ -5,11 +5,14 @@ import static dev.tallymark.simulator.ScriptedFleet.QUIET;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Programs with extracts in common, and the parts that sleep, at the depot. */
@@ -113,6 +116,38 @@ class SharingTest {
     fleet.close(5 * HOUR, "d000");
 
     assertThat(fleet.answers("t0", quiet)).containsExactly(List.of("p"));
+  }
+
+  @Test
+  void aDepotDoesNotSaveALargeStateAgainForAFewFactsAndStillKnowsThemAfterARestart() {
+    Deployment again =
+        fleet.deploy(
+            "again",
+            """
+        .decl again(parcel: symbol) .output again
+        again(p) :- scan{parcel: p, depot: d, at: t, status: "arrive"},
+                    scan{parcel: p, depot: d, at: u, status: "out"}, t < u, u <= t + 9h.""");
+    fleet.scans(
+        IntStream.range(0, 20_000).mapToObj(i -> "parcel" + i).toList(), "d000", HOUR, "arrive");
+    fleet.world.run(65_000);
+    var written = new AtomicLong();
+    fleet.member("d000-a").disk().observe(batch -> written.addAndGet(bytesIn(batch)));
+    fleet.scan("unsaved", "d000", HOUR, "arrive");
+    fleet.world.run(65_000);
+    assertThat(written.get()).isLessThan(20_000);
+
+    fleet.member("d000-a").crash();
+    fleet.member("d000-a").start();
+    fleet.scans(List.of("parcel7", "unsaved"), "d000", 2 * HOUR, "out");
+    fleet.settle();
+    assertThat(fleet.answers("t0", again))
+        .containsExactlyInAnyOrder(List.of("parcel7"), List.of("unsaved"));
+  }
+
+  private static long bytesIn(Batch batch) {
+    return batch.edits().stream()
+        .mapToLong(edit -> edit instanceof Batch.Put put ? put.value().length : 0)
+        .sum();
   }
 
   private Deployment deploy(String name, String source, long since) {
