@@ -47,7 +47,7 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
     if (aggregate.fold() == Literal.Fold.SUM || aggregate.fold() == Literal.Fold.MEAN) {
       return Optional.empty();
     }
-    var trends = new Trends(aggregate, ranges);
+    var trends = new Monotonicity(aggregate, ranges);
     var uses = new ArrayList<>(rule.body());
     uses.remove(aggregate);
     while (uses.removeIf(trends::define)) {

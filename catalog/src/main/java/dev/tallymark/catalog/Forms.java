@@ -12,7 +12,7 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteStatus;
-import dev.tallymark.node.fleet.Survival;
+import dev.tallymark.node.fleet.SurvivingCloses;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -113,7 +113,7 @@ final class Forms {
             .write(out.octet(75).natural(round))
             .natural(choice.shard())
             .fixed(choice.token());
-        Survival.writeAll(survived, out);
+        SurvivingCloses.writeAll(survived, out);
       }
       case Change.ReportClock c -> c.clock().write(out.octet(77).text(c.depot()));
       case Change.ChooseAgain c -> out.octet(76).natural(c.round());
@@ -158,7 +158,7 @@ final class Forms {
           new Change.ChooseTwin(
               in.natural(),
               new WriteOff.Choice(Lane.read(in), in.index(), in.fixed()),
-              Survival.readAll(in));
+              SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
       case 77 -> new Change.ReportClock(in.text(), ClosingClock.read(in));
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));

@@ -28,7 +28,7 @@ import java.util.Set;
 public record ArrangedRead(
     String relation,
     ArrangementSpec spec,
-    List<Lag> retention,
+    List<RetentionLag> retention,
     List<Trigger> triggers,
     Optional<Delay> delay,
     boolean onlyAnswers,
@@ -71,7 +71,7 @@ public record ArrangedRead(
       return count.get().members().width();
     }
     return retention.stream()
-        .mapToLong(Lag::millis)
+        .mapToLong(RetentionLag::millis)
         .reduce(delay.map(Delay::millis).orElse(0L), Math::max);
   }
 }

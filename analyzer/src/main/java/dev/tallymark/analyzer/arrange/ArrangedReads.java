@@ -81,8 +81,8 @@ public final class ArrangedReads {
   }
 
   /** When the rows of an arranged table are spent. */
-  public static List<Lag> retention(Schema schema, Table table) {
-    return Lag.of(
+  public static List<RetentionLag> retention(Schema schema, Table table) {
+    return RetentionLag.of(
         table.spent(), table.row().get(table.arranged().orElseThrow().clockIndex(schema)));
   }
 

@@ -30,7 +30,7 @@ final class ClockFilters {
               : literal);
       if (literal instanceof Literal.Atom atom && from.get(atom.relation()) instanceof Long least) {
         int clock = LookBackAnalysis.clockOf(program.relation(atom.relation()));
-        filtered.add(Premises.atLeast(atom.arguments().get(clock), least));
+        filtered.add(ImpliedBounds.atLeast(atom.arguments().get(clock), least));
       }
     }
     return List.copyOf(filtered);

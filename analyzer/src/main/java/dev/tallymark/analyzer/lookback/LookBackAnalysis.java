@@ -117,15 +117,15 @@ final class LookBackAnalysis {
 
   private void derive(Rule rule, Request request) {
     List<Literal> changing = rule.body().stream().filter(l -> !needs.timeless(l)).toList();
-    Premises premises =
-        new Premises(needs, rule.body()).and(rule.head().arguments(), request.bounds());
+    ImpliedBounds premises =
+        new ImpliedBounds(needs, rule.body()).and(rule.head().arguments(), request.bounds());
     var windows = new RuleWindows(needs, rule);
     LowerBounds before = candidates.get(rule);
     if (request.onlyNew()) {
       for (Literal subgoal : changing) {
         for (List<Term> need : needsOf(subgoal)) {
           if (work <= MAX_WORK && need.stream().noneMatch(t -> premises.provesAtMost(t, start))) {
-            Premises late = premises.and(need.stream().map(this::afterStart).toList());
+            ImpliedBounds late = premises.and(need.stream().map(this::afterStart).toList());
             requestSubgoals(rule, windows, late, Optional.of(subgoal));
           }
         }
@@ -152,11 +152,11 @@ final class LookBackAnalysis {
   }
 
   private Literal afterStart(Term time) {
-    return Premises.atLeast(time, start + 1);
+    return ImpliedBounds.atLeast(time, start + 1);
   }
 
   private void requestSubgoals(
-      Rule rule, RuleWindows windows, Premises premises, Optional<Literal> newSubgoal) {
+      Rule rule, RuleWindows windows, ImpliedBounds premises, Optional<Literal> newSubgoal) {
     work += premises.size();
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Atom atom && !needs.timeless(atom)) {

@@ -45,14 +45,14 @@ final class RuleWindows {
 
   /** All that the points read for the candidates whose {@link #variables} are within the bounds. */
   List<Read> reads(LowerBounds candidates) {
-    Premises premises = new Premises(needs, rule.body()).and(variables, candidates);
+    ImpliedBounds premises = new ImpliedBounds(needs, rule.body()).and(variables, candidates);
     var reads = new ArrayList<Read>();
     points.forEach(point -> collect(point, premises, reads));
     return reads;
   }
 
-  private void collect(Literal.Point point, Premises around, List<Read> reads) {
-    Premises inside = around.and(point.body());
+  private void collect(Literal.Point point, ImpliedBounds around, List<Read> reads) {
+    ImpliedBounds inside = around.and(point.body());
     for (Literal literal : point.body()) {
       if (needs.timeless(literal)) {
         continue;

@@ -51,7 +51,7 @@ final class WindowGuards {
       return List.of(NEVER_HOLDS);
     }
     LowerBounds possible =
-        new Premises(whenCutOff, ClockFilters.apply(program, cutOff, rule.body()))
+        new ImpliedBounds(whenCutOff, ClockFilters.apply(program, cutOff, rule.body()))
             .lowerBounds(windows.variables());
     LowerBounds passing = needed.get();
     LowerBounds guard = needed.get();
@@ -68,7 +68,7 @@ final class WindowGuards {
         guard = guard.with(i, Time.NEVER);
       }
     }
-    return Premises.atLeast(windows.variables(), guard);
+    return ImpliedBounds.atLeast(windows.variables(), guard);
   }
 
   private boolean isWhole(RuleWindows.Read read) {

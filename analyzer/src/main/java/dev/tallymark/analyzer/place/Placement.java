@@ -1,7 +1,7 @@
 package dev.tallymark.analyzer.place;
 
 import dev.tallymark.analyzer.arrange.ArrangedReads;
-import dev.tallymark.analyzer.arrange.Lag;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.place.ArrangeInputs.Arranged;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Layout;
@@ -194,7 +194,7 @@ public final class Placement {
   private boolean keepsForEver(Stream<Table> arranged) {
     return arranged
         .flatMap(table -> ArrangedReads.retention(names.schema(), table).stream())
-        .anyMatch(lag -> lag.millis() == Lag.UNBOUNDED);
+        .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED);
   }
 
   private static boolean forgets(Table table) {

@@ -73,7 +73,9 @@ class ArrangedReadsTest {
     assertThat(
             reads(
                 "out(q, 0) :- packed{item: \"P1\", container: c}, packed{item: q, container: c}."))
-        .anyMatch(read -> read.spec().guards().isEmpty() && read.windowMillis() == Lag.UNBOUNDED);
+        .anyMatch(
+            read ->
+                read.spec().guards().isEmpty() && read.windowMillis() == RetentionLag.UNBOUNDED);
   }
 
   @Test

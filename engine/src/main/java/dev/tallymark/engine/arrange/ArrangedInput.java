@@ -1,7 +1,7 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
-import dev.tallymark.analyzer.arrange.Lag;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
@@ -115,7 +115,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** The least clock of a row that is not spent, if those from {@code unread} on are needed too. */
   final long retainedFrom(long unread) {
     long floor = unread;
-    for (Lag lag : read.retention()) {
+    for (RetentionLag lag : read.retention()) {
       floor = Math.min(floor, after(before(settledClose(lag.stream()), lag.millis())));
     }
     return Math.max(floor, table.since());
@@ -123,7 +123,7 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
 
   /** The two ends of time stay where they are. */
   static long before(long close, long millis) {
-    if (millis == Lag.UNBOUNDED && close != Time.FOR_EVER) {
+    if (millis == RetentionLag.UNBOUNDED && close != Time.FOR_EVER) {
       return Time.NEVER;
     }
     return close == Time.FOR_EVER || close == Time.NEVER

@@ -101,13 +101,13 @@ final class SiftedInput extends ArrangedInput {
     close();
     List<Trigger> plain = triggers(false);
     if (!plain.isEmpty()) {
-      cursor = new TriggerCursor(table.arrangement(), newSifter(plain), lookaheadMillis() / 4);
+      cursor = new TriggerCursor(table.arrangement(), newFilter(plain), lookaheadMillis() / 4);
       queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
     }
     List<Trigger> joined = triggers(true);
     if (!joined.isEmpty()) {
-      eagerCursor = new TriggerCursor(table.arrangement(), newSifter(joined), 0);
+      eagerCursor = new TriggerCursor(table.arrangement(), newFilter(joined), 0);
       List<KeySource> sources =
           joined.stream().flatMap(one -> one.keySource().stream()).distinct().toList();
       joinedKeys =
@@ -237,9 +237,9 @@ final class SiftedInput extends ArrangedInput {
   private void openAheadCursor() {
     closeEagerCursor();
     if (delay != null && !dueRows.ahead.isEmpty()) {
-      Sifter sifter = newSifter(read.triggers());
-      sifter.restrict(delay.depotColumn().orElseThrow(), dueRows.ahead);
-      eagerCursor = new TriggerCursor(table.arrangement(), sifter, 0);
+      TriggerFilter filter = newFilter(read.triggers());
+      filter.restrict(delay.depotColumn().orElseThrow(), dueRows.ahead);
+      eagerCursor = new TriggerCursor(table.arrangement(), filter, 0);
       eagerCursor.queueNewRows(firstUnsifted());
     }
   }
@@ -265,8 +265,8 @@ final class SiftedInput extends ArrangedInput {
         .toList();
   }
 
-  private Sifter newSifter(List<Trigger> triggers) {
-    return new Sifter(read.relation(), triggers, tables);
+  private TriggerFilter newFilter(List<Trigger> triggers) {
+    return new TriggerFilter(read.relation(), triggers, tables);
   }
 
   private long lookaheadMillis() {

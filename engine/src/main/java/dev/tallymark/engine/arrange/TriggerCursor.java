@@ -43,7 +43,7 @@ final class TriggerCursor {
 
   private final Arrangement arrangement;
   private final long spreadMillis;
-  private final Sifter sifter;
+  private final TriggerFilter filter;
   private final BatchExpression clock;
   private final PriorityQueue<Range> ranges =
       new PriorityQueue<>(
@@ -68,10 +68,10 @@ final class TriggerCursor {
    * @param spreadMillis ranges fall due early, by different parts of this. A backfill leaves many
    *     segments with the same earliest clock, which would otherwise all be sifted at one close.
    */
-  TriggerCursor(Arrangement arrangement, Sifter sifter, long spreadMillis) {
+  TriggerCursor(Arrangement arrangement, TriggerFilter filter, long spreadMillis) {
     this.spreadMillis = spreadMillis;
     this.arrangement = arrangement;
-    this.sifter = sifter;
+    this.filter = filter;
     clock = new BatchExpression.OwnColumn(arrangement, arrangement.clockColumn());
   }
 
@@ -154,7 +154,7 @@ final class TriggerCursor {
     int sifted = 0;
     if (position >= arrangement.tail()) {
       sifted = select(batch, position, end, range.from, limit);
-      sifter.sift(batch);
+      filter.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
         long survivor = batch.first + batch.rows.slots[i];
         if (!survivors.test(survivor)) {
@@ -198,7 +198,7 @@ final class TriggerCursor {
       OptionalLong wasSkipped = skipped;
       select(batch, range.start, end, range.from, Time.FOR_EVER);
       skipped = wasSkipped;
-      sifter.sift(batch);
+      filter.sift(batch);
       for (int i = 0; i < batch.rows.size; i++) {
         survivors.accept(batch.first + batch.rows.slots[i]);
       }
@@ -212,7 +212,7 @@ final class TriggerCursor {
   }
 
   void close() {
-    sifter.close();
+    filter.close();
   }
 
   /**
@@ -265,7 +265,7 @@ final class TriggerCursor {
   }
 
   /**
-   * Selects the rows that have the sifter's constant and a clock in the range. Returns how many
+   * Selects the rows that have the filter's constant and a clock in the range. Returns how many
    * rows are done with once those are sifted.
    */
   private int select(RowBatch batch, long start, long end, long from, long through) {
@@ -273,7 +273,7 @@ final class TriggerCursor {
     int count = (int) (end - start);
     batch.first = start;
     batch.work += count;
-    sifter.selectGuarded(batch, count);
+    filter.selectGuarded(batch, count);
     int ruledOut = count - rows.size;
     Segment segment = arrangement.segmentAt(start);
     if (from <= segment.earliest() && segment.latest() <= through) {

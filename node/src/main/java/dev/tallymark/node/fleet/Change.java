@@ -125,7 +125,7 @@ public sealed interface Change {
   record WriteOffSite(String depot, String reason, String by) implements Change {}
 
   /** Refused unless this is the newest round, and the first choice for that lane of the shard. */
-  record ChooseTwin(long round, WriteOff.Choice choice, SortedMap<String, Survival> survived)
+  record ChooseTwin(long round, WriteOff.Choice choice, SortedMap<String, SurvivingCloses> survived)
       implements Change {}
 
   /** No node has a checkpoint that was chosen in this round any more, so another round begins. */

@@ -22,7 +22,7 @@ public record WriteOff(
     long round,
     List<Choice> choices,
     boolean holds,
-    Map<Lane, Survival> survived) {
+    Map<Lane, SurvivingCloses> survived) {
   /** {@code token} is the random name of the chosen checkpoint, and of all that descend from it. */
   public record Choice(Lane lane, int shard, long token) {}
 
@@ -41,9 +41,9 @@ public record WriteOff(
     return new WriteOff(reason, by, newRound, made, holds, survived);
   }
 
-  WriteOff given(Lane lane, Survival reported, boolean ended) {
+  WriteOff given(Lane lane, SurvivingCloses reported, boolean ended) {
     var least = new TreeMap<>(survived);
-    least.merge(lane, reported, Survival::meet);
+    least.merge(lane, reported, SurvivingCloses::meet);
     return new WriteOff(reason, by, round, choices, holds || ended, least);
   }
 
@@ -65,7 +65,7 @@ public record WriteOff(
             in.flag(),
             new TreeMap<>());
     for (int left = in.index(); left > 0; left--) {
-      read.survived.put(Lane.read(in), Survival.read(in));
+      read.survived.put(Lane.read(in), SurvivingCloses.read(in));
     }
     return read;
   }

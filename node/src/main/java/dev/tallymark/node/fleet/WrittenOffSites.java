@@ -44,7 +44,7 @@ public record WrittenOffSites(List<Site> sites, int shards) {
 
   private static boolean passes(Need.Part part, Site site, Lane lane, long program) {
     long sealed =
-        writeOffOf(site).survived().get(lane) instanceof Survival survival
+        writeOffOf(site).survived().get(lane) instanceof SurvivingCloses survival
             ? survival.of(program, part.stream())
             : Time.NEVER;
     return part.depots().includes(Depots.named(List.of(site.depot())))

@@ -80,7 +80,7 @@ final class ArrangementChoice {
     long from = since;
     for (SharedArrangement elder : all) {
       if (spec.hasSameRows(elder.spec())) {
-        for (Binding reader : elder.readers) {
+        for (ArrangementReader reader : elder.readers) {
           spec = spec.withColumnsOf(reader.input.read().spec());
         }
         if (isNearEnough(elder.oldestClock(), since, present)) {
@@ -91,7 +91,8 @@ final class ArrangementChoice {
     return new Proposal(spec, from);
   }
 
-  static Optional<SharedArrangement> successor(Collection<SharedArrangement> all, Binding reader) {
+  static Optional<SharedArrangement> successor(
+      Collection<SharedArrangement> all, ArrangementReader reader) {
     return all.stream()
         .filter(one -> one.suits(reader.input.read()))
         .filter(reader::mayReach)
@@ -122,15 +123,15 @@ final class ArrangementChoice {
    * furthest back. The author who is charged most loses their largest, so that nobody can push
    * another's program out with many small arrangements.
    */
-  static Optional<Binding> readerToSuspend(Collection<SharedArrangement> all) {
-    var byAuthor = new TreeMap<String, List<Binding>>();
+  static Optional<ArrangementReader> readerToSuspend(Collection<SharedArrangement> all) {
+    var byAuthor = new TreeMap<String, List<ArrangementReader>>();
     for (SharedArrangement one : all) {
       one.readers.stream()
           .min(Comparator.comparingLong(reader -> reader.input.floor()))
           .ifPresent(
               last -> byAuthor.computeIfAbsent(last.author, _ -> new ArrayList<>()).add(last));
     }
-    ToLongFunction<Binding> charge = reader -> reader.current.rows.heapBytes();
+    ToLongFunction<ArrangementReader> charge = reader -> reader.current.rows.heapBytes();
     return byAuthor.values().stream()
         .max(Comparator.comparingLong(readers -> readers.stream().mapToLong(charge).sum()))
         .flatMap(readers -> readers.stream().max(Comparator.comparingLong(charge)));

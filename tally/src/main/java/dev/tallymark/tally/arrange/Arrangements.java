@@ -54,10 +54,10 @@ public final class Arrangements {
   private final ArrangementStore store;
   private final RowIntake intake;
   private final RowBatch batch;
-  private final TreeMap<Long, List<Binding>> byProgram = new TreeMap<>();
+  private final TreeMap<Long, List<ArrangementReader>> byProgram = new TreeMap<>();
 
   /** What each table read when the checkpoint began that is being written, or was restored. */
-  private Map<Binding.Name, Long> savedChoices = Map.of();
+  private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
@@ -98,7 +98,7 @@ public final class Arrangements {
     var chosen = new HashMap<String, SharedArrangement>();
     // The broadest tables choose first, since what they order may serve the others too.
     for (ArrangedRead read : reads.stream().sorted(BROADEST_FIRST).toList()) {
-      var name = new Binding.Name(planned.id(), stage, read.relation());
+      var name = new ArrangementReader.Name(planned.id(), stage, read.relation());
       SharedArrangement choice =
           restoring ? store.get(requireNonNull(savedChoices.get(name))) : choose(planned, read);
       requireNonNull(choice).widenFor(read);
@@ -117,11 +117,11 @@ public final class Arrangements {
                   new ArrangedEngine(wiring, inner, batch, host.clock()::wallMillis, owner);
               for (ArrangedInput input : engine.inputs()) {
                 String relation = input.read().relation();
-                var name = new Binding.Name(planned.id(), stage, relation);
+                var name = new ArrangementReader.Name(planned.id(), stage, relation);
                 byProgram
                     .computeIfAbsent(planned.id(), _ -> new ArrayList<>())
                     .add(
-                        new Binding(
+                        new ArrangementReader(
                             name,
                             planned.program().author(),
                             engine,
@@ -134,9 +134,9 @@ public final class Arrangements {
   }
 
   public void remove(long program) {
-    for (Binding binding : byProgram.getOrDefault(program, List.of())) {
-      binding.current.readers.remove(binding);
-      binding.engine.close();
+    for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
+      reader.current.readers.remove(reader);
+      reader.engine.close();
       readersChanged = true;
     }
     // The flows are about to be ordered anew, and should not ask for rows that only it needed.
@@ -151,7 +151,7 @@ public final class Arrangements {
    */
   public void poll() {
     for (SharedArrangement grown : intake.takeGrown()) {
-      for (Binding reader : grown.readers) {
+      for (ArrangementReader reader : grown.readers) {
         // A program that is busy may be so in another stage, and this one must not sleep on.
         if (reader.input.hasNewRows()
             && (!reader.owner.isAtRest() || reader.owner.poll(reader.engine, POLL_FUEL))) {
@@ -173,7 +173,7 @@ public final class Arrangements {
     }
     // A checkpoint has each program's choice as of its start, and the program as of later.
     if (!store.isSaving()) {
-      bindings().forEach(Binding::moveIfReady);
+      readers().forEach(ArrangementReader::moveIfReady);
       List<SharedArrangement> unread =
           store.all().stream().filter(one -> one.readers.isEmpty()).toList();
       if (!unread.isEmpty()) {
@@ -191,8 +191,8 @@ public final class Arrangements {
   /** The bytes that the depots have sent to the arrangements of a program since it started. */
   public long bytesReceivedFor(long program) {
     var byArrangement = new LinkedHashMap<SharedArrangement, Long>();
-    for (Binding binding : byProgram.getOrDefault(program, List.of())) {
-      byArrangement.merge(binding.current, binding.bytesReceived(), Math::max);
+    for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
+      byArrangement.merge(reader.current, reader.bytesReceived(), Math::max);
     }
     return byArrangement.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -200,14 +200,14 @@ public final class Arrangements {
   /** A program's equal part of the arrangements that it reads, in bytes. */
   public long shareOf(long program) {
     return byProgram.getOrDefault(program, List.of()).stream()
-        .map(binding -> binding.current)
+        .map(reader -> reader.current)
         .mapToLong(one -> (one.rows.heapBytes() + one.rows.diskBytes()) / one.readers.size())
         .sum();
   }
 
   public void beginCheckpoint() {
-    var choices = new LinkedHashMap<Binding.Name, Long>();
-    bindings().forEach(binding -> choices.put(binding.name, binding.current.id));
+    var choices = new LinkedHashMap<ArrangementReader.Name, Long>();
+    readers().forEach(reader -> choices.put(reader.name, reader.current.id));
     savedChoices = choices;
     store.beginCheckpoint();
   }
@@ -239,7 +239,7 @@ public final class Arrangements {
     savedChoices = new HashMap<>();
     for (int left = in.index(); left > 0; left--) {
       long id = in.natural();
-      savedChoices.put(Binding.Name.read(in), id);
+      savedChoices.put(ArrangementReader.Name.read(in), id);
     }
   }
 
@@ -256,7 +256,7 @@ public final class Arrangements {
   public Census census() {
     return new Census(
         store.all().size(),
-        (int) bindings().count(),
+        (int) readers().count(),
         store.all().stream().mapToLong(one -> one.rows.rows()).sum(),
         store.all().stream().mapToLong(one -> one.rows.heapBytes() + one.rows.diskBytes()).sum(),
         store.symbols());
@@ -286,12 +286,12 @@ public final class Arrangements {
   private void chooseSuccessors() {
     store.all().forEach(one -> one.windowMillis = 0);
     var index = new CoverIndex(store.all());
-    for (Binding reader : bindings().toList()) {
+    for (ArrangementReader reader : readers().toList()) {
       index.covering(reader.input.read().spec()).stream()
           .filter(reader::mayReach)
           .forEach(one -> one.widenFor(reader.input.read()));
     }
-    for (Binding reader : bindings().toList()) {
+    for (ArrangementReader reader : readers().toList()) {
       List<SharedArrangement> covering = index.covering(reader.input.read().spec());
       reader.successor = ArrangementChoice.successor(covering, reader).orElse(null);
     }
@@ -306,7 +306,7 @@ public final class Arrangements {
   /** A successor keeps what its future readers need, or they could never move. */
   private void raiseFloors() {
     var needed = new LinkedHashMap<SharedArrangement, Long>();
-    for (Binding reader : bindings().toList()) {
+    for (ArrangementReader reader : readers().toList()) {
       long floor = reader.input.floor();
       needed.merge(reader.current, floor, Math::min);
       if (reader.successor != null) {
@@ -335,7 +335,7 @@ public final class Arrangements {
                         .formatted(store.limitBytes() >> 20)));
   }
 
-  private Stream<Binding> bindings() {
+  private Stream<ArrangementReader> readers() {
     return byProgram.values().stream().flatMap(List::stream);
   }
 }

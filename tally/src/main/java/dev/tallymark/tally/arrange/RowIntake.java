@@ -202,7 +202,7 @@ public final class RowIntake {
       if (holdsBack.computeIfAbsent(
           reached, _ -> !programs.values().stream().allMatch(reached::includes))) {
         Map<Cut, Cut> known = meets.computeIfAbsent(reached, _ -> new IdentityHashMap<>());
-        for (Binding reader : one.readers) {
+        for (ArrangementReader reader : one.readers) {
           long program = reader.name.program();
           Cut before = lowered.getOrDefault(program, programs.of(program));
           Cut after = known.computeIfAbsent(before, cut -> cut.meet(reached));
@@ -232,8 +232,8 @@ public final class RowIntake {
           continue;
         }
         one.readers.stream()
-            .filter(binding -> binding.input.floor() < keptFrom)
-            .forEach(binding -> programs.add(binding.name.program()));
+            .filter(table -> table.input.floor() < keptFrom)
+            .forEach(table -> programs.add(table.name.program()));
       }
     }
     return List.copyOf(programs);

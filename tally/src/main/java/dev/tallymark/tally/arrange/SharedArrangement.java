@@ -1,7 +1,7 @@
 package dev.tallymark.tally.arrange;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
-import dev.tallymark.analyzer.arrange.Lag;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.FutureRows;
@@ -18,7 +18,7 @@ final class SharedArrangement {
   final RowLog log;
   final BackfillWindow backfill;
   final FutureRows futureRows;
-  final List<Binding> readers = new ArrayList<>();
+  final List<ArrangementReader> readers = new ArrayList<>();
 
   /** It has every row from this clock on that its cut covers. The floor only rises. */
   long floor;
@@ -54,7 +54,7 @@ final class SharedArrangement {
   }
 
   boolean keepsForEver() {
-    return windowMillis == Lag.UNBOUNDED;
+    return windowMillis == RetentionLag.UNBOUNDED;
   }
 
   /** Where its history begins. The floor may lie far before the depots' first facts. */

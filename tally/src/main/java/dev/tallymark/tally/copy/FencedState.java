@@ -1,6 +1,6 @@
 package dev.tallymark.tally.copy;
 
-import dev.tallymark.node.fleet.Survival;
+import dev.tallymark.node.fleet.SurvivingCloses;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.Comparator;
@@ -17,7 +17,11 @@ import java.util.TreeMap;
  * @param entries of those sites' logs that it has, added up over its programs
  */
 public record FencedState(
-    long round, long token, long lastWon, long entries, SortedMap<String, Survival> survived) {
+    long round,
+    long token,
+    long lastWon,
+    long entries,
+    SortedMap<String, SurvivingCloses> survived) {
   public static final FencedState NONE = new FencedState(0, 0, 0, 0, new TreeMap<>());
 
   /**
@@ -33,14 +37,15 @@ public record FencedState(
   }
 
   public void write(Out out) {
-    Survival.writeAll(survived, out.natural(round).fixed(token).natural(lastWon).natural(entries));
+    SurvivingCloses.writeAll(
+        survived, out.natural(round).fixed(token).natural(lastWon).natural(entries));
   }
 
   /** What was stored before there were write-offs ends here. */
   public static FencedState read(In in) {
     return in.hasMore()
         ? new FencedState(
-            in.natural(), in.fixed(), in.natural(), in.natural(), Survival.readAll(in))
+            in.natural(), in.fixed(), in.natural(), in.natural(), SurvivingCloses.readAll(in))
         : NONE;
   }
 }

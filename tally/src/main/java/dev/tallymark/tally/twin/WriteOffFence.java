@@ -2,7 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Survival;
+import dev.tallymark.node.fleet.SurvivingCloses;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.node.link.LaneShard;
@@ -103,7 +103,7 @@ final class WriteOffFence {
   }
 
   private FencedState survey(long round, List<String> depots) {
-    var survived = new TreeMap<String, Survival>();
+    var survived = new TreeMap<String, SurvivingCloses>();
     long entries = 0;
     for (String depot : depots) {
       var behind = new TreeSet<Long>();
@@ -116,7 +116,8 @@ final class WriteOffFence {
         }
       }
       survived.put(
-          depot, new Survival(usual.marks().stream().map(Mark::through).toList(), round, behind));
+          depot,
+          new SurvivingCloses(usual.marks().stream().map(Mark::through).toList(), round, behind));
     }
     return new FencedState(round, host.random().nextLong(), state.lastWon(), entries, survived);
   }

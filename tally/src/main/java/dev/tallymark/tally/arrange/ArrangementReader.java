@@ -1,6 +1,6 @@
 package dev.tallymark.tally.arrange;
 
-import dev.tallymark.analyzer.arrange.Lag;
+import dev.tallymark.analyzer.arrange.RetentionLag;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;
 import dev.tallymark.seal.In;
@@ -8,7 +8,7 @@ import dev.tallymark.seal.Out;
 import org.jspecify.annotations.Nullable;
 
 /** Ties one arranged table of one program to the arrangement that it reads. */
-final class Binding {
+final class ArrangementReader {
   /** Names the table in a checkpoint. */
   record Name(long program, int stage, String relation) {
     void write(Out out) {
@@ -33,7 +33,7 @@ final class Binding {
   /** The bytes that its arrangements have received while it read them, less the current one's. */
   private long bytesBefore;
 
-  Binding(
+  ArrangementReader(
       Name name,
       String author,
       ArrangedEngine engine,
@@ -52,7 +52,7 @@ final class Binding {
 
   /** A reader whose floor never rises can never move to one that begins later. */
   boolean mayReach(SharedArrangement other) {
-    return input.read().windowMillis() != Lag.UNBOUNDED
+    return input.read().windowMillis() != RetentionLag.UNBOUNDED
         || other.equals(current)
         || other.floor <= input.floor();
   }

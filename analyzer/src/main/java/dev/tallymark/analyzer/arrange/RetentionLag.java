@@ -15,12 +15,12 @@ import java.util.Optional;
  * @param stream empty for a wait on ticks
  * @param millis {@link #UNBOUNDED} if the wait is not within a constant of the clock
  */
-public record Lag(Optional<String> stream, long millis) {
+public record RetentionLag(Optional<String> stream, long millis) {
   public static final long UNBOUNDED = Order.UNBOUNDED;
 
   /** One bound for each wait. */
-  public static List<Lag> of(List<Wait> waits, Term clock) {
-    var lags = new ArrayList<Lag>();
+  public static List<RetentionLag> of(List<Wait> waits, Term clock) {
+    var lags = new ArrayList<RetentionLag>();
     for (Wait wait : waits) {
       long millis =
           wait.through().stream()
@@ -30,7 +30,7 @@ public record Lag(Optional<String> stream, long millis) {
 
       Optional<String> stream =
           wait instanceof Wait.Close close ? Optional.of(close.stream()) : Optional.empty();
-      lags.add(new Lag(stream, millis));
+      lags.add(new RetentionLag(stream, millis));
     }
     return lags;
   }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Literals that are taken to hold together, and the constant bounds that follow from them. */
-final class Premises {
+final class ImpliedBounds {
   /** No clock is further from 1970, so a bound beyond it says nothing about one. */
   private static final long MAX_CLOCK = 1L << 53;
 
@@ -23,17 +23,18 @@ final class Premises {
   private final List<Literal> literals;
   private @Nullable Function<Linear, List<Linear>> above;
 
-  Premises(Needs needs, List<Literal> literals) {
+  ImpliedBounds(Needs needs, List<Literal> literals) {
     this.needs = needs;
     this.literals = literals;
   }
 
-  Premises and(List<? extends Literal> more) {
-    return new Premises(needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList());
+  ImpliedBounds and(List<? extends Literal> more) {
+    return new ImpliedBounds(
+        needs, Stream.<Literal>concat(literals.stream(), more.stream()).toList());
   }
 
   /** With each term at or above its bound as well. */
-  Premises and(List<? extends Term> terms, LowerBounds bounds) {
+  ImpliedBounds and(List<? extends Term> terms, LowerBounds bounds) {
     return and(atLeast(terms, bounds));
   }
 

@@ -18,21 +18,21 @@ import java.util.stream.IntStream;
  * @param lastProgram programs with later ids have had nothing from the site
  * @param behind earlier programs that had less than the rest, and count as having had nothing
  */
-public record Survival(List<Long> through, long lastProgram, SortedSet<Long> behind) {
+public record SurvivingCloses(List<Long> through, long lastProgram, SortedSet<Long> behind) {
   public long of(long program, int stream) {
     return program > lastProgram || behind.contains(program) || stream >= through.size()
         ? Time.NEVER
         : through.get(stream);
   }
 
-  Survival meet(Survival other) {
+  SurvivingCloses meet(SurvivingCloses other) {
     var both = new TreeSet<>(behind);
     both.addAll(other.behind);
     List<Long> least =
         IntStream.range(0, Math.min(through.size(), other.through.size()))
             .mapToObj(stream -> Math.min(through.get(stream), other.through.get(stream)))
             .toList();
-    return new Survival(least, Math.min(lastProgram, other.lastProgram), both);
+    return new SurvivingCloses(least, Math.min(lastProgram, other.lastProgram), both);
   }
 
   public void write(Out out) {
@@ -41,16 +41,17 @@ public record Survival(List<Long> through, long lastProgram, SortedSet<Long> beh
         .list(behind, (id, o) -> o.natural(id));
   }
 
-  public static Survival read(In in) {
-    return new Survival(in.list(In::signed), in.natural(), new TreeSet<>(in.list(In::natural)));
+  public static SurvivingCloses read(In in) {
+    return new SurvivingCloses(
+        in.list(In::signed), in.natural(), new TreeSet<>(in.list(In::natural)));
   }
 
-  public static void writeAll(SortedMap<String, Survival> byDepot, Out out) {
+  public static void writeAll(SortedMap<String, SurvivingCloses> byDepot, Out out) {
     out.list(byDepot.entrySet(), (one, o) -> one.getValue().write(o.text(one.getKey())));
   }
 
-  public static SortedMap<String, Survival> readAll(In in) {
-    var byDepot = new TreeMap<String, Survival>();
+  public static SortedMap<String, SurvivingCloses> readAll(In in) {
+    var byDepot = new TreeMap<String, SurvivingCloses>();
     for (int left = in.index(); left > 0; left--) {
       byDepot.put(in.text(), read(in));
     }

@@ -37,7 +37,7 @@ import java.util.function.Predicate;
  * a filter or a condition of a semi-join is skipped, and an anti-join is skipped whole. An operator
  * that would make a batch too costly is left out too, since a batch cannot be interrupted.
  */
-final class Sifter {
+final class TriggerFilter {
   /** A definition that is used many times would otherwise make an expression of any size. */
   private static final int MOST_NODES = 64;
 
@@ -57,7 +57,7 @@ final class Sifter {
 
   private long guardValue;
 
-  Sifter(String relation, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
+  TriggerFilter(String relation, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
     this.tables = tables;
     own = requireNonNull(tables.get(relation));
     for (Trigger trigger : triggers) {
@@ -186,7 +186,8 @@ final class Sifter {
       case Membership membership -> nodesOf(membership.symbol());
       case KeyLookup lookup ->
           ArrangementLimits.DEFAULT.probeSteps()
-              * (1 + lookup.conditions().stream().mapToLong(Sifter::worstValuesPerRow).sum());
+              * (1
+                  + lookup.conditions().stream().mapToLong(TriggerFilter::worstValuesPerRow).sum());
     };
   }
 

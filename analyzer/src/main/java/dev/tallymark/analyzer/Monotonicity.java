@@ -25,7 +25,7 @@ import java.util.Set;
  * that could wrap around, or could overflow into having no value, does not rise. A float rises if
  * it never gets less, and never becomes NaN, once it is above minus infinity.
  */
-final class Trends {
+final class Monotonicity {
   private enum Trend {
     STAYS,
     RISES,
@@ -54,7 +54,7 @@ final class Trends {
   private final Map<Variable, Trend> moving = new HashMap<>();
 
   /** Without {@code ranges}, this supposes that nothing overflows, which serves only for advice. */
-  Trends(Aggregate aggregate, Optional<ValueRanges> ranges) {
+  Monotonicity(Aggregate aggregate, Optional<ValueRanges> ranges) {
     this.ranges = ranges;
     result = aggregate.result();
     moving.put(result, aggregate.fold() == Literal.Fold.MIN ? Trend.FALLS : Trend.RISES);
@@ -88,7 +88,7 @@ final class Trends {
   private boolean survivesInfinity(Comparison test) {
     List<Term> sides = List.of(test.left(), test.right());
     return ranges.isEmpty()
-        || sides.stream().anyMatch(Trends::isFinite)
+        || sides.stream().anyMatch(Monotonicity::isFinite)
         || sides.stream().allMatch(side -> side.equals(result) || of(side, false) == Trend.STAYS);
   }
 
@@ -130,7 +130,7 @@ final class Trends {
     if (first.type() == Type.FLOAT) {
       // These three turn minus infinity, which may yet become NaN, into a greater value.
       return switch (call.functor()) {
-        case MIN, MAX, TO_NUMBER -> call.arguments().stream().allMatch(Trends::isFinite);
+        case MIN, MAX, TO_NUMBER -> call.arguments().stream().allMatch(Monotonicity::isFinite);
         default -> true;
       };
     }
