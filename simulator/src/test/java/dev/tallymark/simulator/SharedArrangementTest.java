@@ -17,6 +17,7 @@ import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,23 @@ class SharedArrangementTest {
 
     assertThat(fleet.answers("t0", live)).hasSize(HOURS + 1);
     assertThat(fleet.answers("t0", wider)).hasSize(HOURS - 69 + 1);
+    assertThat(rowsSent()).containsExactly(List.of("new", "d000", 90 * HOUR, "r", "arrive"));
+  }
+
+  @Test
+  void aBurstOfDeploysEndsWithOneArrangementThoughOneOfThemKeepsItsRowsForEver() {
+    String forEver =
+        """
+        .decl carried(container: symbol, at: time)
+        .output carried
+        carried(c, t) :- packed{item: "p1", container: c}, scan{parcel: c, at: t}.""";
+    fleet.catalog.apply(new Change.AddProgram("all", forEver, Time.NEVER, true));
+    add("wider", WIDER, 50 * HOUR);
+    fleet.world.run(15_000);
+    sent.clear();
+    fleet.scan("new", "d000", 90 * HOUR, "arrive");
+    fleet.settle();
+
     assertThat(rowsSent()).containsExactly(List.of("new", "d000", 90 * HOUR, "r", "arrive"));
   }
 
