@@ -39,6 +39,7 @@ public record Estimate(
    * itself. State that only moves is no reason for more rows to leave the depots.
    */
   public boolean isFarBetterThan(Estimate other) {
-    return refusal.isEmpty() && (other.refusal.isPresent() || 2 * copiedBytes < other.copiedBytes);
+    // An estimate that has failed says nothing.
+    return !equals(NOTHING) && refusal.isEmpty() && (other.refusal.isPresent() || 2 * copiedBytes < other.copiedBytes);
   }
 }
