@@ -40,6 +40,8 @@ public record Estimate(
    */
   public boolean isFarBetterThan(Estimate other) {
     // An estimate that has failed says nothing.
-    return !equals(NOTHING) && refusal.isEmpty() && (other.refusal.isPresent() || 2 * copiedBytes < other.copiedBytes);
+    return !equals(NOTHING)
+        && refusal.isEmpty()
+        && (other.refusal.isPresent() || 2 * copiedBytes < other.copiedBytes);
   }
 }
