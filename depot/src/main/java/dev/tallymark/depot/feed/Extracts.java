@@ -192,11 +192,18 @@ final class Extracts {
     int clock = stream.indexOf(Column.Role.CLOCK);
     int[] privateColumns = stream.columnsWith(Column.Role.PRIVATE);
     GuardIndex<SharedExtract> chosen = indexOf(pass.slots);
+    Consumer<SharedExtract> charge =
+        extract -> {
+          fuel.spend(1);
+          if (forPack) {
+            costs.charge(extract, 1);
+          }
+        };
     for (boolean first = true;
         pass.nextFact < facts.size() && (first || fuel.isLeft());
         first = false) {
       fact.open(facts, pass.nextFact++);
-      chosen.find(entry.stream(), fact, match);
+      chosen.find(entry.stream(), fact, match, charge);
       long before = extractor.work();
       if (!matched.isEmpty()) {
         extractor.show(entry.stream(), fact.toBytes());

@@ -44,6 +44,9 @@ final class Fitting {
   /** A guard is tested outside the quota of any program, so it must stay cheap. */
   private static final int MOST_INEQUALITIES = 4;
 
+  /** If more alternatives have inequalities, they are all left to the engine. */
+  private static final int MOST_WITH_INEQUALITIES = 4;
+
   private final Stage stage;
   private final Schema schema;
   private final Statics statics;
@@ -91,7 +94,14 @@ final class Fitting {
   }
 
   Guard guard() {
-    return new Guard(List.copyOf(alternatives));
+    boolean cheap =
+        alternatives.stream().filter(one -> !one.inequalities().isEmpty()).count()
+            <= MOST_WITH_INEQUALITIES;
+    return new Guard(
+        alternatives.stream()
+            .map(one -> cheap ? one : new Guard.Alternative(one.stream(), one.conditions(), List.of()))
+            .distinct()
+            .toList());
   }
 
   /** Enough of the static relations for the stage to derive here what it would from all. */

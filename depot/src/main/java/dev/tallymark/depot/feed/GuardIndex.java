@@ -14,10 +14,14 @@ import java.util.function.Predicate;
  * so a fact costs a look-up for each column in use, and nothing for most of the guards.
  */
 final class GuardIndex<T> {
+  /** So many tests of an alternative cost about as much as one step of an engine. */
+  private static final int TESTS_PER_STEP = 4;
+
   /** Whoever is behind a guard. It is told of a fact once, however many alternatives pass. */
   private static final class Guarded<T> {
     final T value;
     long lastSearch;
+    long failedTests;
 
     Guarded(T value) {
       this.value = value;
@@ -77,34 +81,42 @@ final class GuardIndex<T> {
     }
   }
 
-  /** {@code each} must not change the index. */
-  void find(int streamNumber, byte[] fact, Consumer<T> each) {
+  /**
+   * Neither consumer may change the index.
+   *
+   * @param charge is told whose guard has cost one more step in tests that failed
+   */
+  void find(int streamNumber, byte[] fact, Consumer<T> each, Consumer<T> charge) {
     located.open(fact);
-    find(streamNumber, located, each);
+    find(streamNumber, located, each, charge);
   }
 
-  void find(int streamNumber, LocatedFact fact, Consumer<T> each) {
+  void find(int streamNumber, LocatedFact fact, Consumer<T> each, Consumer<T> charge) {
     searches++;
     OfStream<T> stream = streams.get(streamNumber);
-    visit(stream.unconditional, fact, each);
+    visit(stream.unconditional, fact, each, charge);
     for (int i = 0; i < stream.drawers.size(); i++) {
       Drawer<T> drawer = stream.drawers.get(i);
       if (!drawer.byHash.isEmpty()
           && drawer.byHash.get(fact.hash(drawer.column)) instanceof List<Filed<T>> filed) {
-        visit(filed, fact, each);
+        visit(filed, fact, each, charge);
       }
     }
   }
 
-  private void visit(List<Filed<T>> list, LocatedFact fact, Consumer<T> each) {
+  private void visit(List<Filed<T>> list, LocatedFact fact, Consumer<T> each, Consumer<T> charge) {
     for (int i = 0; i < list.size(); i++) {
       Filed<T> filed = list.get(i);
-      if (filed.behind.lastSearch != searches
-          && (filed.alternative.conditions().size() <= 1
+      if (filed.behind.lastSearch == searches) {
+        continue;
+      }
+      if (filed.alternative.conditions().size() <= 1
               ? filed.alternative.keepsOrder(fact)
-              : filed.alternative.passes(fact))) {
+              : filed.alternative.passes(fact)) {
         filed.behind.lastSearch = searches;
         each.accept(filed.behind.value);
+      } else if (++filed.behind.failedTests % TESTS_PER_STEP == 0) {
+        charge.accept(filed.behind.value);
       }
     }
   }

@@ -157,7 +157,7 @@ final class RowChunks {
         builder.offer(fact, clock);
       }
       if (anyGuarded) {
-        guarded.find(entry.stream(), fact, offer);
+        guarded.find(entry.stream(), fact, offer, _ -> fuel.spend(1));
       }
     }
     fuel.spend(

@@ -68,6 +68,15 @@ class ExtractsTest {
     assertThat(take(add("t > 2", 0))).containsExactly(3L);
   }
 
+  @Test
+  void anExtractIsChargedForTheFactsThatItsGuardTurnsAway() {
+    long never = add("t > 9", 0);
+    for (int reading = 0; reading < 8; reading++) {
+      assertThat(take(never)).isEmpty();
+    }
+    assertThat(parts.extracts().costs().byProgram().get(parts.running(never))).isPositive();
+  }
+
   private long add(String condition, long since) {
     String source = ".decl seen(at: time) .output seen seen(t) :- s{at: t}, " + condition + ".";
     apply(new Change.AddProgram("p" + fleet.version(), source, since, true));

@@ -31,6 +31,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -75,6 +77,16 @@ class FittingTest {
     assertThat(passes(late, 13, 10, 7)).isFalse();
     Guard heavy = guardOf("out(p) :- scan{parcel: p, at: t, due: x, weight: w}, w + 1 < 0.");
     assertThat(passes(heavy, 0, 0, Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aGuardWithManyComparisonsLeavesThemToTheEngine() {
+    String rules =
+        IntStream.range(0, 20)
+            .mapToObj("out(p) :- scan{parcel: p, at: t, due: x}, t > x + %d."::formatted)
+            .collect(Collectors.joining("\n"));
+    assertThat(guardOf(rules).alternatives()).hasSize(1);
+    assertThat(passes(guardOf(rules), 0, 10, 0)).isTrue();
   }
 
   @Test
@@ -189,7 +201,7 @@ class FittingTest {
     var passing = new ArrayList<Row>();
     for (Row fact : facts) {
       var found = new ArrayList<String>();
-      index.find(fact.stream, fact.values, found::add);
+      index.find(fact.stream, fact.values, found::add, _ -> {});
       var located = new LocatedFact();
       located.open(fact.values);
       boolean passes = guard.passes(fact.stream, located);
