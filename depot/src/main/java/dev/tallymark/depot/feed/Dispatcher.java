@@ -233,7 +233,8 @@ final class Dispatcher implements LaggingParts.Owner {
                 if (wake(part)) {
                   part.offer(fact);
                 }
-              }, _ -> fuel.spend(1));
+              },
+              _ -> fuel.spend(1));
         }
       }
       case Entry.Close(var marks) -> {

@@ -99,7 +99,9 @@ final class Fitting {
             <= MOST_WITH_INEQUALITIES;
     return new Guard(
         alternatives.stream()
-            .map(one -> cheap ? one : new Guard.Alternative(one.stream(), one.conditions(), List.of()))
+            .map(
+                one ->
+                    cheap ? one : new Guard.Alternative(one.stream(), one.conditions(), List.of()))
             .distinct()
             .toList());
   }

@@ -111,8 +111,8 @@ final class GuardIndex<T> {
         continue;
       }
       if (filed.alternative.conditions().size() <= 1
-              ? filed.alternative.keepsOrder(fact)
-              : filed.alternative.passes(fact)) {
+          ? filed.alternative.keepsOrder(fact)
+          : filed.alternative.passes(fact)) {
         filed.behind.lastSearch = searches;
         each.accept(filed.behind.value);
       } else if (++filed.behind.failedTests % TESTS_PER_STEP == 0) {

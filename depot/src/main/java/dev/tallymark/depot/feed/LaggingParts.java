@@ -200,7 +200,8 @@ final class LaggingParts {
                 woken.add(part);
                 part.offer(fact);
               }
-            }, _ -> fuel.spend(1));
+            },
+            _ -> fuel.spend(1));
       }
       fuel.spend(facts.size());
     }

@@ -27,6 +27,11 @@ final class CountedWindow {
     }
   }
 
+  private static final int WINDOW_BYTES = 700;
+  private static final int PARTITION_BYTES = 500;
+  private static final int CROWDED_KEY_BYTES = 350;
+  private static final int ENTRY_BYTES = 24;
+
   final long end;
 
   /** No row of this window lies before this position. */
@@ -44,9 +49,31 @@ final class CountedWindow {
   /** Short names for the values of wide groups, and for their first columns together. */
   final Long2IntOpenHashMap ids = new Long2IntOpenHashMap(0);
 
+  /** How many groups the crowded keys have together. */
+  long crowdedGroups;
+
+  /** What {@link #reweigh} found last. */
+  private long bytes;
+
   CountedWindow(long end, long firstPosition) {
     this.end = end;
     this.firstPosition = firstPosition;
+  }
+
+  /** Without its counts. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** Returns by how much it has grown since this was last called. */
+  long reweigh() {
+    long before = bytes;
+    bytes =
+        WINDOW_BYTES
+            + (long) PARTITION_BYTES * partitions.size()
+            + (long) CROWDED_KEY_BYTES * crowdedKeys.size()
+            + ENTRY_BYTES * (crowdedGroups + ids.size());
+    return bytes - before;
   }
 
   long idOf(long word) {

@@ -2,6 +2,7 @@ package dev.tallymark.engine.arrange;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,15 @@ final class TimeIndex {
     }
     Map.Entry<Entry, Leaf> next = leaves.higherEntry(entry);
     return next == null ? null : next.getValue().get(0);
+  }
+
+  /** Hands over the positions of the rows whose clocks lie in a range, which includes its ends. */
+  void forEachBetween(long from, long through, LongConsumer taker) {
+    for (Entry entry = after(new Entry(from, Long.MIN_VALUE));
+        entry != null && entry.clock <= through;
+        entry = after(entry)) {
+      taker.accept(entry.position);
+    }
   }
 
   /** The entry must be in the index. */

@@ -13,6 +13,8 @@ import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -70,6 +72,7 @@ final class WindowCounter {
   private long position;
 
   private long groups;
+  private long windowBytes;
 
   WindowCounter(
       Engine.Setup setup, ArrangedTable table, WindowedCount count, ArrangementLimits limits) {
@@ -116,7 +119,7 @@ final class WindowCounter {
   }
 
   long bytes() {
-    return groups * BYTES_PER_GROUP + (filter == null ? 0 : filter.bytes());
+    return groups * BYTES_PER_GROUP + windowBytes + (filter == null ? 0 : filter.bytes());
   }
 
   long undefinedResults() {
@@ -150,7 +153,9 @@ final class WindowCounter {
     for (int row = first; row < last && !skips; row++) {
       long at = position + row - first;
       if (passesTests(segment, row, from) && (filter == null || filter.hasPassed(at))) {
-        batch.work += 1 + fold(at, segment.get(row, clockField), from);
+        CountedWindow window = windowOf(segment.get(row, clockField), at);
+        batch.work += 1 + fold(at, window, from);
+        windowBytes += window.reweigh();
       }
     }
     boolean ended = last == segment.size() && segment.isPacked();
@@ -239,7 +244,7 @@ final class WindowCounter {
   void forgetBefore(long time) {
     int before = windows.size();
     while (!windows.isEmpty() && windows.firstEntry().getValue().end < time) {
-      windows.pollFirstEntry();
+      windowBytes -= windows.pollFirstEntry().getValue().bytes();
       recent = null;
     }
     if (filter != null && windows.size() < before) {
@@ -255,9 +260,8 @@ final class WindowCounter {
     constants.clear();
   }
 
-  /** Returns how many links it walked. */
-  private int fold(long at, long clock, long from) {
-    CountedWindow window = windowOf(clock, at);
+  /** Returns how many other rows it looked at. */
+  private int fold(long at, CountedWindow window, long from) {
     if (hasMoved(window)) {
       return 0;
     }
@@ -268,28 +272,41 @@ final class WindowCounter {
         seen == null && earlier >= window.firstPosition;
         earlier = rows.previous(earlier)) {
       if (++links > mostLinks) {
-        seen = groupsBefore(at, window, from);
+        LongList near = rowsNear(at, window);
+        links += near.size();
+        seen = groupsOf(near, at, window, from);
         window.crowdedKeys.put(keyAt(at), seen);
+        window.crowdedGroups += seen.size();
       } else if (isMember(earlier, from) && groupOf(earlier, window) == group) {
         return links;
       }
     }
     if (seen == null || seen.add(group)) {
+      window.crowdedGroups += seen == null ? 0 : 1;
       count(window, group, at);
     }
     return links;
   }
 
-  private LongOpenHashSet groupsBefore(long at, CountedWindow window, long from) {
-    var seen = new LongOpenHashSet();
-    for (long earlier = rows.previous(at);
-        earlier >= window.firstPosition;
-        earlier = rows.previous(earlier)) {
-      if (isMember(earlier, from)) {
-        seen.add(groupOf(earlier, window));
-      }
+  /** Some rows of a row's key, with all the earlier ones in its window among them. */
+  private LongList rowsNear(long at, CountedWindow window) {
+    var near = new LongArrayList();
+    if (rows.indexOf(keyAt(at)) instanceof TimeIndex index) {
+      index.forEachBetween(recentStart, window.end, near::add);
+      return near;
     }
-    return seen;
+    for (long row = rows.previous(at); row >= window.firstPosition; row = rows.previous(row)) {
+      near.add(row);
+    }
+    return near;
+  }
+
+  /** Of those rows that come before {@code at} and are in the window. */
+  private LongOpenHashSet groupsOf(LongList near, long at, CountedWindow window, long from) {
+    return LongOpenHashSet.toSet(
+        near.longStream()
+            .filter(row -> window.firstPosition <= row && row < at && isMember(row, from))
+            .map(row -> groupOf(row, window)));
   }
 
   private void count(CountedWindow window, long group, long at) {

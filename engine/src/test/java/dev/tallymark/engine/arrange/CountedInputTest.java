@@ -18,6 +18,7 @@ import dev.tallymark.seal.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CountedInputTest {
@@ -42,6 +43,8 @@ class CountedInputTest {
       .decl out(d: symbol, w: time, n: number)
       .output out
       out(d, w, n) :- seen(_, d, w), n = count : { seen(_, d, w) }.""";
+
+  private final RowBatch batch = new RowBatch(ArrangementLimits.DEFAULT);
 
   @Test
   void aRowThatComesAgainAfterItsWindowWasCountedGivesNoSecondTotal() {
@@ -73,6 +76,38 @@ class CountedInputTest {
     assertThat(totalsOf(input)).containsExactly(1L);
   }
 
+  @Test
+  void openWindowsAreWeighedUntilTheyAreForgotten() {
+    int windows = 1_000;
+    CountedInput input = inputOf(PARCELS_BY_WINDOW);
+    for (long window = 0; window < windows; window++) {
+      input.table().arrangement().append(Values.encode(List.of("p" + window, 10 * window)));
+    }
+    assertThat(totalsOf(input)).isEmpty();
+    assertThat(input.bytes()).isGreaterThan(1_000L * windows);
+
+    input.aimAt(Cut.level(new Roster(List.of("d0")), 1, 10 * windows));
+    assertThat(totalsOf(input)).hasSize(windows);
+    assertThat(input.bytes()).isZero();
+  }
+
+  @Test
+  void aHotKeyPaysOnlyForItsRowsInEachWindow() {
+    int windows = 2_000;
+    int hotRows = 20_000;
+    CountedInput input = inputOf(PARCELS_BY_WINDOW);
+    Arrangement rows = input.table().arrangement();
+    LongStream.rangeClosed(1, windows)
+        .forEach(window -> rows.append(Values.encode(List.of("hot", 10 * window))));
+    LongStream.range(0, hotRows).forEach(_ -> rows.append(Values.encode(List.of("hot", 0L))));
+    LongStream.rangeClosed(1, windows)
+        .forEach(window -> rows.append(Values.encode(List.of("hot", 10 * window + 1))));
+
+    input.aimAt(Cut.level(new Roster(List.of("d0")), 1, 10 * windows + 9));
+    assertThat(totalsOf(input)).hasSize(windows + 1).containsOnly(1L);
+    assertThat(batch.work).isLessThan(10L * (hotRows + 2 * windows));
+  }
+
   private static CountedInput inputOf(String program) {
     var layout = new Layout.Fleet(1, LocalWork.ON_SHARDS);
     Stage stage =
@@ -88,9 +123,8 @@ class CountedInputTest {
     return input;
   }
 
-  private static List<Object> totalsOf(CountedInput input) {
+  private List<Object> totalsOf(CountedInput input) {
     var totals = new ArrayList<Object>();
-    var batch = new RowBatch(ArrangementLimits.DEFAULT);
     input.queueNewRows();
     while (input.hasRowsDue()) {
       var _ =
