@@ -16,9 +16,10 @@ It would count as a whole copy until the day that it was the only one. Stale ind
 | have the scrub look for every entry of the log | it must decompress the whole log, the node serves meanwhile, and tally nodes have the same weakness |
 | RocksDB's `track_and_verify_wals` | it is experimental, and as we read it, it does not link the logs of two runs, which is the case that failed. Not tried |
 | compare a count with RocksDB's sequence number | after a power cut the manifest's number can be ahead of the log. Both members of a site could then condemn sound stores |
-| **two keys in every write** | chosen. One is set to the write's number, and a merge adds one to the other. They differ exactly if an earlier write is missing, and a start reads only those two |
+| one key with the write's number, and a merge that adds one to another | built first, and wrong. A RocksDB that is opened without the merge operator takes the first merge for damage, and drops the rest of the write-ahead log. An older build does that before it reads the format and refuses the store, so a rollback would have lost acknowledged facts on both members. A test that reads stores by itself gave it away |
+| **a marker that each write moves on** | chosen. A write adds a key with its number, and deletes that of the write before. A missing write leaves a marker behind, and a start reads only the markers |
 
-The price is that a store's writes go one at a time, under a lock. A store of an older build has neither key, and starts counting from its next write.
+The price is that a store's writes go one at a time, under a lock. A store of an older build has no marker, and starts counting from its next write.
 
 ## One flipped bit kept a store from ever opening
 If the type of a record in the write-ahead log becomes one that only recycled logs have, RocksDB 11.8 loops for ever while it opens ([issue 13333](https://github.com/facebook/rocksdb/issues/13333)).

@@ -54,7 +54,9 @@ public record RocksSettings(
           new Options()
               .setCreateIfMissing(true)
               .setTableFormatConfig(tables)
-              .setMergeOperatorName(WriteCounter.MERGE_OPERATOR)
+              // Nothing merges now, but some stores have merges, and would lose their log without
+              // it.
+              .setMergeOperatorName("uint64add")
               .setWriteBufferSize(memtableBytes)
               .setMaxWriteBufferNumber(4)
               .setArenaBlockSize(memtableBytes / 8)

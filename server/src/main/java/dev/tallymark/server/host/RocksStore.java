@@ -78,11 +78,8 @@ final class RocksStore implements Store {
 
   /** Condemns a store that lacks writes from before its last. */
   void requireNoHole() {
-    try {
-      counter.check();
-    } catch (RocksDBException e) {
-      throw failure(e);
-    }
+    counter.resumeFrom(
+        scan(WriteCounter.FROM, WriteCounter.TO, Integer.MAX_VALUE, Integer.MAX_VALUE));
   }
 
   /**

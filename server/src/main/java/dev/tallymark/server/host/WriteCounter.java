@@ -1,9 +1,8 @@
 package dev.tallymark.server.host;
 
-import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Disk;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -14,16 +13,15 @@ import org.rocksdb.WriteOptions;
  * such a store without a word if its manifest has lost its end: it forgets a table file, and
  * replays the write-ahead log on top of what is left.
  *
- * <p>Each write sets one key to its own number, and adds one to another. They agree only if no
- * earlier write is missing. A store that has merely lost its last writes passes, as it must.
+ * <p>Each write adds a marker with its own number, and deletes that of the write before it. The
+ * first also adds marker 0, which stays. So a missing write leaves a marker too many, or else takes
+ * marker 0 with it. A store that has merely lost its last writes passes, as it must.
  */
 final class WriteCounter {
-  /** RocksDB's own operator that adds little-endian numbers. */
-  static final String MERGE_OPERATOR = "uint64add";
+  /** The markers lie between these two keys, above every {@code Space}. */
+  static final byte[] FROM = {-1, -1, 2};
 
-  private static final byte[] LAST = {-1, -1, 0};
-  private static final byte[] COUNT = {-1, -1, 1};
-  private static final byte[] ONE = encode(1);
+  static final byte[] TO = {-1, -1, 3};
 
   private final RocksDB db;
   private long last;
@@ -32,30 +30,31 @@ final class WriteCounter {
     this.db = db;
   }
 
-  /** Before the first write. Throws if writes are missing. */
-  synchronized void check() throws RocksDBException {
-    last = decode(db.get(LAST));
-    long count = decode(db.get(COUNT));
-    if (count != last) {
-      throw new Failure(
-          Failure.Kind.CORRUPT,
-          "the store has only %d of its first %d writes".formatted(count, last));
+  /** Before the first write. Throws if the stored markers show that writes are missing. */
+  synchronized void resumeFrom(List<Disk.Item> markers) {
+    List<Long> numbers =
+        markers.stream().map(one -> ByteBuffer.wrap(one.key()).getLong(FROM.length)).toList();
+    if (numbers.size() > 2 || (!numbers.isEmpty() && numbers.getFirst() != 0)) {
+      throw new Disk.Failure(
+          Disk.Failure.Kind.CORRUPT, "the store lacks writes before number " + numbers.getLast());
     }
+    last = numbers.isEmpty() ? 0 : numbers.getLast();
   }
 
   /** Writes go one at a time, so that they are numbered in the order of the write-ahead log. */
   synchronized void write(WriteOptions options, WriteBatch edits) throws RocksDBException {
-    edits.put(LAST, encode(last + 1));
-    edits.merge(COUNT, ONE);
+    edits.put(marker(last + 1), new byte[0]);
+    if (last == 0) {
+      edits.put(marker(0), new byte[0]);
+    } else {
+      // Unlike a plain deletion, this one vanishes with its marker when the memtable is flushed.
+      edits.singleDelete(marker(last));
+    }
     db.write(options, edits);
     last++;
   }
 
-  private static byte[] encode(long number) {
-    return ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(number).array();
-  }
-
-  private static long decode(byte @Nullable [] bytes) {
-    return bytes == null ? 0 : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong();
+  private static byte[] marker(long number) {
+    return ByteBuffer.allocate(FROM.length + Long.BYTES).put(FROM).putLong(number).array();
   }
 }

@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStoreTest {
   @TempDir Path data;
@@ -112,6 +115,20 @@ class RocksStoreTest {
     }
     place().open().close();
     objecting.open().close();
+  }
+
+  /** An older build opens the store like this, before it reads the format and refuses it. */
+  @Test
+  void nothingIsLostWhenRocksDbOpensTheStoreWithoutOurOptions() throws RocksDBException {
+    try (Store store = place().open()) {
+      store.write(new Batch().put(bytes(1), bytes(1)));
+    }
+    try (var plain = new Options()) {
+      RocksDB.open(plain, data.resolve("not/yet/store").toString()).close();
+    }
+    try (Store store = place().open()) {
+      assertThat(keys(store, 9, 99)).containsExactly(bytes(1));
+    }
   }
 
   @Test
