@@ -72,6 +72,10 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Three witnesses to the time of day](three-witnesses-to-the-time-of-day.md): closing by a clock that may jump.
 - [Where a close spends its time](where-a-close-spends-its-time.md): no step was slow, and our guesses were wrong.
 - [A hub without a flag](a-hub-without-a-flag.md): a busy depot without the optimizing compiler.
+- [At the instant of a close, a depot does only what the critical answers wait for](only-the-critical-seal-is-sent-at-a-close.md): delayed acknowledgements, fewer wake-ups, and a slow p99 that was cold code.
+- [A close keeps its round between the two members](a-close-keeps-its-round.md): closing alone under a lease, and the four holes that Spin finds in it.
+- [A store counts its writes](a-store-counts-its-writes.md): two kinds of damage that RocksDB neither reported nor survived.
+- [Old segments of the log get filters in idle time](old-segments-get-filters-in-idle-time.md): finding one parcel without reading the whole look-back.
 
 ## Silent and lost sites
 - [A site that is an old copy stops](an-old-copy-is-recorded-in-the-catalog.md): the catalog records a point that its log lacks; tally nodes settle a dispute of clocks.

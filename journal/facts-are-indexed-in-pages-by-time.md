@@ -61,3 +61,17 @@ The older build's fleet was then started with the new build, which took 6 s. It 
 
 A quiet pair's cost is spread thinly over HTTP, timers and about 80 wake-ups a second, and no method has more than 6% of it. The log was never much of it.
 These runs send each close over HTTP, which a depot with its own clock is spared.
+
+## Since then
+The worse p99 was [cold code at the twin](only-the-critical-seal-is-sent-at-a-close.md#why-the-p99-at-50000-facts-a-second-had-got-worse), and not the log.
+
+A replica now keeps no committed facts in memory, since the collector copied them again and again. Depots also have huge pages and fewer timers, and their feeds are cheaper.
+The same "before" and 71279d87 then ran in turn, three times, on six cores of a very busy machine:
+
+| | before | after |
+| --- | --- | --- |
+| `6 50000 24`: CPU-s for a million facts | 15.1, 16.8, 16.4 | 5.5, 5.7, 5.3 |
+| `10 1111 30`: ms a second for a pair | 16, 17, 16 | 15, 14, 16 |
+
+Both profiles are flat. At 50,000 facts a second, RocksDB has a sixth, and the collector, the compiler, the parser and the index 5 to 8% each. A quiet pair spends two thirds on its event loop, mostly in Netty and Vert.x,
+and 8% still in the compiler. We found no one change that would halve it. Netty's pooled allocator made no difference.
