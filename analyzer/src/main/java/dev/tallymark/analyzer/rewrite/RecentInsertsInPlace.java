@@ -38,6 +38,9 @@ import java.util.stream.Stream;
 public final class RecentInsertsInPlace {
   private static final Term DAY = new Term.Numeric(86_400_000, Type.TIME);
 
+  /** Each reader is doubled, so a rule that read many such states would grow exponentially. */
+  private static final int MAX_READERS = 8;
+
   /** The four literals by which a rule reads a state, and the atom of its inserts among them. */
   private record Read(Atom insert, NoneBetween inserts, NoneBetween deletes) {
     List<Term> key() {
@@ -85,6 +88,7 @@ public final class RecentInsertsInPlace {
             .filter(clause -> !clause.equals(deleting) && uses(clause, inserts, deletes) > 0)
             .toList();
     if (inserting.size() != 1
+        || readers.size() > MAX_READERS
         || !definitions(deletes).equals(List.of(deleting))
         || !readers.stream().allMatch(reader -> readsByKey(reader, inserts, deletes))
         || !(selection(inserting.getFirst(), inserting.getFirst().rule().body()).orElse(null)
