@@ -20,8 +20,7 @@ import java.util.Set;
  * @param retention a row is of no more use once all of these are met
  * @param triggers one for each atom of a join that reads the table, or one that passes every row
  * @param delay present if the rows are candidates that may be left unread for a time
- * @param onlyAnswers whether the triggers without a key source lead straight to answers, which wait
- *     for no close beyond the rows that they join
+ * @param onlyAnswers whether the triggers without a key source lead straight to streamed answers
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
  */

@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -128,29 +127,16 @@ public final class ArrangedReads {
         .map(atom -> new KeySource(atom.relation(), atom.arguments().indexOf(key)));
   }
 
+  /**
+   * Only streamed answers may be left out. One twin may skip what the other derives, and an answer
+   * with a need would then come after the first twin's progress had covered it.
+   */
   private boolean givesOnlyAnswers(Step.Join join, Atom row) {
-    String last =
-        soleReader(join.head()).orElse(null) instanceof Step.Decide decide
-                && waitsNoLongerThanItsRows(decide, join)
-            ? decide.head().relation()
-            : join.head().relation();
+    String head = join.head().relation();
     return atomsOf(join.body()).stream().allMatch(atom -> sharesKey(atom, row) || isFixed(atom))
-        && !readersOf.containsKey(last)
+        && !readersOf.containsKey(head)
         && stage.sends().stream()
-            .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(last));
-  }
-
-  private boolean waitsNoLongerThanItsRows(Step.Decide decide, Step.Join join) {
-    Substitution names = inTermsOf(join.head(), decide, 1);
-    List<Linear> clocks =
-        atomsOf(join.body()).stream()
-            .filter(this::isArranged)
-            .map(atom -> Linear.of(atom.arguments().get(spec(atom).clockIndex(schema))))
-            .toList();
-    Predicate<Term> isPast =
-        time ->
-            clocks.stream().anyMatch(clock -> Order.atMost(Linear.of(names.apply(time)), clock));
-    return decide.need().stream().allMatch(wait -> wait.through().stream().anyMatch(isPast));
+            .allMatch(send -> send instanceof Send.Answer || !send.relation().equals(head));
   }
 
   private Trigger trigger(Step.Join join, Atom atom) {

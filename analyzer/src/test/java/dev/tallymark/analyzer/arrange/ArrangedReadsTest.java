@@ -35,6 +35,16 @@ class ArrangedReadsTest {
   }
 
   @Test
+  void historyIsSkippedOnlyForAnswersThatStream() {
+    String join = "out(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t < u, u <= t + 1h";
+    assertThat(reads(join + ".")).isNotEmpty().allMatch(ArrangedRead::onlyAnswers);
+    assertThat(reads(join + ", !{ dispatch{parcel: p, at: v}, t < v, v < u }."))
+        .filteredOn(read -> !read.triggers().isEmpty())
+        .isNotEmpty()
+        .noneMatch(ArrangedRead::onlyAnswers);
+  }
+
+  @Test
   void aJoinOnTwoColumnsIsArrangedByTheParcelAlone() {
     List<ArrangedRead> reads = reads(Plans.example("not_received", FOUR_SHARDS));
 
