@@ -18,7 +18,6 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
-import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Reply;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -59,7 +58,7 @@ public final class LaneFeeds {
   private Fleet fleet;
   private long followDue = Long.MIN_VALUE;
   private long version = -1;
-  private long horizon = Time.NEVER;
+  private long closeEnd;
   private long term;
   private boolean leading;
 
@@ -132,9 +131,9 @@ public final class LaneFeeds {
         program.previousRun().ifPresent(run -> busy.add(run.priority()));
       }
     }
-    long closedBefore = horizon;
-    horizon = log.horizon(log.committed());
-    boolean criticalFirst = horizon > closedBefore && busy.contains(Lane.CRITICAL);
+    boolean closed = log.lastCloseEnd() != closeEnd && log.lastCloseEnd() <= log.committed();
+    closeEnd = closed ? log.lastCloseEnd() : closeEnd;
+    boolean criticalFirst = closed && busy.contains(Lane.CRITICAL);
     for (Lane lane : Lane.BY_PRIORITY) {
       if (!onlyGrown) {
         tell(lane);

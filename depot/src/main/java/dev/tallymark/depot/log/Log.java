@@ -54,6 +54,7 @@ public final class Log {
   private long name = UNNAMED;
   private long length;
   private long committed;
+  private long lastCloseEnd;
 
   public Log(Disk disk, Streams streams) {
     this(disk, streams, IndexLimits.USUAL);
@@ -164,6 +165,11 @@ public final class Log {
         .filter(at -> at < committed)
         .mapToObj(at -> (Entry.State) read(at))
         .findFirst();
+  }
+
+  /** The position after the close that this run appended last, or 0. It never reads the disk. */
+  public long lastCloseEnd() {
+    return lastCloseEnd;
   }
 
   /** The closes at its end, whether committed or not. */
@@ -283,6 +289,7 @@ public final class Log {
     long horizon = horizon(length);
     for (Entry entry : entries) {
       if (entry instanceof Entry.Close(List<Mark> marks)) {
+        lastCloseEnd = length + 1;
         closed = length + 1;
         for (Mark mark : marks) {
           horizon = mark.through() == Time.FOR_EVER ? horizon : Math.max(horizon, mark.through());
