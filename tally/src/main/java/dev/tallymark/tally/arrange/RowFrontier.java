@@ -40,6 +40,9 @@ final class RowFrontier {
 
     Coverage coverage = Coverage.nothing();
 
+    /** Where the last seal puts the arrangements that are held, whose rows are on their way in. */
+    final Map<Long, Reach> arrived = new HashMap<>();
+
     /**
      * The depot's flow was ordered when this was the greatest id, and says nothing of later ones.
      */
@@ -110,6 +113,11 @@ final class RowFrontier {
     Source source = source(depot);
     RowClaim claim = whole.rows();
     var elsewhere = new TreeMap<>(claim.elsewhere());
+    source.arrived.clear();
+    held.stream()
+        .filter(id -> id <= source.orderedThrough)
+        .forEach(
+            id -> source.arrived.put(id, elsewhere.getOrDefault(id, whole.coverage().usual())));
     held.forEach(id -> elsewhere.put(id, source.coverage.of(id)));
     elsewhere.keySet().retainAll(arrangements);
     elsewhere.putAll(source.coverage.exceptions().tailMap(source.orderedThrough + 1));
@@ -165,7 +173,7 @@ final class RowFrontier {
         (depot, source) -> {
           if (!source.backfilling.isEmpty() && isHeard.test(depot)) {
             for (long id : source.backfilling) {
-              long close = source.coverage.of(id).horizon();
+              long close = source.arrived.getOrDefault(id, source.coverage.of(id)).horizon();
               slowest.put(id, Math.min(close, slowest.getOrDefault(id, close)));
             }
           }

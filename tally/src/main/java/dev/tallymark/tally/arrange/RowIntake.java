@@ -15,6 +15,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Meters;
 import dev.tallymark.tally.exchange.Mostly;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -46,6 +47,9 @@ public final class RowIntake {
   private static final long MAX_HISTORY_BYTES = 24 << 20;
 
   private static final long HOUR_MILLIS = 3_600_000;
+
+  /** The next step begins once no more than this waits, so that depots and twin work at once. */
+  private static final long LOW_HISTORY_BYTES = 4 << 20;
 
   private final ArrangementStore store;
   private final RowFrontier frontier = new RowFrontier();
@@ -301,7 +305,10 @@ public final class RowIntake {
     List<SharedArrangement> behind =
         frontier.backfilling().stream().sorted().map(store::get).filter(Objects::nonNull).toList();
     var moving = new ArrayList<BackfillPacing.Backfill>();
-    Long2LongMap slowest = frontier.slowestBackfills(isHeard);
+    Long2LongMap slowest =
+        history.bytes() > LOW_HISTORY_BYTES
+            ? Long2LongMaps.EMPTY_MAP
+            : frontier.slowestBackfills(isHeard);
     for (SharedArrangement one : behind) {
       if (slowest.containsKey(one.id)
           && !ArrangementChoice.isSuperseded(one, present)
