@@ -47,6 +47,28 @@ class AnswersBeforeStartTest {
     assertThat(fleet.answers("t0", moved)).containsExactly(List.of("old", 91 * HOUR));
   }
 
+  @Test
+  void aSealedOneThatOnlyTheSlowerTwinDerivesHaltsNoNode() {
+    String unheld =
+        MOVED.replace("12h.", "12h, !{ scan{parcel: p, at: v, status: \"held\"}, t <= v, v < u }.");
+    Deployment moved = deploy(unheld, 90 * HOUR);
+    fleet.tally("t1").crash();
+    fleet.scan("old", "d000", 81 * HOUR, "depart");
+    fleet.scan("old", "d001", 82 * HOUR, "arrive");
+    fleet.close(85 * HOUR, "d000", "d001");
+    assertThat(fleet.answers("t0", moved)).isEmpty();
+
+    fleet.scan("old", "d000", 91 * HOUR, "arrive");
+    ScriptedFleet.site("d001").forEach(name -> fleet.member(name).pause());
+    fleet.tally("t1").start();
+    fleet.settle();
+    ScriptedFleet.site("d001").forEach(name -> fleet.member(name).resume());
+    fleet.settle();
+    fleet.close(95 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", moved)).containsExactly(List.of("old", 91 * HOUR));
+  }
+
   /** The first twin derives it from before the start, and the second from after it. */
   @Test
   void oneWithNoClockThatTheTwinsDeriveAtDifferentTimesHaltsNoNode() {
