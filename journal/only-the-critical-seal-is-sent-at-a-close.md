@@ -6,7 +6,7 @@
 
 ## What one close took
 We traced an owner with four twins. It made 56 system calls for one close. One was a sync, and the replica makes another beside it. The rest were for waking threads and for ten messages:
-the entry and its acknowledgement, four seals, and four acknowledgements of those. Each further lane with programs adds eight. No method has 4% of the profile. The code is cold each second, so the cost follows the number of wake-ups.
+the entry and its acknowledgement, four seals, and four acknowledgements of those. Each further lane with programs adds eight. No Java method has 4% of the profile. The code is cold each second, so the cost follows the number of wake-ups.
 
 | no answer waits for | what we did |
 | --- | --- |
@@ -16,7 +16,7 @@ the entry and its acknowledgement, four seals, and four acknowledgements of thos
 | timers for repeats that are not needed | `Clock.timer` can be dismissed. A dismissed task may still run, as it always does in the simulator, so nothing rests on it |
 | page walks, after a second of other processes' work | depots ask for huge pages, at about 4 MiB each |
 
-Holding news back from a lane has one trap. A twin shows each lane the furthest point that any lane has seen, so a lane that lags would take its own log for an old copy. It is told the news before it hears an opening.
+Holding news back from a lane has one trap. A twin shows each lane the furthest point that any lane has seen, so a lane that lags would refuse that twin its flow. It is told the news before it hears an opening.
 
 ## Measured
 Five depots and four twins with TLS and `missing`, on wall clocks. Both builds ran at the same time on six cores of a very busy machine, once. CPU is from `schedstat`, from 20 ms before the second to 75 ms after it,
@@ -36,11 +36,11 @@ logged at 2.3, synced at 6.0, committed at 8.2 and sealed at 10.0. The last seal
 
 ## Not done
 - **Collecting garbage between closes.** A quiet depot's young collections take 1 to 3 ms and come about every 40 s, some of them inside a close. Java cannot ask for a young collection.
-- **Reusing the write-ahead log's files**, which would spare a sync the file's new length. RocksDB's recovery of such files [has defects](a-store-counts-its-writes.md).
+- **Reusing the write-ahead log's files**, which would spare a sync the file's new length. RocksDB's reader [has a defect](a-store-counts-its-writes.md) in just that part, so we did not try it.
 - **Syncing on the event loop.** It would save two hand-overs, but a slow disk would then look like a lost member.
 
 ## Why the p99 at 50,000 facts a second had got worse
-It went from 161-198 ms to 226-319 ms in [the runs of the new log](facts-are-indexed-in-pages-by-time.md), and we had suspected the log. The steps clear it: every close was sealed within 45 ms, from the first measured one to the last.
+It went from 161-198 ms to 226-319 ms in [the runs of the new log](facts-are-indexed-in-pages-by-time.md), and we had suspected the log. The steps clear it: the measured closes that we looked at were all sealed within 45 ms.
 The time went between "in effect" and "decided", and only from the 25th close on, which is the first with answers, since event time runs an hour a second there.
 In one run that step took 250 to 430 ms at that close, and 10 to 40 ms twenty closes later. Half of the tally node's CPU in those seconds was the compiler's.
 

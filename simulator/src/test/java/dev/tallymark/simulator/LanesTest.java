@@ -19,6 +19,7 @@ import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,6 +31,26 @@ class LanesTest {
   private static final List<Object> LATE = List.of("late", "d000", 26 * HOUR);
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+
+  @Test
+  void aCloseIsSealedInTheCriticalLaneBeforeTheOthersHearOfIt() {
+    deploy("normal", Lane.NORMAL);
+    deploy("critical", Lane.CRITICAL);
+    var sealedAt = new EnumMap<Lane, Long>(Lane.class);
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.from().equals("d000-a")
+                  && LinkText.isSeal(message.topic(), message.body())) {
+                sealedAt.putIfAbsent(Route.read(new In(message.body())).lane(), fleet.world.now());
+              }
+            });
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+    assertThat(sealedAt.get(Lane.CRITICAL)).isLessThan(sealedAt.get(Lane.NORMAL));
+  }
 
   @Test
   void criticalAnswersComeWhileTheOtherLanesStandStill() {
