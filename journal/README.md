@@ -44,6 +44,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Answers are written behind](answers-are-written-behind.md): what an answer and a subscriber cost a node.
 - [A lane is a twin of its own](a-lane-is-a-twin-of-its-own.md): why the lanes share nothing, not even rows.
 - [One pass over a depot's log serves all twins](one-pass-serves-all-twins.md): a cache, a convoy, and Zstandard.
+- [Lower lanes have a higher nice value](lower-lanes-have-a-higher-nice-value.md): who gets a full machine's CPU first.
 - [A backfill has a flow of its own](a-backfill-has-a-flow-of-its-own.md): cohorts, in place of a rate.
 - [A backfill is held to a rate](a-backfill-is-held-to-a-rate.md): why windows do not protect a twin from 600 depots.
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.

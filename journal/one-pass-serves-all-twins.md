@@ -37,7 +37,7 @@ The twin's id for it stays outside the compressed block. Extracts are shared one
 **We thought that the cache would gather the twins by itself**, since a follower that finds its work done is faster than its leader. That holds only within the cache's reach,
 and a hub fills 32 MB in about a second. On the real fleet the hub still spent 1.9 µs a fact. Now a flow leaves 15 turns of 16 to a flow behind it, but only if that one
 has credit, uses all its time and wants mostly the same (`Convoy`). With each twin starting a second after the last, the hub's 0.70 µs became 0.60, in a run that lasts only 19 s.
-The cache also grows with the log.
+The cache also grows with the log. Twins meet only while the depot is short of CPU. When they were the limit themselves, the real hub was half idle and mostly made a pass for each.
 
 **We dropped the guard index of each cohort** for one index of all extracts, with a filter behind it. Visiting other cohorts' guards then took 47% of the thread. Each pass has its own again.
 
@@ -45,6 +45,7 @@ The cache also grows with the log.
 `LaggingParts` moves those at one position together, which left 7% and 18%. The rest is their engines.
 Always moving the hindmost would merge all passes, but new programs at the log's start would starve those halfway. So the foremost move too, at an eighth of the speed unless they are much nearer the end.
 All of them rest for three quarters of the time while flows have work, because the whole fleet waits for the hub's rows.
+Cohorts likewise get at most a third while rows wait (`DutyCycle`).
 
 ## Compression
 After sharing, Deflate was more than half of the hub's thread. On 12 KB blocks of real messages, with the simple compiler:
@@ -58,6 +59,17 @@ After sharing, Deflate was more than half of the hub's thread. On 12 KB blocks o
 | LZ4, in Java | 7.40 | 1.79 |
 
 A quiet depot's live messages are tiny, and grew by 4%. The loser is `alternatives/compress-with-deflate.patch`.
+
+## One depot at 100,000 facts a second
+`bench --depots 1 --rate 100000 --speed 3600 --analysts 0 --warmup 10 --seconds 20`, with all eleven programs and no flag, on six shared cores. Every answer was right.
+
+| seed | facts/s acked | `missing`, p99 | the slowest program, p99 | both members, cores |
+| --- | ---: | ---: | ---: | ---: |
+| 4711 (25 s) | 99,281 | 110 ms | 231 ms | 0.70 |
+| 2 | 100,249 | 64 | 184 | 0.64 |
+| 3 | 95,342 | 121 | 226 | 0.61 |
+
+Answers used to fall many seconds behind. Some of the gain is the planner's and the twins'. Event time was sped up, so the window held only about 2.4 million facts.
 
 ## Several threads for one backfill were not built
 At 0.27 µs the hub's 200 million facts take about a minute of one thread, and the twins are slower than that.
