@@ -48,7 +48,7 @@ class AnswersBeforeStartTest {
   }
 
   @Test
-  void aSealedOneThatOnlyTheSlowerTwinDerivesHaltsNoNode() {
+  void aSealedOneIsDerivedByBothTwinsAndHaltsNoNode() {
     String unheld =
         MOVED.replace("12h.", "12h, !{ scan{parcel: p, at: v, status: \"held\"}, t <= v, v < u }.");
     Deployment moved = deploy(unheld, 90 * HOUR);
@@ -56,7 +56,7 @@ class AnswersBeforeStartTest {
     fleet.scan("old", "d000", 81 * HOUR, "depart");
     fleet.scan("old", "d001", 82 * HOUR, "arrive");
     fleet.close(85 * HOUR, "d000", "d001");
-    assertThat(fleet.answers("t0", moved)).isEmpty();
+    assertThat(fleet.answers("t0", moved)).containsExactly(List.of("old", 82 * HOUR));
 
     fleet.scan("old", "d000", 91 * HOUR, "arrive");
     ScriptedFleet.site("d001").forEach(name -> fleet.member(name).pause());
@@ -66,7 +66,8 @@ class AnswersBeforeStartTest {
     fleet.settle();
     fleet.close(95 * HOUR, "d000", "d001");
 
-    assertThat(fleet.answers("t0", moved)).containsExactly(List.of("old", 91 * HOUR));
+    assertThat(fleet.answers("t0", moved))
+        .containsExactly(List.of("old", 82 * HOUR), List.of("old", 91 * HOUR));
   }
 
   /** The first twin derives it from before the start, and the second from after it. */
