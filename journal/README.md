@@ -46,6 +46,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [One pass over a depot's log serves all twins](one-pass-serves-all-twins.md): a cache, a convoy, and Zstandard.
 - [Lower lanes have a higher nice value](lower-lanes-have-a-higher-nice-value.md): who gets a full machine's CPU first.
 - [A backfill has a flow of its own](a-backfill-has-a-flow-of-its-own.md): cohorts, in place of a rate.
+- [A seal names programs in groups](seals-name-programs-in-groups.md): and repeats no list that the twin has.
+- [A mass backfill takes few passes](a-mass-backfill-takes-few-passes.md): five reasons why 3,000 programs did not become live.
 - [A backfill is held to a rate](a-backfill-is-held-to-a-rate.md): why windows do not protect a twin from 600 depots.
 - [Sharing is a filter in front of each program's engine](sharing-is-a-filter.md): why there is no engine for a whole shape.
 - [A shelf for broad extracts](a-shelf-for-broad-extracts.md): a semi-join that spares a program the scans of other parcels.
