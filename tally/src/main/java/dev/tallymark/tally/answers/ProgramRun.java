@@ -6,7 +6,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Invariant;
-import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import java.util.Arrays;
 import java.util.List;
@@ -140,16 +139,12 @@ final class ProgramRun {
   /**
    * A twin withholds a streamed answer that it first derives from facts before the program's start,
    * and then takes any later derivation for a repeat. The other twin may have met the later one
-   * first. If progress has passed such an answer, it is here already or nobody asked for it. One
-   * twin may also have skipped a sealed answer whose facts and closes are all from before the
-   * start.
+   * first. If progress has passed such an answer, it is here already or nobody asked for it.
    */
   private boolean mayFollowFromBeforeStart(Tuple answer) {
-    long start = program.startPoint().start();
-    List<Need.Part> need = answer.need().parts();
-    boolean isOld =
-        answer.stamp() <= start && need.stream().allMatch(part -> part.through() <= start);
-    return (need.isEmpty() || isOld) && !log.hasLostSites() && start != Time.NEVER;
+    return answer.need().parts().isEmpty()
+        && !log.hasLostSites()
+        && program.startPoint().start() != Time.NEVER;
   }
 
   /**
