@@ -13,8 +13,9 @@ The figures are one twin's CPU time for a second of the fleet, from single runs 
 | programs in groups | 60 | 1 | 207 | 23 |
 | and history's cuts spaced by their size | 600 | 1 | 315 | 43 |
 | and a cut applied once for each value | 600 | 1 | 136 | 34 |
+| and cheaper reviews of cohorts | 600 | 2 | 88 | 56 |
 
-We did not run the old code at 600 depots. An ordinary depot's feed takes about 0.1 ms a second. While 500 programs a second are deployed, the twin is busy all the time, a third of it starting them.
+We did not run the old code at 600 depots. An ordinary depot's feed takes about 0.1 ms a second. While 500 programs a second are deployed, the twin takes 650 ms a second. Ten replacements a minute add about 10 ms.
 
 ## What we chose
 
