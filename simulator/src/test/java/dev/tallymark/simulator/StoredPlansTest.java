@@ -164,10 +164,20 @@ class StoredPlansTest {
   }
 
   @Test
+  void aProgramThatNoTwinCanRunDoesNotPinTheFactsOfAnother() {
+    assertFactsExpireBeside(List.of(ADD.with(OWN)));
+  }
+
+  @Test
   void aProgramThatNoTwinCanRunPinsNoFactsEvenIfItIsAloneInItsLane() {
+    assertFactsExpireBeside(List.of());
+  }
+
+  private void assertFactsExpireBeside(List<Change> others) {
     fleet.propose(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     var refused = new Change.AddProgram("old", TWO_OUTPUTS + " arrived(p) :- nothing(p).", 0, true);
     fleet.propose(refused.with(ProgramOptions.DEFAULT.withOutline(OWN.outline())));
+    others.forEach(fleet::propose);
     fleet.scan("a", "d000", 1, "arrive");
     restart("t1");
     fleet.close(5 * HOUR, "d000", "d001");

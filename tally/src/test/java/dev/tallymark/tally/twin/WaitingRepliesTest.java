@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WaitingRepliesTest {
-  private static final long FLOOD_MILLIS = 20_000;
+  private static final long FLOOD_MILLIS = 100_000;
   private static final long SLICE_MILLIS = 2;
 
   /** As an inquiry does, before its caller gets 503. */
@@ -81,12 +81,14 @@ class WaitingRepliesTest {
   }
 
   @Test
-  void aFloodOfQuestionsAboutOneProgramTakesLittleOfTheTime() {
+  void aFloodOfQuestionsAboutOneProgramIsAllAnsweredInLittleOfTheTime() {
+    long answeredAt = now;
     while (now < FLOOD_MILLIS) {
-      var _ = replies.of(1);
+      answeredAt = replies.of(1).isPresent() ? now : answeredAt;
+      assertThat(now - answeredAt).isLessThan((TRIES - 1) * RETRY_MILLIS);
       pass(1);
     }
-    assertThat(spentMillis).isBetween(FLOOD_MILLIS / 30, FLOOD_MILLIS / 15);
+    assertThat(spentMillis).isBetween(FLOOD_MILLIS / 25, FLOOD_MILLIS / 15);
   }
 
   @Test
