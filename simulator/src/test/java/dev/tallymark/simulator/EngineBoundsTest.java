@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
@@ -32,7 +33,7 @@ class EngineBoundsTest {
                 chain(p, u) :- chain(p, t), scan{parcel: p, at: u}, t <= u, %s.
                 out(p, t) :- chain(p, t), t < 0."""
                     .formatted(TOO_LARGE.replace("(t)", "(u - t)")));
-    fleet.scan("p", "d000", 1, "arrive");
+    assertThatNoException().isThrownBy(() -> fleet.scan("p", "d000", 1, "arrive"));
     assertOnlyThisIsSuspended(hostile);
   }
 

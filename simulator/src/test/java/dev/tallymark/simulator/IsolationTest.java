@@ -54,6 +54,34 @@ class IsolationTest {
   }
 
   @Test
+  void aRecomputedRecursionEarnsNothingByTheWidthOfWhatItDerives() {
+    Deployment program = fleet.deploy("wide", recomputed("x".repeat(1_000), 100));
+    fleet.scan("p", "d001", HOUR, "arrive");
+    fleet.settle();
+    assertThat(fleet.tally("t2").node().suspended(program).orElse("running"))
+        .contains("more than its input accounts for");
+  }
+
+  @Test
+  void aRecomputedRecursionEarnsByTheWidthOfItsRows() {
+    Deployment program = fleet.deploy("narrow", recomputed("x", 3));
+    fleet.scan("p".repeat(60_000), "d001", HOUR, "arrive");
+    assertThat(fleet.answers("t2", program)).hasSize(3);
+    assertThat(fleet.tally("t2").node().suspended(program)).isEmpty();
+  }
+
+  private static String recomputed(String padding, int answersPerParcel) {
+    return """
+        .decl chain(p: symbol, t: time)
+        chain(p, t) :- scan{parcel: p, at: t}.
+        chain(p, u) :- chain(p, t), scan{parcel: p, at: u}, t != u.
+        .decl out(p: symbol, padding: symbol, i: number)
+        .output out
+        out(p, "%s", range(0, %d)) :- chain(p, _)."""
+        .formatted(padding, answersPerParcel);
+  }
+
+  @Test
   void withRetentionTheReasonSaysUntilWhenItCanBeResumed() {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(72 * HOUR), OptionalLong.empty()));
     Deployment program =

@@ -129,7 +129,7 @@ public final class ArrangedEngine implements Engine {
     Schema schema = wiring.setup.schema();
     ArrangedTable table = requireNonNull(wiring.tables.get(read.relation()));
     if (read.keyed().isPresent()) {
-      return new RecomputedInput(schema, read, table, batch.limits, wiring.start);
+      return new RecomputedInput(schema, read, table, batch.limits, wiring.start, listener::passed);
     }
     return read.count().isPresent()
         ? new CountedInput(wiring.setup, read, table, batch.limits)
@@ -228,16 +228,21 @@ public final class ArrangedEngine implements Engine {
         return false;
       }
       long before = batch.work;
-      listener.sifted(input.siftNext(batch, this::hand));
+      // A recomputed input hands over what the program derives, which must earn it nothing.
+      listener.sifted(input.siftNext(batch, input instanceof RecomputedInput ? this::hand : this::pass));
       work += FUEL_PER_BATCH + (batch.work - before) / RowBatch.VALUES_PER_FUEL;
     }
     return true;
   }
 
+  private boolean pass(String relation, Tuple row) {
+    listener.passed(row.values());
+    return hand(relation, row);
+  }
+
   /** Says whether the engine should be handed more before it is given a part of the cut. */
   private boolean hand(String relation, Tuple tuple) {
     handedSinceCut += 1 + tuple.values().length / BYTES_PER_ROW;
-    listener.passed(tuple.values());
     work += FUEL_PER_SURVIVOR;
     engine.receive(relation, tuple);
     return !isPartDue();

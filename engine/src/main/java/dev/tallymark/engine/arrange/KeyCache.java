@@ -12,6 +12,7 @@ import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ final class KeyCache {
   private final String source;
   private final ArrangedTable table;
   private final int mostRows;
+
+  /** Hears of each row once, and not when it is loaded again. */
+  private final Consumer<byte[]> onNewRow;
+
   private final IntOpenHashSet keys = new IntOpenHashSet();
   private @Nullable Engine engine;
   private long rowsTaken;
@@ -46,7 +51,7 @@ final class KeyCache {
   private boolean wantsMore;
   private long undefinedResults;
 
-  KeyCache(Schema schema, KeyedSteps steps, ArrangedTable table, int mostRows) {
+  KeyCache(Schema schema, KeyedSteps steps, ArrangedTable table, int mostRows, Consumer<byte[]> onNewRow) {
     setup = new Engine.Setup(schema, steps.own(), Map.of(), Time.NEVER);
     source =
         steps.own().tables().stream()
@@ -57,6 +62,7 @@ final class KeyCache {
             .name();
     this.table = table;
     this.mostRows = mostRows;
+    this.onNewRow = onNewRow;
   }
 
   /** If so, every further row of the key must be added. */
@@ -141,9 +147,13 @@ final class KeyCache {
     Arrangement rows = table.arrangement();
     if (row >= rows.tail()) {
       rowsTaken++;
+      byte[] values = table.row(row);
+      if (row == newRow) {
+        onNewRow.accept(values);
+      }
       requireNonNull(engine)
           .receive(
-              source, new Tuple(table.row(row), rows.get(row, rows.clockColumn()), Need.NOTHING));
+              source, new Tuple(values, rows.get(row, rows.clockColumn()), Need.NOTHING));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * An arranged table from whose rows some {@link KeyedSteps} are recomputed, key by key.
@@ -46,10 +47,10 @@ final class RecomputedInput extends ArrangedInput {
 
   /** Answers that follow from the facts up to {@code start} may be left out. */
   RecomputedInput(
-      Schema schema, ArrangedRead read, ArrangedTable table, ArrangementLimits limits, long start) {
+      Schema schema, ArrangedRead read, ArrangedTable table, ArrangementLimits limits, long start, Consumer<byte[]> onNewRow) {
     super(schema, read, table);
     steps = read.keyed().orElseThrow();
-    cache = new KeyCache(schema, steps, table, limits.rowsPerPartialCut());
+    cache = new KeyCache(schema, steps, table, limits.rowsPerPartialCut(), onNewRow);
     this.start = steps.onlyAnswers() ? start : Time.NEVER;
   }
 

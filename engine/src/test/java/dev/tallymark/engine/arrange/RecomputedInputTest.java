@@ -106,7 +106,7 @@ class RecomputedInputTest {
 
   private RecomputedInput startingAt(long start) {
     var table = new ArrangedTable(SCHEMA, read.spec(), 0, rows);
-    var input = new RecomputedInput(SCHEMA, read, table, LIMITS, start);
+    var input = new RecomputedInput(SCHEMA, read, table, LIMITS, start, _ -> {});
     input.open();
     return input;
   }

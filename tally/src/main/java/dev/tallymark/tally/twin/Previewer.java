@@ -113,7 +113,7 @@ final class Previewer {
       }
     } catch (Disk.Failure failure) {
       throw failure;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | StackOverflowError e) {
       // Only the copy has failed, and an analyst's question must not end the node.
       LOG.warn("a preview of {} failed: {}", planned.program().name(), e);
     }
