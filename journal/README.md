@@ -148,6 +148,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The target of 3,000 programs is missed](what-the-full-size-showed.md): where the time goes at the full size, and two defects that it showed.
 - [An author's costliest extracts leave the pack](costly-extracts-leave-the-pack.md): and thousands of guards are indexed.
 - [`waiting` is worked out in slices](waiting-is-worked-out-in-slices.md): and why one trial named too few depots.
+- [Every evaluation is charged to its program](every-evaluation-is-charged-to-a-program.md): six ways in which one caller ended or held up the tally nodes.
 - [Against Flink](against-flink.md): the same job on Flink and Kafka.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.

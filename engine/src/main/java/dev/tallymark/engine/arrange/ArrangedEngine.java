@@ -229,7 +229,8 @@ public final class ArrangedEngine implements Engine {
       }
       long before = batch.work;
       // A recomputed input hands over what the program derives, which must earn it nothing.
-      listener.sifted(input.siftNext(batch, input instanceof RecomputedInput ? this::hand : this::pass));
+      listener.sifted(
+          input.siftNext(batch, input instanceof RecomputedInput ? this::hand : this::pass));
       work += FUEL_PER_BATCH + (batch.work - before) / RowBatch.VALUES_PER_FUEL;
     }
     return true;

@@ -51,7 +51,12 @@ final class KeyCache {
   private boolean wantsMore;
   private long undefinedResults;
 
-  KeyCache(Schema schema, KeyedSteps steps, ArrangedTable table, int mostRows, Consumer<byte[]> onNewRow) {
+  KeyCache(
+      Schema schema,
+      KeyedSteps steps,
+      ArrangedTable table,
+      int mostRows,
+      Consumer<byte[]> onNewRow) {
     setup = new Engine.Setup(schema, steps.own(), Map.of(), Time.NEVER);
     source =
         steps.own().tables().stream()
@@ -152,8 +157,7 @@ final class KeyCache {
         onNewRow.accept(values);
       }
       requireNonNull(engine)
-          .receive(
-              source, new Tuple(values, rows.get(row, rows.clockColumn()), Need.NOTHING));
+          .receive(source, new Tuple(values, rows.get(row, rows.clockColumn()), Need.NOTHING));
     }
   }
 

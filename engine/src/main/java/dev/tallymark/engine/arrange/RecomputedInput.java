@@ -47,7 +47,12 @@ final class RecomputedInput extends ArrangedInput {
 
   /** Answers that follow from the facts up to {@code start} may be left out. */
   RecomputedInput(
-      Schema schema, ArrangedRead read, ArrangedTable table, ArrangementLimits limits, long start, Consumer<byte[]> onNewRow) {
+      Schema schema,
+      ArrangedRead read,
+      ArrangedTable table,
+      ArrangementLimits limits,
+      long start,
+      Consumer<byte[]> onNewRow) {
     super(schema, read, table);
     steps = read.keyed().orElseThrow();
     cache = new KeyCache(schema, steps, table, limits.rowsPerPartialCut(), onNewRow);
