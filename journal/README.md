@@ -149,6 +149,6 @@ figures were measured and which options were only reasoned about. An entry descr
 - [An author's costliest extracts leave the pack](costly-extracts-leave-the-pack.md): and thousands of guards are indexed.
 - [`waiting` is worked out in slices](waiting-is-worked-out-in-slices.md): and why one trial named too few depots.
 - [Every evaluation is charged to its program](every-evaluation-is-charged-to-a-program.md): six ways in which one caller ended or held up the tally nodes.
-- [Against Flink](against-flink.md): the same job on Flink and Kafka.
+- [Flink is compared with a full window](against-flink.md): the same job on Flink and Kafka, and where we lose.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.

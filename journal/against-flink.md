@@ -1,7 +1,27 @@
-# Against Flink
+# Flink is compared with a full window, and we lose on total CPU and on disk
 
 Would a carrier do as well with Apache Flink and Kafka? `bin/versus-flink` runs both on one machine, in turn, and
-prints one table. `bin/versus-flink flink --help` runs Flink's side alone, with its tuning as options.
+prints their figures side by side. `bin/versus-flink flink --help` runs Flink's side alone, with its tuning as options.
+[docs/performance.md](../docs/performance.md#against-flink) has today's figures.
+
+## Making it fair
+
+The first comparison, below, had almost empty windows and was unfair in both directions. Now:
+
+- Flink runs under the real-time benchmark (`RivalBench`), with the same history, sample and check as our fleet.
+- Kafka always syncs, and its records are compressed. Each producer is given the scanners' JSON and parses it, and both sides' clients are metered.
+- What our depots use beyond a run with no program is booked as evaluation. We chose that over counting the feed threads, which leaves out sending and collection.
+- The 100 programs are one job. Those that look for a silent parcel share one shuffle and one operator, which drops a candidate as soon as it is cancelled.
+  Written separately, each would shuffle every scan, and we would have beaten a job that no expert would write.
+- Flink takes no checkpoint while it is measured, and one is metered afterwards. The interval is a matter of taste, since Kafka can replay, and it decides the result.
+
+Two of our first settings were unfair to Flink. Its live heap read as 16 GiB, not 2.8, because a class histogram counts the gaps that the parallel collector leaves.
+And with a heartbeat timeout of 3 s and a larger heap, the job of 100 programs never finished its checkpoint. It does with Flink's default of 50 s; we did not find out which change mattered.
+
+It is still in Flink's favour that scans leave their depots, that no HTTP call comes before the producer, that nothing looks for repeats, and that answers are stored nowhere.
+It is in ours that Flink's programs read all 25 hours of history, while ours start now.
+
+# The first comparison, with small windows
 
 ## Results
 

@@ -1,7 +1,7 @@
 # Two billion facts
 
 We loaded 50 hours at the real density into 600 depots, and backfilled `missing` over them. The figures are in
-[performance.md](../docs/performance.md#two-billion-facts). It took four tries, and each found something that no small run had.
+docs/performance.md as of 93bcd7a8. It took four tries, and each found something that no small run had.
 
 1. **An even share starved the large depots.** A twin rations what backfills may send, and divided that evenly. But depots go in step,
    so each step waited for the largest while the twins were 70% idle: 3.1 hours of facts in 5.7 minutes. Shares now follow the facts that
