@@ -3,7 +3,9 @@ package dev.tallymark.engine.arrange;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
@@ -13,6 +15,8 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +78,18 @@ public final class ArrangedEngine implements Engine {
     public Setup setup() {
       return setup;
     }
+
+    /** Whether the point of some delayed candidate reads a table that is not arranged. */
+    private boolean hasOwnWitnesses() {
+      return setup.stage().strata().stream()
+          .flatMap(List::stream)
+          .anyMatch(
+              step ->
+                  step instanceof Step.Decide decide
+                      && setup.inPlace().delayed().contains(decide.candidate().relation())
+                      && Literals.atoms(decide.point().body()).stream()
+                          .anyMatch(atom -> !tables.containsKey(atom.relation())));
+    }
   }
 
   /** Hears of the arranged rows that count as the program's input. */
@@ -90,6 +106,9 @@ public final class ArrangedEngine implements Engine {
   /** A wide row counts as several. */
   private static final int BYTES_PER_ROW = 64;
 
+  /** Copying so much state takes some ten milliseconds. */
+  private static final long MAX_TRIAL_BYTES = 1 << 20;
+
   private final Wiring wiring;
   private final List<ArrangedInput> inputs;
   private final HistorySkip history;
@@ -101,6 +120,10 @@ public final class ArrangedEngine implements Engine {
   /** The last cut that it was given, until the engine has been given it too. */
   private @Nullable Cut pending;
 
+  /** Whether the engine's last run left nothing to do. */
+  private boolean idle;
+
+  private boolean saving;
   private long handedSinceCut;
   private long work;
   private long moves;
@@ -209,9 +232,9 @@ public final class ArrangedEngine implements Engine {
   }
 
   private boolean runEngine(long fuel) {
-    boolean done = engine.run(fuel);
+    idle = engine.run(fuel);
     settle();
-    return done;
+    return idle;
   }
 
   private void settle() {
@@ -301,7 +324,8 @@ public final class ArrangedEngine implements Engine {
   @Override
   public HoldupSearch beginHoldups() {
     return new HoldupSearch() {
-      private CandidateTrial trial = new CandidateTrial(wiring.setup, inputs, batch);
+      private CandidateTrial trial =
+          new CandidateTrial(ArrangedEngine.this::trialEngine, inputs, batch);
       private long movesAtStart = moves;
 
       @Override
@@ -318,11 +342,26 @@ public final class ArrangedEngine implements Engine {
       private CandidateTrial trial() {
         if (movesAtStart != moves) {
           movesAtStart = moves;
-          trial = new CandidateTrial(wiring.setup, inputs, batch);
+          trial = new CandidateTrial(ArrangedEngine.this::trialEngine, inputs, batch);
         }
         return trial;
       }
     };
+  }
+
+  /**
+   * A candidate may be refuted by a row that only the engine has, so it is tried on a copy where
+   * that is cheap. An empty engine takes such a candidate for pending.
+   */
+  private Engine trialEngine() {
+    boolean atRest = idle && engine.queuedBytes() == 0 && !saving;
+    try {
+      return atRest && wiring.hasOwnWitnesses() && engine.stateBytes() <= MAX_TRIAL_BYTES
+          ? Engines.copy(engine, wiring.setup, (_, _) -> {})
+          : Engines.create(wiring.setup, (_, _) -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private List<Holdup> holdupsWith(CandidateTrial trial, Cut cut) {
@@ -346,7 +385,21 @@ public final class ArrangedEngine implements Engine {
   @Override
   public Saving beginSave() {
     Invariant.check(pending == null, "an arranged engine is saved at rest");
-    return engine.beginSave();
+    Saving begun = engine.beginSave();
+    saving = true;
+    return new Saving() {
+      @Override
+      public boolean write(OutputStream out, int rows) throws IOException {
+        saving = !begun.write(out, rows);
+        return !saving;
+      }
+
+      @Override
+      public void abandon() {
+        saving = false;
+        begun.abandon();
+      }
+    };
   }
 
   @Override

@@ -1,13 +1,13 @@
 package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.Engine;
-import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.seal.Cut;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ final class CandidateTrial {
   private static final long MAX_ROWS = 100_000;
   private static final long MAX_FUEL = 1_000_000;
 
-  private final Engine.Setup setup;
+  private final Supplier<Engine> newEngine;
   private final RowBatch batch;
   private final Deque<Source> sources = new ArrayDeque<>();
 
@@ -35,8 +35,8 @@ final class CandidateTrial {
 
   private long spent;
 
-  CandidateTrial(Engine.Setup setup, List<ArrangedInput> inputs, RowBatch batch) {
-    this.setup = setup;
+  CandidateTrial(Supplier<Engine> newEngine, List<ArrangedInput> inputs, RowBatch batch) {
+    this.newEngine = newEngine;
     this.batch = batch;
     long delayed = inputs.stream().filter(input -> input.read().delay().isPresent()).count();
     for (ArrangedInput input : inputs) {
@@ -72,7 +72,7 @@ final class CandidateTrial {
 
   private void receive(String relation, Tuple tuple) {
     if (engine == null) {
-      engine = Engines.create(setup, (_, _) -> {});
+      engine = newEngine.get();
     }
     engine.receive(relation, tuple);
     spent += ArrangedEngine.FUEL_PER_SURVIVOR;

@@ -137,7 +137,7 @@ final class SharedTwinTrial {
             among(1, 3, 32),
             among(1, 4, 4_096),
             among(1, 100, 1 << 18),
-            new int[] {1, 4, 1 << 12}[subject.history().size() % 3]);
+            among(1, 4, 1 << 12));
     spills = random.nextInt(8) == 0 && limits.segmentBits() > 2;
     var world = new World(random.nextLong());
     // Closes after the time of day count as closes ahead.
