@@ -3,7 +3,6 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Invariant;
-import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,8 +35,7 @@ final class Committed implements CommittedLog {
   @Override
   public Entry read(long position) {
     Invariant.check(position < length(), "only committed entries are read");
-    Entry entry = log.read(position);
-    return entry instanceof Entry.Carried carried ? carried.facts() : entry;
+    return Entry.Carried.unwrap(log.read(position));
   }
 
   @Override
@@ -69,11 +67,7 @@ final class Committed implements CommittedLog {
   public Optional<Readers.Snapshot> state(long program) {
     return log.state(program, log.start())
         .map(
-            last -> {
-              var whole = new Out();
-              last.earlier().forEach(at -> whole.raw(((Entry.State) log.read(at)).piece()));
-              return new Readers.Snapshot(last.position(), whole.raw(last.piece()).toBytes());
-            });
+            last -> Readers.Snapshot.of(last, log::read));
   }
 
   @Override

@@ -59,7 +59,12 @@ public sealed interface Entry {
       implements Entry {}
 
   /** Facts that are not closed yet, once more, because their entry is about to expire. */
-  record Carried(Facts facts) implements Entry {}
+  record Carried(Facts facts) implements Entry {
+    /** To a reader, carried facts are just facts. */
+    public static Entry unwrap(Entry entry) {
+      return entry instanceof Carried carried ? carried.facts() : entry;
+    }
+  }
 
   /**
    * Once this is committed, the log starts at {@code start}. {@code Base} says what the rest mean.

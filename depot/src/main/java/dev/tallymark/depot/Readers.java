@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import java.util.function.LongFunction;
+import dev.tallymark.seal.Out;
 import dev.tallymark.node.link.Saved;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -7,7 +9,14 @@ import java.util.function.Consumer;
 /** Those who read a depot's log in one lane, as one who wants to shorten it sees them. */
 public interface Readers {
   /** A stateful part, as it is after the entries before a position. */
-  record Snapshot(long position, byte[] state) {}
+  record Snapshot(long position, byte[] state) {
+    /** Joins the pieces of a state that was written into a log, given the last of them. */
+    public static Snapshot of(Entry.State last, LongFunction<Entry> log) {
+      var whole = new Out();
+      last.earlier().forEach(at -> whole.raw(((Entry.State) log.apply(at)).piece()));
+      return new Snapshot(last.position(), whole.raw(last.piece()).toBytes());
+    }
+  }
 
   /** Asks every twin of every shard what it has saved. Earlier answers are forgotten. */
   void inquire();

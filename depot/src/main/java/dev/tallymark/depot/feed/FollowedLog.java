@@ -5,7 +5,6 @@ import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.log.LogFollower;
 import dev.tallymark.node.fleet.LogPoint;
-import dev.tallymark.seal.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,11 +61,7 @@ final class FollowedLog implements CommittedLog {
     return follower
         .state(program)
         .map(
-            last -> {
-              var whole = new Out();
-              last.earlier().forEach(at -> whole.raw(((Entry.State) follower.read(at)).piece()));
-              return new Readers.Snapshot(last.position(), whole.raw(last.piece()).toBytes());
-            });
+            last -> Readers.Snapshot.of(last, follower::read));
   }
 
   @Override
@@ -76,12 +71,12 @@ final class FollowedLog implements CommittedLog {
 
   @Override
   public Entry read(long position) {
-    return unwrap(follower.read(position));
+    return Entry.Carried.unwrap(follower.read(position));
   }
 
   @Override
   public Entry peek(long position) {
-    return unwrap(follower.peek(position));
+    return Entry.Carried.unwrap(follower.peek(position));
   }
 
   @Override
@@ -99,7 +94,5 @@ final class FollowedLog implements CommittedLog {
     watchers.add(watcher);
   }
 
-  private static Entry unwrap(Entry entry) {
-    return entry instanceof Entry.Carried carried ? carried.facts() : entry;
-  }
+  
 }
