@@ -54,9 +54,6 @@ public record RocksSettings(
           new Options()
               .setCreateIfMissing(true)
               .setTableFormatConfig(tables)
-              // Nothing merges now, but some stores have merges, and would lose their log without
-              // it.
-              .setMergeOperatorName("uint64add")
               .setWriteBufferSize(memtableBytes)
               .setMaxWriteBufferNumber(4)
               .setArenaBlockSize(memtableBytes / 8)
