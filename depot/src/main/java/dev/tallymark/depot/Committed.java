@@ -65,9 +65,7 @@ final class Committed implements CommittedLog {
 
   @Override
   public Optional<Readers.Snapshot> state(long program) {
-    return log.state(program, log.start())
-        .map(
-            last -> Readers.Snapshot.of(last, log::read));
+    return log.state(program, log.start()).map(last -> Readers.Snapshot.of(last, log::read));
   }
 
   @Override

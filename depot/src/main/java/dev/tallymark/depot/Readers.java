@@ -1,10 +1,10 @@
 package dev.tallymark.depot;
 
-import java.util.function.LongFunction;
-import dev.tallymark.seal.Out;
 import dev.tallymark.node.link.Saved;
+import dev.tallymark.seal.Out;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Those who read a depot's log in one lane, as one who wants to shorten it sees them. */
 public interface Readers {

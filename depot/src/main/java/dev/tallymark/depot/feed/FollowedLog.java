@@ -58,10 +58,7 @@ final class FollowedLog implements CommittedLog {
 
   @Override
   public Optional<Readers.Snapshot> state(long program) {
-    return follower
-        .state(program)
-        .map(
-            last -> Readers.Snapshot.of(last, follower::read));
+    return follower.state(program).map(last -> Readers.Snapshot.of(last, follower::read));
   }
 
   @Override
@@ -93,6 +90,4 @@ final class FollowedLog implements CommittedLog {
   public void watch(Runnable watcher) {
     watchers.add(watcher);
   }
-
-  
 }
