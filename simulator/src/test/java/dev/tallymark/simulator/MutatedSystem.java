@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import javax.tools.JavaFileManager;
 import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeEach;
 
 /** The whole system with some edits, compiled in memory, and the checks that can be run on it. */
 final class MutatedSystem extends ClassLoader {
@@ -82,6 +84,12 @@ final class MutatedSystem extends ClassLoader {
     method.setAccessible(true);
     Object instance = constructor.newInstance();
     try {
+      for (Method setUp : type.getDeclaredMethods()) {
+        if (setUp.isAnnotationPresent(BeforeEach.class)) {
+          setUp.setAccessible(true);
+          setUp.invoke(instance);
+        }
+      }
       method.invoke(instance);
       return Optional.empty();
     } catch (InvocationTargetException thrown) {
