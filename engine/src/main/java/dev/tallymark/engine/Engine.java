@@ -62,9 +62,11 @@ public interface Engine {
    *
    * @param delayed tables of candidates that may be derived long after they are complete, though
    *     before their needs are met
+   * @param cancelling tables of witnesses that may forget a row before the candidates that it
+   *     refutes are decided. The engine receives each new row that has a pending candidate's key.
    */
-  record InPlace(Map<String, RowSource> tables, Set<String> delayed) {
-    public static final InPlace NONE = new InPlace(Map.of(), Set.of());
+  record InPlace(Map<String, RowSource> tables, Set<String> delayed, Set<String> cancelling) {
+    public static final InPlace NONE = new InPlace(Map.of(), Set.of(), Set.of());
   }
 
   /** The state as it was at one moment, to be written while the engine goes on. */
@@ -131,7 +133,7 @@ public interface Engine {
   /** The fuel that its runs have used. */
   long work();
 
-  /** About how many tuples it holds of a relation. */
+  /** About how many tuples it holds of a relation, with candidates that await cancelling rows. */
   long size(String relation);
 
   /** Shows one column of each of them, in the form of {@link Values}. Not during a run. */

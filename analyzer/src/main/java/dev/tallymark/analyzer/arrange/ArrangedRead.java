@@ -20,6 +20,9 @@ import java.util.Set;
  * @param retention a row is of no more use once all of these are met
  * @param triggers one for each atom of a join that reads the table, or one that passes every row
  * @param delay present if the rows are candidates that may be left unread for a time
+ * @param variableWait present if each candidate has a deadline, which may come before its delay
+ *     ends
+ * @param cancels whether its rows are witnesses that the engine is handed, to cancel candidates
  * @param onlyAnswers whether the triggers without a key source lead straight to streamed answers
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
@@ -30,6 +33,8 @@ public record ArrangedRead(
     List<RetentionLag> retention,
     List<Trigger> triggers,
     Optional<Delay> delay,
+    Optional<VariableWait> variableWait,
+    boolean cancels,
     boolean onlyAnswers,
     Optional<KeyedSteps> keyed,
     Optional<WindowedCount> count) {
@@ -42,7 +47,7 @@ public record ArrangedRead(
   public record Trigger(
       Atom atom, List<Comparison> filters, List<Lookup> lookups, Optional<KeySource> keySource) {}
 
-  /** A column of a table that the engine keeps, and joins with the arranged table by its key. */
+  /** A column of tuples or candidates that the engine keeps, and matches with the table's key. */
   public record KeySource(String relation, int column) {}
 
   /**

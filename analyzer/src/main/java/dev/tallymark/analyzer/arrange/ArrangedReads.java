@@ -19,11 +19,9 @@ import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Depots;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -50,6 +49,10 @@ public final class ArrangedReads {
 
   private record Use(Step.Join join, Atom atom) {}
 
+  /** A variable wait, with the two other tables that it concerns. */
+  private record Watched(
+      VariableWait waiting, Delay delay, Atom witness, KeySource pending, long lookBackMillis) {}
+
   private final Schema schema;
   private final Stage stage;
   private final List<Step> steps;
@@ -57,6 +60,8 @@ public final class ArrangedReads {
 
   /** For each relation, a step for each time that it is read. */
   private final Map<String, List<Step>> readersOf = new HashMap<>();
+
+  private final List<Watched> watched;
 
   private ArrangedReads(Schema schema, Stage stage) {
     this.schema = schema;
@@ -69,6 +74,10 @@ public final class ArrangedReads {
       Steps.inputs(step)
           .forEach(input -> readersOf.computeIfAbsent(input, _ -> new ArrayList<>()).add(step));
     }
+    watched =
+        specs.keySet().stream()
+            .flatMap(name -> watched(readersOf.getOrDefault(name, List.of())).stream())
+            .toList();
   }
 
   public static List<ArrangedRead> of(Schema schema, Stage stage) {
@@ -80,7 +89,27 @@ public final class ArrangedReads {
   }
 
   /** When the rows of an arranged table are spent. */
-  public static List<RetentionLag> retention(Schema schema, Table table) {
+  public static List<RetentionLag> retention(Schema schema, Stage stage, Table table) {
+    return new ArrangedReads(schema, stage).retention(table);
+  }
+
+  private List<RetentionLag> retention(Table table) {
+    return witnessesIn(table)
+        .map(
+            one ->
+                List.of(
+                    new RetentionLag(
+                        Optional.of(one.delay.stream()), one.delay.millis() + one.lookBackMillis)))
+        .orElseGet(() -> plannedRetention(table));
+  }
+
+  private Optional<Watched> witnessesIn(Table table) {
+    return watched.stream()
+        .filter(one -> one.witness.relation().equals(table.relation().name()))
+        .findFirst();
+  }
+
+  private List<RetentionLag> plannedRetention(Table table) {
     return RetentionLag.of(
         table.spent(), table.row().get(table.arranged().orElseThrow().clockIndex(schema)));
   }
@@ -98,14 +127,28 @@ public final class ArrangedReads {
       }
     }
     var everyRow = new Atom(name, List.copyOf(table.row()), table.relation().span());
+    Optional<Watched> own =
+        watched.stream().filter(one -> one.waiting.row().relation().equals(name)).findFirst();
+    Optional<Trigger> cancelling =
+        witnessesIn(table)
+            .map(one -> new Trigger(everyRow, List.of(), List.of(), Optional.of(one.pending)));
     return new ArrangedRead(
         name,
         table.arranged().orElseThrow(),
-        retention(schema, table),
+        retention(table),
         uses.size() > MAX_TRIGGERS
             ? List.of(new Trigger(everyRow, List.of(), List.of(), Optional.empty()))
-            : uses.stream().map(use -> trigger(use.join, use.atom)).toList(),
-        uses.size() == 1 ? delay(uses.getFirst().join, uses.getFirst().atom) : Optional.empty(),
+            : Stream.concat(
+                    uses.stream().map(use -> trigger(use.join, use.atom)), cancelling.stream())
+                .toList(),
+        own.map(Watched::delay)
+            .or(
+                () ->
+                    uses.size() == 1
+                        ? delay(uses.getFirst().join, uses.getFirst().atom)
+                        : Optional.empty()),
+        own.map(Watched::waiting),
+        cancelling.isPresent(),
         uses.size() <= MAX_TRIGGERS
             && uses.stream()
                 .allMatch(
@@ -168,7 +211,7 @@ public final class ArrangedReads {
       Substitution names = inTermsOf(current, decide, depth);
       List<Literal> body = names.body(decide.point().body());
       List<Atom> atoms = atomsOf(body);
-      if (isRefutedByAnyBinding(decide)
+      if (Refutations.isRefutedByAnyBinding(decide)
           && atoms.size() == 1
           && comparisonsOf(body).size() == body.size() - 1
           && sharesKey(atoms.getFirst(), trigger)) {
@@ -179,12 +222,72 @@ public final class ArrangedReads {
     }
   }
 
+  /** The decision on what a join derives, if one row gives each candidate and nothing else does. */
+  private Optional<Step> decisionOn(Step.Join join) {
+    return atomsOf(join.body()).stream().filter(other -> !isFixed(other)).count() != 1
+            || steps.stream().filter(step -> derives(step, join.head().relation())).count() > 1
+            || isReceived(join.head().relation())
+        ? Optional.empty()
+        : soleReader(join.head());
+  }
+
+  /** Finds the negation, if any, in which one table's rows wait for no fixed length of time. */
+  private Optional<Watched> watched(List<Step> readers) {
+    if (readers.size() != 1
+        || !(readers.getFirst() instanceof Step.Join join)
+        || !(decisionOn(join).orElse(null) instanceof Step.Decide decide)
+        || !decide.cancelsAtOnce()
+        || decide.need().size() != 1
+        || !(decide.need().getFirst() instanceof Wait.Close(var stream, Wait.Every _, var times))) {
+      return Optional.empty();
+    }
+    Substitution names = inTermsOf(join.head(), decide, 1);
+    List<Literal> body = names.body(decide.point().body());
+    Atom row = atomsOf(join.body()).stream().filter(this::isArranged).findFirst().orElseThrow();
+    Term key = row.arguments().get(spec(row).keyIndex());
+    if (atomsOf(body).size() != 1
+        || !(atomsOf(body).getFirst() instanceof Atom witness && sharesKey(witness, row))
+        || readersOf.getOrDefault(witness.relation(), List.of()).size() != 1
+        || !join.head().arguments().contains(key)
+        || spec(row).stream() != schema.streamNumber(stream)
+        || spec(witness).stream() != spec(row).stream()
+        || (plannedLag(witness) != RetentionLag.UNBOUNDED
+            && hasLeastLength(clockOf(row), names.terms(times)))) {
+      return Optional.empty();
+    }
+    String candidates = join.head().relation();
+    long horizon = Math.clamp(plannedLag(witness), 1, VariableWait.MAX_HORIZON_MILLIS);
+    var delay = new Delay(candidates, stream, horizon, Depots.ALL, OptionalInt.empty());
+    var pending = new KeySource(candidates, join.head().arguments().indexOf(key));
+    OptionalLong back =
+        VariableWait.lookBackMillis(clockOf(row), clockOf(witness), comparisonsOf(body));
+    List<Atom> fixed = atomsOf(join.body()).stream().filter(this::isFixed).toList();
+    return VariableWait.of(row, key, fixed, comparisonsOf(join.body()), names.terms(times))
+        .filter(_ -> back.isPresent())
+        .map(wait -> new Watched(wait, delay, witness, pending, back.getAsLong()));
+  }
+
+  private static boolean hasLeastLength(Term clock, List<Term> deadlines) {
+    return deadlines.stream()
+        .allMatch(time -> Order.excess(Linear.of(clock), Linear.of(time)) != Order.UNBOUNDED);
+  }
+
+  private long plannedLag(Atom arranged) {
+    return stage.tables().stream()
+        .filter(table -> table.relation().name().equals(arranged.relation()))
+        .flatMap(table -> plannedRetention(table).stream())
+        .mapToLong(RetentionLag::millis)
+        .max()
+        .orElse(0);
+  }
+
+  private Term clockOf(Atom arranged) {
+    return arranged.arguments().get(spec(arranged).clockIndex(schema));
+  }
+
   private Optional<Delay> delay(Step.Join join, Atom atom) {
-    Term clock = atom.arguments().get(spec(atom).clockIndex(schema));
-    if (atomsOf(join.body()).stream().filter(other -> !isFixed(other)).count() != 1
-        || !(soleReader(join.head()).orElse(null) instanceof Step.Decide decide)
-        || steps.stream().filter(step -> derives(step, join.head().relation())).count() > 1
-        || isReceived(join.head().relation())
+    Term clock = clockOf(atom);
+    if (!(decisionOn(join).orElse(null) instanceof Step.Decide decide)
         || Literals.atoms(decide.point().body()).stream().noneMatch(this::isArranged)) {
       return Optional.empty();
     }
@@ -250,38 +353,6 @@ public final class ArrangedReads {
         });
   }
 
-  /** True of a negation, and of a count that must be zero. */
-  private static boolean isRefutedByAnyBinding(Step.Decide decide) {
-    if (!(decide.point() instanceof Literal.Aggregate aggregate)) {
-      return true;
-    }
-    List<Comparison> tests = comparisonsOf(decide.then());
-    Stream<Term> counts =
-        Stream.concat(
-            Stream.of(aggregate.result()),
-            tests.stream().flatMap(test -> opposite(test, Operator.EQUAL, aggregate.result())));
-    return aggregate.fold() == Literal.Fold.COUNT
-        && counts.anyMatch(count -> tests.stream().anyMatch(test -> forcesZero(test, count)));
-  }
-
-  private static boolean forcesZero(Comparison test, Term count) {
-    Term zero = new Term.Numeric(0, Type.NUMBER);
-    Term one = new Term.Numeric(1, Type.NUMBER);
-    return opposite(test, Operator.EQUAL, count).anyMatch(zero::equals)
-        || opposite(test, Operator.LESS_OR_EQUAL, count).anyMatch(zero::equals)
-        || opposite(test, Operator.LESS, count).anyMatch(one::equals);
-  }
-
-  /** The {@code x} for which the test says {@code term operator x}, if it does. */
-  private static Stream<Term> opposite(Comparison test, Operator operator, Term term) {
-    if (test.operator() == operator && test.left().equals(term)) {
-      return Stream.of(test.right());
-    }
-    return test.operator().turned() == operator && test.right().equals(term)
-        ? Stream.of(test.left())
-        : Stream.empty();
-  }
-
   private boolean sharesKey(Atom other, Atom trigger) {
     return isArranged(other)
         && other
@@ -317,7 +388,7 @@ public final class ArrangedReads {
     return body.stream().filter(Atom.class::isInstance).map(Atom.class::cast).toList();
   }
 
-  private static List<Comparison> comparisonsOf(List<Literal> body) {
+  static List<Comparison> comparisonsOf(List<Literal> body) {
     return body.stream().filter(Comparison.class::isInstance).map(Comparison.class::cast).toList();
   }
 }

@@ -83,7 +83,7 @@ final class PlanReports {
         }
         // What follows from ticks alone is made as it is needed.
         if (where != null && table.complete().stream().anyMatch(Wait.Close.class::isInstance)) {
-          var waits = Stream.concat(table.complete().stream(), table.spent().stream());
+          var waits = Stream.concat(table.complete().stream(), spent(table, reads));
           if (table.arranged().isPresent()) {
             waits = Stream.concat(waits, delayOf(table, reads));
             where += ", in an arrangement that programs share";
@@ -116,6 +116,23 @@ final class PlanReports {
                     other.getValue().covers(own)
                         && (!own.covers(other.getValue())
                             || other.getKey().compareTo(relation) < 0));
+  }
+
+  /** Witnesses that cancel candidates when they come are forgotten sooner than the plan says. */
+  private Stream<Wait> spent(Table table, List<ArrangedRead> reads) {
+    for (ArrangedRead read : reads) {
+      if (read.cancels() && read.relation().equals(table.relation().name())) {
+        Term clock = table.row().get(read.spec().clockIndex(plan.schema()));
+        return read.retention().stream()
+            .map(
+                lag ->
+                    new Wait.Close(
+                        lag.stream().orElseThrow(),
+                        new Wait.Every(),
+                        List.of(Linear.of(clock).plus(lag.millis()).toTerm())));
+      }
+    }
+    return table.spent().stream();
   }
 
   /** Candidates stay in their arrangement until they are nearly due. */

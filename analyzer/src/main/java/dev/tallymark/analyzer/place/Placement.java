@@ -174,7 +174,7 @@ public final class Placement {
       List<Stage> stages = build(copies, division, specs, true);
       int before = excluded.size();
       for (Arranged one : arranged) {
-        if (keepsForEver(tablesNamed(one.table(), stages.get(one.stage())))) {
+        if (keepsForEver(one.table(), stages.get(one.stage()))) {
           plain = plain == null ? build(copy(outlines), division, Map.of(), true) : plain;
           if (plain.stream().anyMatch(stage -> stage.compacted().contains(one.selection()))
               || plain.stream()
@@ -191,9 +191,9 @@ public final class Placement {
     }
   }
 
-  private boolean keepsForEver(Stream<Table> arranged) {
-    return arranged
-        .flatMap(table -> ArrangedReads.retention(names.schema(), table).stream())
+  private boolean keepsForEver(String arranged, Stage stage) {
+    return tablesNamed(arranged, stage)
+        .flatMap(table -> ArrangedReads.retention(names.schema(), stage, table).stream())
         .anyMatch(lag -> lag.millis() == RetentionLag.UNBOUNDED);
   }
 

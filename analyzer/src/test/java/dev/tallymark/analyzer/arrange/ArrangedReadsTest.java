@@ -92,8 +92,19 @@ class ArrangedReadsTest {
   void witnessesThatOnlyAnEngineCouldForgetStayWithIt() {
     assertThat(
             reads(
-                "out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }."))
+                "out(p, t) :- scan{parcel: p, at: t, due: x}, !{ dispatch{parcel: p, at: u}, t < u, u <= x }."))
         .isEmpty();
+  }
+
+  @Test
+  void aDeadlineInAColumnKeepsRowsForADayAtMost() {
+    List<ArrangedRead> reads =
+        reads(
+            "out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }.");
+
+    assertThat(reads).hasSize(2).allMatch(read -> read.windowMillis() == DAY);
+    assertThat(reads.getFirst().variableWait()).isPresent();
+    assertThat(reads.getLast().cancels()).isTrue();
   }
 
   @Test

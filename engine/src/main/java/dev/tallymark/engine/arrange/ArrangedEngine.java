@@ -66,6 +66,10 @@ public final class ArrangedEngine implements Engine {
                   reads.stream()
                       .flatMap(read -> read.delay().stream())
                       .map(ArrangedRead.Delay::candidates)
+                      .collect(Collectors.toSet()),
+                  reads.stream()
+                      .filter(ArrangedRead::cancels)
+                      .map(ArrangedRead::relation)
                       .collect(Collectors.toSet())));
     }
 
@@ -234,6 +238,9 @@ public final class ArrangedEngine implements Engine {
   private boolean runEngine(long fuel) {
     idle = engine.run(fuel);
     settle();
+    if (idle) {
+      inputs.forEach(ArrangedInput::readStatics);
+    }
     return idle;
   }
 

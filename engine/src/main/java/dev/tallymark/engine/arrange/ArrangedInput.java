@@ -87,6 +87,9 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
   /** Adds a bound on {@link #awaits}. */
   abstract void addTo(Due due);
 
+  /** The engine has no work, and so has derived all its static relations. */
+  void readStatics() {}
+
   /** Shows the earliest candidates that the engine has not been handed yet. */
   Optional<CandidateTrial.Preview> previewCandidates(long mostRows) {
     return Optional.empty();

@@ -52,6 +52,19 @@ sealed interface BatchExpression {
     }
   }
 
+  /** The value that a symbol has in a static relation. */
+  record Translation(BatchExpression symbol, StaticValues values) implements BatchExpression {
+    @Override
+    public long[] evaluate(RowBatch batch, Selection selection, int depth) {
+      long[] ids = symbol.evaluate(batch, selection, depth);
+      batch.work += selection.size;
+      for (int i = 0; i < selection.size; i++) {
+        ids[i] = values.of((int) ids[i]);
+      }
+      return ids;
+    }
+  }
+
   /** A function of two signed integers. */
   record Arithmetic(Functor functor, BatchExpression left, BatchExpression right)
       implements BatchExpression {

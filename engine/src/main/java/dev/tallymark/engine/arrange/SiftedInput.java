@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * witness. Where each row names the depot that it waits for, they fall due by the most advanced
  * depot, so that none waits for a depot that it does not need (I5). A depot that has closed ahead
  * or for ever does not set that pace. The rows that name it are picked out by a second cursor.
+ *
+ * <p>Under a variable wait each row falls due by its own deadline: see {@link SiftOrder}.
  */
 final class SiftedInput extends ArrangedInput {
   /** Candidates are sifted up to this fraction of their delay early, so that batches are full. */
@@ -47,7 +49,9 @@ final class SiftedInput extends ArrangedInput {
   private final @Nullable Delay delay;
   private @Nullable TriggerCursor cursor;
 
-  /** All its rows are due: those that name a depot which is ahead, or else those of joined keys. */
+  /**
+   * All its rows are due: those that name a depot which is ahead, are overdue, or have joined keys.
+   */
   private @Nullable TriggerCursor eagerCursor;
 
   private @Nullable JoinedKeys joinedKeys;
@@ -100,7 +104,11 @@ final class SiftedInput extends ArrangedInput {
   void open() {
     close();
     List<Trigger> plain = triggers(false);
-    if (!plain.isEmpty()) {
+    if (read.variableWait().isPresent()) {
+      cursor = cursorByDeadline(false, lookaheadMillis() / 4);
+      eagerCursor = cursorByDeadline(true, 0);
+      queueNewRows();
+    } else if (!plain.isEmpty()) {
       cursor = new TriggerCursor(table.arrangement(), newFilter(plain), lookaheadMillis() / 4);
       queueFrom(firstUnsifted(), cursor);
       openAheadCursor();
@@ -132,20 +140,31 @@ final class SiftedInput extends ArrangedInput {
   void aimAt(Cut cut) {
     DueRows before = dueRows;
     dueRows = dueUnder(cut);
-    if (delay != null && (!before.ahead.containsAll(dueRows.ahead) || dueRows.ahead.isEmpty())) {
+    if (delay != null
+        && delay.depotColumn().isPresent()
+        && (!before.ahead.containsAll(dueRows.ahead) || dueRows.ahead.isEmpty())) {
       openAheadCursor();
     }
   }
 
   @Override
+  void readStatics() {
+    if (cursor != null && eagerCursor != null) {
+      cursor.filter().readStatics(engine);
+      eagerCursor.filter().readStatics(engine);
+    }
+  }
+
+  @Override
   void queueNewRows() {
+    long from = read.variableWait().isPresent() ? firstUndueTime() : firstIncomplete();
     if (cursor != null) {
-      queueFrom(firstIncomplete(), cursor);
+      queueFrom(from, cursor);
     }
     if (joinedKeys != null) {
-      joinedKeys.queueNewRows(firstIncomplete());
+      joinedKeys.queueNewRows(from);
     } else if (eagerCursor != null) {
-      eagerCursor.queueNewRows(firstIncomplete());
+      eagerCursor.queueNewRows(from);
     }
   }
 
@@ -162,6 +181,9 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   boolean hasRowsDue() {
+    if (cursor != null && !cursor.filter().isReady()) {
+      return false;
+    }
     return (cursor != null
             && dueRows.dueThrough != Time.NEVER
             && cursor.hasRowsThrough(dueRows.dueThrough))
@@ -234,6 +256,18 @@ final class SiftedInput extends ArrangedInput {
         depots.stream().filter(depot -> cut.through(stream, depot) > present).toList());
   }
 
+  private TriggerCursor cursorByDeadline(boolean overdue, long spreadMillis) {
+    TriggerFilter filter = newFilter(read.triggers());
+    return new TriggerCursor(
+        table.arrangement(), filter, spreadMillis, filter.order(delayMillis(), overdue));
+  }
+
+  /** Every row with an earlier time in the {@link SiftOrder} was due under the settled cut. */
+  private long firstUndueTime() {
+    long due = before(settledClose(ownStream()), delayMillis());
+    return Math.max(SiftOrder.NOT_TAKEN + 1, after(due));
+  }
+
   private void openAheadCursor() {
     closeEagerCursor();
     if (delay != null && !dueRows.ahead.isEmpty()) {
@@ -266,11 +300,15 @@ final class SiftedInput extends ArrangedInput {
   }
 
   private TriggerFilter newFilter(List<Trigger> triggers) {
-    return new TriggerFilter(read.relation(), triggers, tables);
+    return new TriggerFilter(read, triggers, tables);
   }
 
   private long lookaheadMillis() {
-    return delay == null ? 0 : delay.millis() / LOOKAHEAD_DIVISOR;
+    return delayMillis() / LOOKAHEAD_DIVISOR;
+  }
+
+  private long delayMillis() {
+    return delay == null ? 0 : delay.millis();
   }
 
   /** Every row with an earlier clock was sifted before the settled cut reached the engine. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers which rows of an arrangement one table of one program has yet to sift, and sifts them
  * roughly in order of their clocks. It holds ranges of positions and no rows, and it is never
- * saved: it can be made again from the arrangement and one time.
+ * saved: it can be made again from the arrangement and one time. With a {@link SiftOrder}, that
+ * order's times take the place of the clocks throughout.
  */
 final class TriggerCursor {
   /** Positions of one segment. Of their rows, those with a clock from {@code from} on are left. */
@@ -45,6 +46,7 @@ final class TriggerCursor {
   private final long spreadMillis;
   private final TriggerFilter filter;
   private final BatchExpression clock;
+  private final @Nullable SiftOrder order;
   private final PriorityQueue<Range> ranges =
       new PriorityQueue<>(
           Comparator.comparingLong(Range::due).thenComparingLong(range -> range.start));
@@ -69,10 +71,20 @@ final class TriggerCursor {
    *     segments with the same earliest clock, which would otherwise all be sifted at one close.
    */
   TriggerCursor(Arrangement arrangement, TriggerFilter filter, long spreadMillis) {
+    this(arrangement, filter, spreadMillis, null);
+  }
+
+  TriggerCursor(
+      Arrangement arrangement, TriggerFilter filter, long spreadMillis, @Nullable SiftOrder order) {
+    this.order = order;
     this.spreadMillis = spreadMillis;
     this.arrangement = arrangement;
     this.filter = filter;
     clock = new BatchExpression.OwnColumn(arrangement, arrangement.clockColumn());
+  }
+
+  TriggerFilter filter() {
+    return filter;
   }
 
   boolean hasNewRows() {
@@ -88,7 +100,7 @@ final class TriggerCursor {
       long end = queued - firstRow + segment.size();
       if (queued < end && segment.latest() >= from) {
         int clockField = Arrangement.fieldOf(arrangement.clockColumn());
-        queue(queued, end, segment.earliestFrom(firstRow, clockField), from);
+        queue(queued, end, leastTime(segment.earliestFrom(firstRow, clockField)), from);
       }
       queued = segment.isPacked() ? arrangement.segmentEnd(queued) : end;
     }
@@ -249,9 +261,14 @@ final class TriggerCursor {
             .filter(time -> time >= range.from)
             .min();
     if (earliest.isPresent()) {
-      ranges.add(new Range(start, range.end, earliest.getAsLong()));
+      ranges.add(
+          new Range(start, range.end, Math.max(range.from, leastTime(earliest.getAsLong()))));
     }
     range.end = start;
+  }
+
+  private long leastTime(long clock) {
+    return order == null ? clock : Saturating.subtract(clock, order.horizonMillis());
   }
 
   private Range begin(long through) {
@@ -276,10 +293,10 @@ final class TriggerCursor {
     filter.selectGuarded(batch, count);
     int ruledOut = count - rows.size;
     Segment segment = arrangement.segmentAt(start);
-    if (from <= segment.earliest() && segment.latest() <= through) {
+    if (order == null && from <= segment.earliest() && segment.latest() <= through) {
       return count;
     }
-    long[] clocks = clock.evaluate(batch, rows, 0);
+    long[] clocks = order == null ? clock.evaluate(batch, rows, 0) : order.evaluate(batch, rows);
     long least = skipped.orElse(Time.FOR_EVER);
     boolean skips = skipped.isPresent();
     int kept = 0;

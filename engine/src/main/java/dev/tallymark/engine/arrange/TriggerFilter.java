@@ -2,8 +2,11 @@ package dev.tallymark.engine.arrange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Lookup;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Trigger;
+import dev.tallymark.analyzer.arrange.VariableWait;
+import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.BatchExpression.Arithmetic;
 import dev.tallymark.engine.arrange.BatchExpression.Constant;
@@ -57,13 +60,34 @@ final class TriggerFilter {
 
   private long guardValue;
 
-  TriggerFilter(String relation, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
+  private final Optional<VariableWait> variableWait;
+  private final List<StaticValues> unreadStatics = new ArrayList<>();
+  private List<BatchExpression> deadlines = List.of();
+
+  TriggerFilter(ArrangedRead read, List<Trigger> triggers, Map<String, ArrangedTable> tables) {
     this.tables = tables;
-    own = requireNonNull(tables.get(relation));
+    own = requireNonNull(tables.get(read.relation()));
+    variableWait = read.variableWait();
     for (Trigger trigger : triggers) {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
     }
     findGuard();
+  }
+
+  /** For a table with a variable wait. */
+  SiftOrder order(long horizonMillis, boolean overdue) {
+    var clock = new OwnColumn(own.arrangement(), own.arrangement().clockColumn());
+    return new SiftOrder(clock, deadlines, horizonMillis, own.since(), overdue);
+  }
+
+  /** Until it has read its static relations, it cannot tell when a row is due. */
+  boolean isReady() {
+    return unreadStatics.isEmpty();
+  }
+
+  void readStatics(Engine engine) {
+    unreadStatics.forEach(values -> values.read(engine, this::retain));
+    unreadStatics.clear();
   }
 
   /** Selects those of so many rows from the batch's first that no single constant rules out. */
@@ -141,7 +165,7 @@ final class TriggerFilter {
   private List<BatchOperator> compile(Trigger trigger) {
     var scope = new Scope(Map.of());
     scope.bind(trigger.atom(), own, column -> new OwnColumn(own.arrangement(), column));
-    scope.test(trigger.filters());
+    variableWait.ifPresentOrElse(wait -> compile(wait, scope), () -> scope.test(trigger.filters()));
     var pipeline = new ArrayList<BatchOperator>(scope.filters);
     var tested = new HashSet<>(trigger.filters());
     for (Lookup lookup : cheapestFirst(trigger.lookups())) {
@@ -165,6 +189,20 @@ final class TriggerFilter {
       }
     }
     return pipeline;
+  }
+
+  private void compile(VariableWait wait, Scope scope) {
+    for (VariableWait.StaticValue source : wait.statics()) {
+      var values = new StaticValues(source);
+      unreadStatics.add(values);
+      scope.known.put(
+          source.value(),
+          scope.expression(source.key()).map(key -> new BatchExpression.Translation(key, values)));
+    }
+    scope.test(wait.comparisons());
+    List<BatchExpression> computed =
+        wait.deadlines().stream().flatMap(term -> scope.expression(term).stream()).toList();
+    deadlines = computed.size() == wait.deadlines().size() ? computed : List.of();
   }
 
   private static List<BatchOperator> affordable(List<BatchOperator> pipeline, long valuesPerRow) {
@@ -289,7 +327,10 @@ final class TriggerFilter {
   }
 
   private int retain(String symbol) {
-    byte[] encoded = Values.encode(List.of(symbol));
+    return retain(Values.encode(List.of(symbol)));
+  }
+
+  private int retain(byte[] encoded) {
     constants.add(own.arrangement().values().retain(encoded, 0, encoded.length));
     return constants.topInt();
   }

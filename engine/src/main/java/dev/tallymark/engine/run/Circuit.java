@@ -59,6 +59,7 @@ final class Circuit implements QueryBuilder.Sources {
   final Shape shape;
   final Map<String, LiveTable> tables = new LinkedHashMap<>();
   final List<Decision> decisions = new ArrayList<>();
+  private final Map<String, Store> watchedCandidates = new HashMap<>();
   final List<Decider> deciders = new ArrayList<>();
   final List<Expiry> expiries = new ArrayList<>();
 
@@ -175,6 +176,13 @@ final class Circuit implements QueryBuilder.Sources {
     }
   }
 
+  /** A table's own store, and that of its pending candidates if witnesses are sought for them. */
+  List<Store> storesOf(String relation) {
+    return watchedCandidates.get(relation) instanceof Store candidates
+        ? List.of(store(relation), candidates)
+        : List.of(store(relation));
+  }
+
   private void wire(Step.Decide step) {
     String head = step.head().relation();
     List<Term> columns = step.candidate().arguments();
@@ -214,6 +222,12 @@ final class Circuit implements QueryBuilder.Sources {
     } else if (step.cancelsAtOnce()) {
       react(head, List.of(step.candidate(), step.point()), columns, decision::arrive);
       decision.recheckWith(delta(List.of(candidate, step.point()), 0, List.of()));
+      if (Literals.atoms(step.point().body()).stream()
+          .anyMatch(atom -> inPlace.cancelling().contains(atom.relation()))) {
+        onChange(head, concat(List.of(candidate), step.point().body()), columns, decision::cancel);
+        pending.makeSet();
+        watchedCandidates.put(step.candidate().relation(), pending);
+      }
     } else {
       react(head, List.of(step.candidate()), columns, decision::arrive);
     }

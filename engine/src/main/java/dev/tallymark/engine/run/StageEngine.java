@@ -472,12 +472,12 @@ public final class StageEngine implements Engine {
 
   @Override
   public long size(String relation) {
-    return circuit.store(relation).rows().size();
+    return circuit.storesOf(relation).stream().mapToLong(store -> store.rows().size()).sum();
   }
 
   @Override
   public void forEachValue(String relation, int column, Consumer<byte[]> reader) {
-    codec.encodeColumn(circuit.store(relation), column, reader);
+    circuit.storesOf(relation).forEach(store -> codec.encodeColumn(store, column, reader));
   }
 
   @Override

@@ -30,6 +30,25 @@ public final class Variants {
           lost(p, w) :- scan{parcel: p, at: t}, w = bucket(t, 8), !{ scan{parcel: p, at: u}, t < u, u <= t + # }.
           out(to_string(n), w) :- lost(_, w), n = count : { lost(_, w) }.""");
 
+  /** Negations whose candidates each have a deadline. They last for days: see {@link #inHours}. */
+  public static final List<String> VARIABLE_WAITS =
+      List.of(
+          "out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x + # * 1h }.",
+          "out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x, u <= t + # * 3h }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: w}, !{ scan{parcel: p, at: u}, t < u, u <= t + w * # * 3h }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: w}, !{ scan{parcel: p, at: u, weight: 1}, t + 30h < u, u <= t + (w + 4) * # * 3h }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: w}, !{ scan{parcel: p, at: u}, u != t, u >= t - 9h, u <= t + (w - 1) * # * 3h }.",
+          "out(p, t) :- scan{parcel: p, at: t, weight: w}, !{ scan{parcel: p, at: u}, t < u, u <= t + (3 * # / w) * 3h }.",
+          """
+          .decl patience(d: symbol, l: time)
+          patience(d, n * # * 3h) :- region(d, _), n = count : { region(d, _) }.
+          out(p, t) :- scan{parcel: p, depot: d, at: t}, patience(d, l), !{ scan{parcel: p, at: u}, t < u, u <= t + l }.""",
+          """
+          .decl patience(d: symbol, l: time)
+          patience(d, 6h) :- region(d, _).
+          patience("d000", # * 3h).
+          out(p, t + l) :- scan{parcel: p, depot: d, at: t}, patience(d, l), !{ scan{parcel: p, at: u}, t < u, u <= t + l }.""");
+
   /** A few tuples, and a broad extract that they are joined with. */
   public static final List<String> JOINS =
       List.of(
@@ -231,6 +250,8 @@ public final class Variants {
 
   private static final Map<String, Integer> CLOCK_COLUMNS = Map.of("scan", 2, "move", 3, "pack", 0);
 
+  private static final int DUE_COLUMN = 3;
+
   private Variants() {}
 
   /** The same case with three hours for each unit of its clocks, so that it lasts for days. */
@@ -241,6 +262,9 @@ public final class Variants {
       if (event instanceof Fact(String stream, String depot, long clock, List<Object> values)) {
         var stretched = new ArrayList<>(values);
         stretched.set(CLOCK_COLUMNS.getOrDefault(stream, 0), clock * unit);
+        if (stream.equals("scan")) {
+          stretched.set(DUE_COLUMN, (Long) values.get(DUE_COLUMN) * unit);
+        }
         history.add(new Fact(stream, depot, clock * unit, stretched));
       } else if (event instanceof Event.Close(String stream, String depot, long through)) {
         history.add(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.PlanText;
+import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
@@ -46,6 +47,34 @@ class ArrangementsTest {
         120,
         random -> written(Variants.SILENCES, random),
         SharedTwinTrial::runFromCheckpointToCheckpoint);
+  }
+
+  @Test
+  void candidatesWithDeadlinesOfTheirOwn() {
+    for (String shape : Variants.VARIABLE_WAITS) {
+      var source = new Source("p", Variants.member(shape, 6, new SplittableRandom(0)));
+      Plan plan = Compiler.compile(SCHEMA, source, new Layout.Fleet(2)).orElseThrow();
+      assertThat(ArrangedReads.of(SCHEMA, plan.stages().get(1)))
+          .as(shape)
+          .anyMatch(read -> read.cancels());
+    }
+    for (long seed = FIRST_SEED;
+        seed < FIRST_SEED + Integer.getInteger("arrangements.trials", 100);
+        seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> programs = written(Variants.VARIABLE_WAITS, random);
+      Case subject = Variants.inHours(RandomCases.lengthyAround(String.join("\n", programs), seed));
+      var trial = new SharedTwinTrial(subject, programs, 1 + random.nextInt(2), random);
+      try {
+        if (seed % 3 == 0) {
+          trial.runFromCheckpointToCheckpoint();
+        } else {
+          trial.run();
+        }
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure + programs, failure);
+      }
+    }
   }
 
   @Test
