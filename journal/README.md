@@ -56,6 +56,7 @@ figures were measured and which options were only reasoned about. An entry descr
 
 ## Arrangements
 - [Programs search shared arrangements in place](programs-search-arrangements-in-place.md): memory follows the facts, and batch operators only sift. It replaces the sieve and the shelf.
+- [A candidate is sifted by its own deadline](a-candidate-is-sifted-by-its-own-deadline.md): waits whose length is a column or a static value search arrangements too.
 - [A twin orders its arrangements](a-twin-orders-its-arrangements.md): who decides their columns, and why each lane has its own.
 - [Narrow recursions share what they gather](narrow-recursions-share-what-they-gather.md): the sum of 3,000 programs, and its largest terms.
 - [A burst of deploys is backfilled in one pass](a-burst-of-deploys-is-backfilled-in-one-pass.md): and history is skipped, even past a wrong clock.

@@ -50,7 +50,7 @@ public record VariableWait(
             && row.arguments().contains(key)) {
           for (int column = 0; column < terms.size(); column++) {
             if (terms.get(column) instanceof Variable value
-                && (value.type() == Type.TIME || value.type() == Type.NUMBER)
+                && isArithmetic(value)
                 && known.add(value)) {
               statics.add(new StaticValue(atom.relation(), terms.indexOf(key), key, column, value));
             }
@@ -58,8 +58,13 @@ public record VariableWait(
         }
       }
     }
+    List<Comparison> definitions =
+        comparisons.stream()
+            .filter(test -> isArithmetic(test.left()) && isArithmetic(test.right()))
+            .toList();
     return !deadlines.isEmpty()
-            && Variables.bound(comparisons, known).containsAll(Variables.ofTerms(deadlines))
+            && deadlines.stream().allMatch(VariableWait::isArithmetic)
+            && Variables.bound(definitions, known).containsAll(Variables.ofTerms(deadlines))
         ? Optional.of(new VariableWait(row, statics, comparisons, deadlines))
         : Optional.empty();
   }
@@ -79,6 +84,12 @@ public record VariableWait(
         .filter(millis -> millis < LONGEST_MILLIS)
         .map(millis -> Math.max(0, millis))
         .min();
+  }
+
+  private static boolean isArithmetic(Term term) {
+    return (term.type() == Type.TIME || term.type() == Type.NUMBER)
+        && (!(term instanceof Term.Call call)
+            || call.arguments().stream().allMatch(VariableWait::isArithmetic));
   }
 
   /** A bound on {@code a - b} wherever {@code low} is at most {@code high}. */

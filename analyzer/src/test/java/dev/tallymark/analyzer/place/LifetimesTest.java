@@ -20,9 +20,9 @@ class LifetimesTest {
         Plans.plan(
             """
         .decl out(p: symbol, t: time) .output out
-        out(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }.""",
+        out(p, t) :- scan{parcel: p, at: t, due: x}, !{ dispatch{parcel: p, at: u}, t < u, u <= x }.""",
             Plans.SHARDED);
-    assertThat(PlanText.of(Plans.table(plan, 1, "scan/parcel,at").spent()))
+    assertThat(PlanText.of(Plans.table(plan, 1, "dispatch/parcel,at").spent()))
         .isEqualTo("[scan at all through at - 1ms]");
   }
 

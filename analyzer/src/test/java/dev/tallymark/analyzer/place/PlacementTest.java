@@ -70,7 +70,7 @@ class PlacementTest {
 
   @Test
   void aScanThatIsBothCandidateAndWitnessIsSentOnce() {
-    // A bound that is not a constant keeps these rows out of arrangements.
+    // A bound that batch operators cannot compute keeps these rows out of arrangements.
     Plan plan =
         Plans.plan(
             Analyzed.example("missing").text().replace("t + 24h }", "t + strlen(p) }"),
