@@ -37,7 +37,7 @@ Only the counts change keys. It applies where the count waits for every depot, s
 - A further broad program costs 74 ns a fact (73–74) at the median of 20 shapes, against a target of 100. Sixteen shapes keep at most 0.2% of the arrangements' memory.
   `late_by_region` keeps 1.4%. `handled_too_often`, `skipped_step` and `long_haul` keep 12% to 65% and cost 650 to 3,500 ns, in a window of 30 million.
 - Of twenty variants of `missing`, 17 are within twice its own cost, and 18 when the shared cost is counted. `missing_unless_held_first` costs 2.4 times as much.
-  `missing_by_deadline` and `missing_bound_by_route` cost 22 times as much, in a window of 40 million. So some cliffs remain.
+  `missing_by_deadline` and `missing_bound_by_route` cost 22 times as much, in a window of 40 million. So some cliffs remained. These two were [taken up later](a-candidate-is-sifted-by-its-own-deadline.md).
 
 | about 10 million facts in the window | the sieve and shelf (8e78b66), ns a fact | MiB | arrangements, ns a fact | MiB |
 | --- | ---: | ---: | ---: | ---: |
