@@ -124,8 +124,13 @@ class Subscriber:
         self.run, self.name, self.node, self.random = run, name, node, random.Random(f"{run.seed}{name}")
         self.progress, self.cursor, self.rows, self.stopped, self.events = -1, cursor, set(), False, []
         self.moves, self.suspended = 0, False
-        run.record["subscriptions"].append({"name": name, "node": node, "events": self.events})
+        self.entry = {"name": name, "node": node, "events": self.events}
+        run.record["subscriptions"].append(self.entry)
         self.thread = spawn(run, self.work)
+
+    def leave(self):
+        """It stops before the end, so it is owed only what its last `progress` covered."""
+        self.stopped = self.entry["left"] = True
 
     def work(self):
         while not self.stopped and not self.run.over:
@@ -196,15 +201,18 @@ def add_program(run, name, program, since):
     return entry
 
 
-def deploy(run, name, program, start=None, priority="normal"):
+def deploy(run, name, program, start=None, priority="normal", local_work=None):
     """Adds a program that is true of all facts. The admin is its author, so that it may enter any lane."""
     entry = run.record["programs"][name] = {"program": program, "since": None, "start": start, "priority": priority, "removed": None}
     sent, query = now(), f"priority={priority}" + ("" if start is None else f"&start={start}")
+    query += f"&local_work={local_work}" if local_work else ""
     reply = change(run, "PUT", f"/v1/programs/{name}?{query}", source(program, run.hour), admin=True)
     if reply.status == 422 and "expired_through" in reply.json:
         entry.update(removed=now(), refused=reply.json["expired_through"], start=int(sent) if start is None and run.wall else start)
         return entry
-    entry.update(start=reply.json.get("start"), reads_from=reply.json.get("reads_from"))
+    entry.update(start=reply.json.get("start"), reads_from=reply.json.get("reads_from"), local_work=reply.json.get("local_work"))
+    if local_work == "depots":
+        run.probe("local-work", entry["local_work"] == "depots", f"PUT {name}?{query} has its local work at the {entry['local_work']}")
     by_the_clock = start is None and run.wall
     starts_right = sent - 1 <= (entry["start"] or 0) <= now() + 1 if by_the_clock else entry["start"] == start
     run.probe("programs", reply.status in (200, 201) and starts_right and reply.json.get("priority") == priority,

@@ -92,8 +92,15 @@ def last_labeled(record):
     return next(e[2] for e in reversed(events(record)) if e[0] == "answer" and "written_off" in e[2]["seal"])
 
 
+def withdraw(record):
+    """Another subscriber was given an answer, and the node's stream does not have it in the end."""
+    given = events(record).pop(first(record))
+    record["subscriptions"].append({"name": "missing", "node": "t0", "left": True, "events": [(given[0], record["began"], given[2])]})
+
+
 TWIN = "lost.24.any.any"
 FORGERIES = {
+    "delivered": [("not-withdrawn", withdraw)],
     "writeoff": [
         ("not-early", lambda r: last_labeled(r)["seal"].pop("written_off")),
         ("right", lambda r: last_labeled(r)["row"].update(parcel="forged")),

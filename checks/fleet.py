@@ -131,11 +131,13 @@ class Fleet:
                 child.wait()
         until(lambda: all(self.threads(pid) in ([], ["Z"]) for pid in pids), 20)
 
-    def start(self, *names):
+    def start(self, *names, hidden=False):
+        """Clients do not call a `hidden` node until it is taken out of `down`."""
         for name in names:
             self.children.append((name, subprocess.Popen(
                 self.nodes[name]["start"], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)))
-        self.down -= set(names)
+        if not hidden:
+            self.down -= set(names)
 
     def pause(self, *names):
         self.down |= set(names)

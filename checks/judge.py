@@ -43,6 +43,7 @@ class Judge:
             self.subscription(subscription)
         self.evidence()
         self.agreement()
+        self.withdrawals()
         for name, entry in self.r["programs"].items():
             if "refused" in entry:
                 limit = max(self.may_expire(depot, entry["removed"]) for depot in self.r["depots"])
@@ -78,6 +79,25 @@ class Judge:
         for name, sets in labeled.items():
             self.hold("write-off", len(sets) == 1,
                       lambda: f"only some got these labeled answers of {name}: {list(frozenset.union(*sets) - frozenset.intersection(*sets))[:3]}")
+
+    def withdrawals(self):
+        """An answer that anyone was given is in every node's stream in the end, even a sealed one from before `start`, which was not owed."""
+        if not self.r["end"] or self.r["keep_answers"] or self.r["written_off"]:
+            return
+        rows = lambda s, before: {tuple(data["row"].values()) for kind, when, data in s["events"] if kind == "answer" and when < before}
+        given = defaultdict(set)
+        for s in self.r["subscriptions"]:
+            given[s["name"]] |= rows(s, self.r["finishing"])
+        for s in self.r["subscriptions"]:
+            entry = self.r["programs"][s["name"]]
+            if s.get("last") and not entry.get("stopped"):
+                gone = {row for row in given[s["name"]] - rows(s, FOREVER) if not self.streamed_before_start(s["name"], row)}
+                self.hold("not-withdrawn", not gone, lambda: f"{s['name']} ({entry}) at {s['node']} lacks {len(gone)} that were given, such as {min(gone)}")
+
+    def streamed_before_start(self, name, row):
+        """docs/known-issues.md says that two nodes may differ in whether they give such an answer."""
+        start = self.r["programs"][name].get("start")
+        return start is not None and any(last <= start and not needs for last, needs in self.model(name).get(row, ()))
 
     def could_have_closed(self, depot, stream, when):
         times, throughs = self.closes[depot, stream]
@@ -206,7 +226,7 @@ class Judge:
                     self.hold("right", right, f"{where}: {row} is not in the model")
                 if right:
                     self.answer(f"{where}: {row}", when, data, model[row], entry["since"])
-        if self.r["end"] and not entry["removed"] and not entry.get("stopped"):
+        if self.r["end"] and not entry["removed"] and not entry.get("stopped") and not s.get("left"):
             lacking = [row for time, row in due if gone < time <= self.r["end"] and row not in have]
             self.hold("complete", not lacking, lambda: f"{s['name']} never got {len(lacking)}, such as {lacking[0]}")
 

@@ -8,6 +8,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import family
+import histories
 
 HOME = Path(__file__).resolve().parent.parent
 NORTHGATE = HOME / "examples" / "northgate"
@@ -48,11 +49,15 @@ def stretched(program, hour=HOUR):
     return day and base in PROGRAMS and (base, hour * int(day) // 24)
 
 
+def family_of(program):
+    return histories if program.split(".")[0] in histories.SHAPES else family
+
+
 def source(program, hour):
     """Under a wall clock an hour is shortened, so that windows close within the run."""
     if stretched(program):
         return source(*stretched(program, hour))
-    text = family.source(program) if "." in program else OWN.get(program) or (NORTHGATE / "programs" / f"{program}.dl").read_text()
+    text = family_of(program).source(program) if "." in program else OWN.get(program) or (NORTHGATE / "programs" / f"{program}.dl").read_text()
     if hour == HOUR:
         return text
     return re.sub(r"\b(\d+)([hd])\b", lambda m: f"{int(m[1]) * hour * (24 if m[2] == 'd' else 1)}ms", text)
@@ -98,7 +103,7 @@ class Model:
         if stretched(program):
             base, hour = stretched(program, self.h)
             return Model(self.f, self.named, hour, self.since, self.horizon, self.first_tick).answers(base)
-        ways = family.derivations(self, program, closure) if "." in program else getattr(self, program)()
+        ways = family_of(program).derivations(self, program, closure) if "." in program else getattr(self, program)()
         return group((row, (last, needs)) for row, last, needs in ways)
 
     def ticks(self, period):

@@ -18,6 +18,7 @@ sys.dont_write_bytecode = True
 import doctor
 import lanes
 import longlife
+import midway
 import scenarios
 import sites
 from clients import now
@@ -27,7 +28,8 @@ from model import HOME
 from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
-         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts", "holiday"], ["lookback"], ["writeoff"]]
+         ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts", "holiday"], ["lookback"], ["writeoff"],
+         ["midway"], ["burst"], ["resumes"], ["delivered"]]
 LIMIT = 320
 
 
@@ -47,7 +49,7 @@ def play(name, seed, keep, seconds):
             from interface import interface
             interface(trial)
         else:
-            next(getattr(m, name) for m in (scenarios, longlife, lanes, sites) if hasattr(m, name))(trial)
+            next(getattr(m, name) for m in (scenarios, longlife, lanes, sites, midway) if hasattr(m, name))(trial)
     except TimeoutError as stuck:
         trial.probe("heals", False, str(stuck))
     except Exception:

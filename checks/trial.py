@@ -189,12 +189,15 @@ class Trial:
             thread.join(PATIENCE)
         for scanner in self.scanners.values():
             scanner.hold()
-        end = self.clock() + 26 * self.hour
+        end, self.record["finishing"] = self.clock() + 26 * self.hour, now()
         for scanner in self.scanners.values():
             if not self.wall and not scanner.left:
                 scanner.close(end)
         kept = sorted(name for name, entry in self.record["programs"].items() if not entry["removed"])
-        self.subscribers += [Subscriber(self, name, node) for name in kept for node in fleet.tallies]
+        last = [Subscriber(self, name, node) for name in kept for node in fleet.tallies]
+        for subscriber in last:
+            subscriber.entry["last"] = True
+        self.subscribers += last
         stopped = lambda s: s.suspended and self.record["programs"][s.name].get("stopped")
         behind = lambda: [(s.name, s.node, s.progress) for s in self.subscribers if s.progress < end and not stopped(s)]
         self.probe("heals", until(lambda: not behind(), PATIENCE), f"in the end, behind {end}: {behind()[:5]}")
