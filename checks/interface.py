@@ -200,9 +200,26 @@ def programs(c):
     c.check(("far", "d000", 2**53 - 1) in last.rows, "the last alert did not come when all had closed for ever")
 
 
+def options(c):
+    missing, path, admin = source("missing", HOUR), "/v1/programs/o", c.f.config["token"]
+    for query in ("?strat=5", "?local_work=elsewhere"):
+        c.expect(400, "t0", "PUT", path + query, missing)
+    c.post(400, scan("iso", 2000), "?lat=keep")
+    c.expect(201, "t0", "PUT", path, missing)
+    c.expect(400, "t1", "DELETE", path + "?really=no")
+    c.expect(200, "t1", "PUT", path + "/priority", {"priority": "critical"}, token=admin)
+    c.expect(403, "t2", "DELETE", path)
+    c.expect(204, "t2", "DELETE", path, token=admin)
+    for depot, by_the_clock in (("d000", False), ("d001", True)):  # The default start follows the clock of most depots.
+        c.expect(200, f"{depot}-a", "PUT", "/v1/clock", {"mode": "wall"}, token=admin)
+        sent = int(time.time() * 1000)
+        start = c.expect(201, "t0", "PUT", f"{path}.{depot}", missing).json.get("start")
+        c.check((start or 0) >= sent - 1 if by_the_clock else start is None, f"with the wall clock at {depot} too, the default start is {start}")
+
+
 def interface(trial):
     trial.found(2)
-    for part in (tokens, refusals, facts, programs):
+    for part in (tokens, refusals, facts, programs, options):
         part(Client(trial))
     trial.record["audits"].clear()
     trial.leaks()
