@@ -69,7 +69,7 @@ class Scanner:
                 parcel = f"E{(t + 1) // (h // 4) % 48}é{r.randrange(4)}"
             status = "delivered" if r.random() < 0.06 else r.choice(("arrive", "depart", "out"))
             out["scan"].append((parcel if r.random() < 0.95 else box(), d, t, r.choice(("R0", "R1", "R2", "R2")), status,
-                                t + r.choice((-h, -1, 0, h)), "chief" if r.random() < 0.1 else f"{SECRET}{r.randrange(9)}"))
+                                t + r.choice((-h, -1, 0, h, *(hours * h for hours in self.run.far_dues))), "chief" if r.random() < 0.1 else f"{SECRET}{r.randrange(9)}"))
             if r.random() < 0.3:
                 out["dispatch"].append((parcel, d, r.choice(self.run.named[:2 if era % 2 else None]), t))
             if r.random() < 0.2:

@@ -10,7 +10,9 @@ OF_A_PARCEL = [f"handled.{h}.{least}" for h in (4, 12, 36) for least in (3, 4)] 
     "skipped.0.delivered", "skipped.0.arrive", "reached", "moved_while_held"]
 OF_A_DEPOT = [f"{shape}.{h}.any" for shape in ("rescanned", "crowded") for h in (2, 12)] + [
     "lost.12.any.here", "lost.24.R1.here", "fresh.12.any.here", "piled.3.R0"]
-SHAPES = ("handled", "legs", "hauled", "skipped", "nested", "carried", "aboard", "rescanned", "crowded")
+# These wait for no fixed time: until some hours after the parcel is due, or for a span that a static relation gives its route.
+OPEN_ENDED = [f"{shape}.{h}.{a}" for shape, bounds in (("overdue", (0, 12)), ("patient", (4, 12))) for h in bounds for a in ("any", "R1")]
+SHAPES = ("overdue", "patient", "handled", "legs", "hauled", "skipped", "nested", "carried", "aboard", "rescanned", "crowded")
 
 
 def containers(era):
@@ -23,7 +25,15 @@ def source(name):
         legs(p, d, e, f, u) :- legs(p, d, c, f, t), dispatch{{parcel: p, depot: c, next: e, at: u}}, t < u, u <= f + {h}h."""
     leg_columns = "p: symbol, d: symbol, e: symbol, f: time, u: time"
     each = lambda rule: "\n".join(rule.replace("$", f'"{container}"') for container in containers(h))
+    route = "" if a == "any" else f', r = "{a}"'
     columns, rules = {
+        "overdue": ("p: symbol, d: symbol, t: time", f"""overdue(p, d, t) :-
+            scan{{parcel: p, depot: d, at: t, route: r, status: s, due: x}}, s != "delivered", t < x{route},
+            !{{ scan{{parcel: p, at: u}}, t < u, u <= x{f" + {h}h" if int(h) else ""} }}."""),
+        "patient": ("p: symbol, d: symbol, t: time", f""".decl patience(r: symbol, span: time)
+            patience(r, n * {h}h) :- route_stop(r, _), n = count : {{ route_stop(r, _) }}.
+            patient(p, d, t) :- scan{{parcel: p, depot: d, at: t, route: r, status: s}}, s != "delivered"{route}, patience(r, l),
+            !{{ scan{{parcel: p, at: u}}, t < u, u <= t + l }}."""),
         "handled": ("p: symbol, w: time", f""".decl seen(p: symbol, t: time, w: time)
             seen(p, t, w) :- scan{{parcel: p, at: t}}, w = bucket(t, {h}h).
             handled(p, w) :- seen(p, _, w), count : {{ seen(p, _, w) }} >= {a}."""),
@@ -78,7 +88,14 @@ def derivations(model, name, closure):
     """(row, last, needs), as in model.py."""
     shape, h, a = name.split(".")
     span, scans = int(h) * model.h, model.f["scan"]
-    if shape == "handled":
+    if shape in ("overdue", "patient"):
+        seen, stops = grouped(scans, lambda x: x[0]), grouped(model.static["route_stop"], lambda x: x[0])
+        for p, d, t, route, status, due, _ in scans:
+            deadline = due + span if shape == "overdue" else t + span * len(stops[route])
+            waits = status != "delivered" and a in ("any", route) and (shape == "patient" or t < due)
+            if waits and not any(t < x[2] <= deadline for x in seen[p]):
+                yield (p, d, t), t, [("scan", deadline, ALL)]
+    elif shape == "handled":
         for row, facts in grouped(scans, lambda x: (x[0], x[2] - x[2] % span)).items():
             if len(times := sorted({x[2] for x in facts})) >= int(a):
                 yield row, times[int(a) - 1], []

@@ -7,8 +7,8 @@ import family
 from clients import Subscriber, change, deploy, look_up, spawn
 from crowd import Crowd
 from fleet import until
-from histories import OF_A_DEPOT, OF_A_PARCEL
-from lanes import PRIORITIES, count_changes, set_priority, shuffle_priorities, spread
+from histories import OF_A_DEPOT, OF_A_PARCEL, OPEN_ENDED
+from lanes import PRIORITIES, StartingCrowd, count_changes, set_priority, shuffle_priorities, spread
 from longlife import expires, havoc, members, retain
 from model import HOUR
 from trial import PATIENCE, STORM
@@ -77,6 +77,38 @@ def midway(t):
         t.crash("both twins emptied", t.placement()[0]["twins"], f.empty)
     t.finish()
     local_work_stays(t)
+    count_changes(t)
+
+
+class DeadlineCrowd(StartingCrowd):
+    def draw(self):
+        return self.random.choice(OPEN_ENDED + ["missing", "lost.12.any.any"])
+
+
+def deadlines(t):
+    """Each scan waits until a deadline of its own, up to 200 hours away. Later, facts are kept for less time than that."""
+    t.far_dues = (12, 24, 60, 200)
+    t.found(3, "--proxy", "--tallies", 4, "--shards", 2, density=8)
+    f = spread(t, ["missing", *OPEN_ENDED])
+    time.sleep(18)
+    f.back_up(*f.nodes)
+    crowd = DeadlineCrowd(t)
+    t.sidelines += [spawn(t, crowd.work), spawn(t, lambda: shuffle_priorities(t, crowd))]
+    with t.fault("a silent site"):
+        t.scanners["d001"].hold()
+        time.sleep(3)
+        t.settle("own-need", "d001 is silent")
+        t.scanners["d001"].held = False
+    havoc(t, 30, (members(t), f.tallies))
+    t.crash("everything killed", list(f.nodes))
+    with t.quiet_catalog():
+        t.crash("both twins emptied", t.placement()[0]["twins"], f.empty)
+    time.sleep(5)
+    retain(t, 50 * HOUR, None)
+    expires(t, "the retention was set")
+    havoc(t, 30, (members(t), f.tallies))
+    t.crash("everything killed", list(f.nodes))
+    t.finish()
     count_changes(t)
 
 

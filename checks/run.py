@@ -29,7 +29,7 @@ from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
          ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts", "holiday"], ["lookback"], ["writeoff"],
-         ["midway"], ["burst"], ["resumes"], ["delivered"]]
+         ["midway"], ["burst"], ["resumes"], ["delivered"], ["deadlines"]]
 LIMIT = 320
 
 

@@ -24,7 +24,7 @@ class Trial:
                                               "moves", "suspensions", "rebuilds")}
         self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None,
                            written_off=None)
-        self.standing, self.edges = PROGRAMS, False
+        self.standing, self.edges, self.far_dues = PROGRAMS, False, ()
 
     def found(self, depots, *options, wall=False, joiners=0, density=16):
         self.named = [f"d{i:03}" for i in range(depots + joiners)]
