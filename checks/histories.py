@@ -12,7 +12,7 @@ OF_A_DEPOT = [f"{shape}.{h}.any" for shape in ("rescanned", "crowded") for h in 
     "lost.12.any.here", "lost.24.R1.here", "fresh.12.any.here", "piled.3.R0"]
 # These wait for no fixed time: until some hours after the parcel is due, or for a span that a static relation gives its route.
 OPEN_ENDED = [f"{shape}.{h}.{a}" for shape, bounds in (("overdue", (0, 12)), ("patient", (4, 12))) for h in bounds for a in ("any", "R1")]
-SHAPES = ("overdue", "patient", "handled", "legs", "hauled", "skipped", "nested", "carried", "aboard", "rescanned", "crowded")
+SHAPES = ("underway", "overdue", "patient", "handled", "legs", "hauled", "skipped", "nested", "carried", "aboard", "rescanned", "crowded")
 
 
 def containers(era):
@@ -44,6 +44,10 @@ def source(name):
             +latest(p, s) @ t :- scan{{parcel: p, at: t, status: s}}, s != "delivered".
             -latest(p, s) @ t :- scan{{parcel: p, at: t, status: z}}, latest(p, s) @ t, s != z.
             skipped(p, s, t) :- scan{{parcel: p, at: t, status: "{a}"}}, latest(p, s) @ t, s != "out"."""),
+        "underway": ("p: symbol, n: symbol, t: time", f""".state sent(p: symbol, n: symbol)
+            +sent(p, n) @ t :- dispatch{{parcel: p, next: n, at: t}}, n != "{a}".
+            -sent(p, n) @ t :- customs{{parcel: p, depot: n, at: t}}.
+            underway(p, n, t) :- customs{{parcel: p, at: t}}, sent(p, n) @ t."""),
         "nested": ("i: symbol, c: symbol", """nested(i, c) :- packed{item: i, container: c}.
             nested(i, o) :- nested(i, c), packed{item: c, container: o}."""),
         "carried": ("c: symbol, d: symbol, t: time", f""".decl around(c: symbol)
@@ -110,6 +114,12 @@ def derivations(model, name, closure):
                 for inserted, s in before:
                     if s not in ("delivered", "out") and not any(inserted < u and z != s for u, z in before):
                         yield (p, s, t), t, [("scan", t - 1, ALL)]
+    elif shape == "underway":
+        sent, checked = grouped(model.f["dispatch"], lambda x: x[0]), grouped(model.f["customs"], lambda x: x[0])
+        for p, _, t, _ in model.f["customs"]:
+            for _, _, n, inserted in sent[p]:
+                if n != a and inserted < t and not any(x[1] == n and inserted < x[2] < t for x in checked[p]):
+                    yield (p, n, t), t, [("dispatch", t - 1, ALL), ("customs", t - 1, [n])]
     elif shape == "nested":
         yield from ((row, t, []) for row, t in nestings(model.f["packed"], closure).items())
     elif shape == "carried":

@@ -9,6 +9,9 @@ from fleet import tallymark, until
 from model import HOUR
 from trial import PATIENCE, STORM
 
+# Each keeps a row of its own for every dispatch, which no shared arrangement can do for it.
+KEEPERS = [f"underway.0.{but}" for but in ("d000", "nowhere", "elsewhere", "home")]
+
 
 def gather(t, standing=family.STANDING):
     crowd = Crowd(t)
@@ -164,7 +167,7 @@ def outages(t):
 
 
 def flood(t, rounds):
-    """In each round, 500 new parcels at each depot, all of which `reached` must keep."""
+    """In each round, 500 new parcels at each depot, all of which `reached` must search and the KEEPERS must keep."""
     for scanner in t.scanners.values():
         scanner.hold()
     for number in range(rounds):
@@ -176,13 +179,22 @@ def flood(t, rounds):
         scanner.held = False
 
 
+def spilled(f):
+    return max(f.ask(n, "GET", "/v1/stats", admin=True).json.get("scratch_bytes", 0) for n in f.tallies)
+
+
+def went_to_disk(t):
+    t.probe("spill", until(lambda: time.sleep(1) or spilled(t.fleet), PATIENCE), "no state went to disk, so this proves nothing")
+
+
 def backlog(t):
     """Twins come back to more input than their memory holds. The disk has room, so nothing may be suspended."""
     t.found(2, "--tallies", 2, "--memory-quota", 1, "--tally-heap", "768m")
-    t.standing = ["missing", "reached", "busy.12.any"]
+    t.standing = ["missing", "reached", "busy.12.any", *KEEPERS]
     t.load(lambda: None)
     time.sleep(6)
     t.crash("a long backlog", t.fleet.tallies, lambda *_: flood(t, 100))
+    went_to_disk(t)
     t.finish()
 
 
@@ -191,12 +203,11 @@ def spill(t):
     t.found(2, "--proxy", "--memory-quota", 1, "--tally-heap", "768m", density=250)
     retain(t, 24 * HOUR, None)
     t.edges, t.standing = True, ["missing", "reached", "moved_while_held", "busy.12.any",
-                                 "lost.36.any.any", "lost.36.R1.here", "lost.12.R0.any", "lost.24.R1.any"]
+                                 "lost.36.any.any", "lost.36.R1.here", "lost.12.R0.any", "lost.24.R1.any", *KEEPERS]
     t.load(lambda: None)
     f = t.fleet
     flood(t, 30)
-    spilled = lambda: max(f.ask(n, "GET", "/v1/stats", admin=True).json.get("scratch_bytes", 0) for n in f.tallies)
-    t.probe("spill", until(lambda: time.sleep(1) or spilled(), PATIENCE), "no state went to disk, so this proves nothing")
+    went_to_disk(t)
     f.back_up(*f.nodes)
     expires(t, "the start")
     for new, lender in (("t0", "t1"), ("t1", "t0")):
@@ -212,7 +223,7 @@ def spill(t):
         time.sleep(5)
     t.crash("all tally nodes killed", f.tallies, again=True)
     t.crash("old disk", ["t0"], f.restore, again=True)
-    t.notes.append(f"{spilled()} bytes of state on disk")
+    t.notes.append(f"{spilled(t.fleet)} bytes of state on disk")
     t.finish()
 
 
