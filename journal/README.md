@@ -147,6 +147,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The benchmark runs in real time](the-benchmark-runs-in-real-time.md): on a loaded history, with a sample checked, and the old design's figures on it.
 - [Rows from the far future move to the new end](future-rows-move-to-the-new-end.md): one scan with a wrong year kept all later ones.
 - [The target of 3,000 programs is missed](what-the-full-size-showed.md): where the time goes at the full size, and two defects that it showed.
+- [Five more runs at the full size](five-runs-at-the-full-size.md): what each build ran into, and why 1,208 programs still did not become live.
 - [An author's costliest extracts leave the pack](costly-extracts-leave-the-pack.md): and thousands of guards are indexed.
 - [`waiting` is worked out in slices](waiting-is-worked-out-in-slices.md): and why one trial named too few depots.
 - [Every evaluation is charged to its program](every-evaluation-is-charged-to-a-program.md): six ways in which one caller ended or held up the tally nodes.
