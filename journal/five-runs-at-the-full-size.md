@@ -8,7 +8,7 @@ Each run showed one limit that no smaller test had. The shares are of one thread
 | fdd13b78 | every tally node halted after 100 s | an index past the end in the new grouping of programs, which the simulator's small cohorts never reached | the bound, and a test of every grouping |
 | its fix, restarted in mid-backfill | no progress, and 503 even for `DELETE` | the twin spent half of its time weighing programs and pacing rows; the hub gave 94% to programs' own engines | both are cheap now; programs can be managed while a lane catches up |
 | d48028a9 | 1,123 live after 13 minutes | rows were appended ahead of everything, so a cohort that was 4 hours behind gained 0.2 in 150 s; reports took 80% of each node's first thread | rows and cohorts take turns; statements are spaced by their size |
-| a4c9b6d3 | stopped after 4 minutes | it had a defect that could halt a tally node, found meanwhile at 12 depots | |
+| a4c9b6d3 | stopped after about five minutes | it had a defect that could halt a tally node, found meanwhile at 12 depots | |
 | 12925354 | 1,803 live after 10 minutes, then out of room after 30 | see below | nothing yet |
 
 ## The last run

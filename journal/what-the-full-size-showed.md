@@ -1,7 +1,7 @@
 # The target of 3,000 programs is reported as missed, and this is where the time goes
 
 We ran [the real-time benchmark](the-benchmark-runs-in-real-time.md) on separate machines while lanes and arrangements were being built.
-[performance.md](../docs/performance.md#todays-figures) has the results. The shares below are of one thread, from 12 s of Java Flight Recorder samples.
+The results are in docs/performance.md as of 93bcd7a8, and [later runs](five-runs-at-the-full-size.md) went further. The shares below are of one thread, from 12 s of Java Flight Recorder samples.
 
 ## With 3,011 programs at 600 depots, the normal lane reads seals (1cf4bc51)
 
