@@ -779,7 +779,7 @@ components:
       properties:
         name: {type: string}
         type: {enum: [symbol, number, unsigned, float, time]}
-        role: {enum: [plain, owner, clock, private]}
+        role: {enum: [plain, owner, clock, private, blinded]}
     Relation:
       type: object
       required: [name, columns]

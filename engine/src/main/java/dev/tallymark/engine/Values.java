@@ -3,6 +3,7 @@ package dev.tallymark.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.token.Token;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
@@ -29,12 +30,13 @@ public final class Values {
 
   private Values() {}
 
-  /** Each value is a {@code String}, a {@code Long} or a {@code Double}. */
+  /** Each value is a {@code String}, a {@code Long}, a {@code Double} or a {@link Token}. */
   public static byte[] encode(List<?> values) {
     var out = new Out();
     for (Object value : values) {
       switch (value) {
         case String symbol -> writeSymbol(out, symbol.getBytes(UTF_8));
+        case Token token -> writeSymbol(out, token.bytes());
         case Long number -> writeNumber(out, number);
         case Double real -> writeNumber(out, bits(real));
         default -> throw new IllegalArgumentException("not a value: " + value.getClass());
@@ -43,7 +45,10 @@ public final class Values {
     return out.toBytes();
   }
 
-  /** Each value is a {@code String}, or a {@code Long} with a number or a float's bits. */
+  /**
+   * Each value is a {@code String}, a {@link Token}, or a {@code Long} with a number or a float's
+   * bits.
+   */
   public static List<Object> decode(byte[] values) {
     var decoded = new ArrayList<Object>();
     for (var in = new In(values); in.hasMore(); ) {
@@ -52,9 +57,13 @@ public final class Values {
       decoded.add(
           (first & SYMBOL) == 0
               ? (Object) ((number >>> 1) ^ -(number & 1))
-              : new String(in.raw(number), UTF_8));
+              : symbol(in.raw(number)));
     }
     return decoded;
+  }
+
+  private static Object symbol(byte[] bytes) {
+    return Token.isAt(bytes, 0, bytes.length) ? new Token(bytes) : new String(bytes, UTF_8);
   }
 
   /** Where the value of a column starts. */
@@ -143,8 +152,12 @@ public final class Values {
       return Long.hashCode(number(values, start, 0));
     }
     int end = next(values, start);
+    int from = end - (int) headAt(values, start);
+    if (Token.isAt(values, from, end - from)) {
+      return Token.hashAt(values, from, end - from);
+    }
     int hash = 0;
-    for (int at = end - (int) headAt(values, start); at < end; at++) {
+    for (int at = from; at < end; at++) {
       if (values[at] < 0) {
         return decode(Arrays.copyOfRange(values, start, end)).getFirst().hashCode();
       }

@@ -199,7 +199,7 @@ record StreamSelection(
   /** The column that names what a stream's facts are about: its first plain symbol, or -1. */
   static int subjectOf(Relation stream) {
     return IntStream.range(0, stream.columns().size())
-        .filter(column -> stream.columns().get(column).role() == Column.Role.PLAIN)
+        .filter(column -> stream.columns().get(column).isOrdinary())
         .filter(column -> stream.columns().get(column).type() == Type.SYMBOL)
         .findFirst()
         .orElse(-1);

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.plan;
 
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import java.util.List;
@@ -17,4 +18,13 @@ public record Plan(
     List<Stage> stages,
     List<Relation> outputs,
     List<String> streams,
-    boolean ticks) {}
+    boolean ticks) {
+
+  /**
+   * The columns in which the shards' answers for an output hold tokens, in ascending order. A plan
+   * for one process has none.
+   */
+  public int[] tokenColumns(int output) {
+    return outputs.get(output).columnsWith(Column.Role.BLINDED);
+  }
+}

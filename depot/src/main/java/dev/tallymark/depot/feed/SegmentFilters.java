@@ -250,7 +250,7 @@ final class SegmentFilters {
     List<Column> all = stream.columns();
     return IntStream.range(0, all.size())
         .filter(at -> all.get(at).type() == Type.SYMBOL)
-        .filter(at -> all.get(at).role() == Column.Role.PLAIN)
+        .filter(at -> all.get(at).isOrdinary())
         .toArray();
   }
 }

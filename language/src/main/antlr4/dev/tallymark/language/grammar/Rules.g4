@@ -36,7 +36,7 @@ statement
   ;
 
 column : word ':' type=IDENT roles+=IDENT* ;
-hint : {isHint()}? IDENT ;
+hint : {isHint()}? IDENT DURATION? ;
 option : IDENT '=' value=(STRING | IDENT | INTEGER | TRUE | FALSE) ;
 order : INTEGER ':' '(' (INTEGER (',' INTEGER)*)? ')' ;
 word : IDENT | COUNT | SUM | MIN | MAX | MEAN ;

@@ -1,6 +1,9 @@
 package dev.tallymark.language.core;
 
-/** One column of a relation. Only a stream's columns have a role. */
+/**
+ * One column of a relation. In a program only a stream's columns have a role. In a plan, any column
+ * that holds tokens once it has left a depot is {@link Role#BLINDED}.
+ */
 public record Column(String name, Type type, Role role) {
 
   @Override
@@ -8,10 +11,18 @@ public record Column(String name, Type type, Role role) {
     return CompileBudget.read(name);
   }
 
+  /** Whether it has no role, or none but to be blinded. */
+  public boolean isOrdinary() {
+    return role == Role.PLAIN || role == Role.BLINDED;
+  }
+
   public enum Role {
     PLAIN,
     OWNER,
     CLOCK,
-    PRIVATE
+    /** The value never leaves its depot. */
+    PRIVATE,
+    /** The value leaves its depot only as a token. */
+    BLINDED
   }
 }

@@ -20,8 +20,17 @@ public record Relation(String name, List<Column> columns, Kind kind, Span span) 
   /** Where the tuples come from. Rules may add to {@link Input} and {@link Derived} only. */
   public sealed interface Kind {}
 
-  /** Facts that depots own and close. */
-  public record Stream() implements Kind {}
+  /**
+   * Facts that depots own and close.
+   *
+   * @param offsite for how many milliseconds rows for single facts may be kept away from their
+   *     depot. If it is empty there is no limit.
+   */
+  public record Stream(OptionalLong offsite) implements Kind {
+    public Stream() {
+      this(OptionalLong.empty());
+    }
+  }
 
   /** The schema's reference data. */
   public record Static() implements Kind {}

@@ -35,7 +35,7 @@ public final class Schemas {
       switch (statement) {
         case Statement.Declaration d when d.keyword() == Statement.Keyword.STREAM ->
             declarations
-                .add(d, new Relation.Stream())
+                .add(d, new Relation.Stream(d.offsite()))
                 .ifPresent(s -> streams.add(checked(s.relation(), d)));
         case Statement.Declaration d when d.keyword() == Statement.Keyword.STATIC ->
             declarations.add(d, new Relation.Static()).ifPresent(s -> statics.add(s.relation()));
@@ -85,6 +85,18 @@ public final class Schemas {
         Type.TIME,
         "a depot closes the stream through a value of it",
         "at");
+    for (int blinded : stream.columnsWith(Column.Role.BLINDED)) {
+      if (stream.columns().get(blinded).type() != Type.SYMBOL) {
+        findings.add(
+            Diagnostic.error(
+                    "schema",
+                    "a `blinded` column must be a `symbol`",
+                    declaration.columns().get(blinded).type().span(),
+                    "wrong type")
+                .note("tokens have no order and no arithmetic")
+                .help("declare an identifier as a `symbol`, or make a quantity `private`"));
+      }
+    }
     for (var column : declaration.columns()) {
       if (column.name().text().equals(RECORDED)) {
         findings.add(

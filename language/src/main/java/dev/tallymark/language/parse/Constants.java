@@ -25,7 +25,7 @@ final class Constants {
       case RulesLexer.UNSIGNED ->
           new Expr.Unsigned(fit(whole(text.substring(0, text.length() - 1), span), 64, span), span);
       case RulesLexer.FLOAT -> decimal(span);
-      case RulesLexer.DURATION -> duration(span);
+      case RulesLexer.DURATION -> new Expr.Duration(millis(span), span);
       default -> address(span);
     };
   }
@@ -46,7 +46,7 @@ final class Constants {
     return new Expr.Decimal(value, span);
   }
 
-  private static Expr duration(Span span) {
+  static long millis(Span span) {
     String text = span.text();
     int digits = text.length() - (text.endsWith("ms") ? 2 : 1);
     long unit =
@@ -58,7 +58,7 @@ final class Constants {
           default -> 86_400_000;
         };
     BigInteger millis = whole(text.substring(0, digits), span).multiply(BigInteger.valueOf(unit));
-    return new Expr.Duration(fit(millis, 63, span), span);
+    return fit(millis, 63, span);
   }
 
   /** Soufflé reads an IPv4 address as a signed 32-bit number. */

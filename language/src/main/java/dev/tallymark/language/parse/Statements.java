@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import org.antlr.v4.runtime.Token;
 
 /** Builds statements from ANTLR's nodes. */
@@ -30,7 +31,9 @@ final class Statements {
           "btree",
           "btree_delete",
           "overridable");
-  private static final List<String> ROLES = List.of("owner", "clock", "private");
+  private static final List<String> ROLES = List.of("owner", "clock", "private", "blinded");
+
+  private static final String OFFSITE = "offsite";
 
   private final Places places;
 
@@ -58,8 +61,13 @@ final class Statements {
         Statement.Keyword.valueOf(node.kind.getText().substring(1).toUpperCase(Locale.ROOT));
     var columns = node.column().stream().map(this::column).toList();
     var directives = new LinkedHashSet<Directive.Kind>();
+    var offsite = OptionalLong.empty();
     for (var hint : node.hint()) {
       Name word = places.name(hint.IDENT());
+      if (word.text().equals(OFFSITE) || hint.DURATION() != null) {
+        offsite = OptionalLong.of(offsite(hint, keyword, offsite.isPresent()));
+        continue;
+      }
       switch (word.text()) {
         case "eqrel" -> throw new Refusal(Unsupported.EQUIVALENCES.at(word.span(), "eqrel"));
         case "input" -> directives.add(Directive.Kind.INPUT);
@@ -71,10 +79,31 @@ final class Statements {
     var statements = new ArrayList<Statement>();
     for (var ident : node.IDENT()) {
       Name name = places.name(ident);
-      statements.add(new Statement.Declaration(keyword, name, columns, places.of(node)));
+      statements.add(new Statement.Declaration(keyword, name, columns, offsite, places.of(node)));
       directives.forEach(k -> statements.add(new Statement.Io(k, name, List.of(), name.span())));
     }
     return statements;
+  }
+
+  private long offsite(RulesParser.HintContext hint, Statement.Keyword keyword, boolean repeated) {
+    Span span = places.of(hint);
+    expect(places.name(hint.IDENT()), "limit", List.of(OFFSITE));
+    if (keyword != Statement.Keyword.STREAM) {
+      throw new Refusal(
+          Diagnostic.error(
+                  "misplaced", "only a stream has an `offsite` limit", span, "not a stream")
+              .help("remove it"));
+    }
+    if (hint.DURATION() == null || repeated) {
+      throw new Refusal(
+          Diagnostic.error(
+                  "schema",
+                  "`offsite` takes one duration",
+                  span,
+                  repeated ? "a second one" : "has none")
+              .help("write it once, as in `offsite 3d`"));
+    }
+    return Constants.millis(places.of(hint.DURATION().getSymbol()));
   }
 
   private Statement.Attribute column(RulesParser.ColumnContext node) {
@@ -85,7 +114,8 @@ final class Statements {
       if (role != Column.Role.PLAIN) {
         throw new Refusal(
             Diagnostic.error("schema", "a column has at most one role", word.span(), "its second")
-                .note("the owner and the clock travel with every seal, so neither can be private"));
+                .note(
+                    "the owner and the clock travel with every seal, so neither can be private or blinded"));
       }
       role = Column.Role.valueOf(word.text().toUpperCase(Locale.ROOT));
     }

@@ -4,12 +4,15 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Span;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A declaration, directive or clause. One that lists several relations is repeated for each. */
 public sealed interface Statement {
   Span span();
 
-  record Declaration(Keyword keyword, Name name, List<Attribute> columns, Span span)
+  /** Only a stream has an {@code offsite} limit, which is in milliseconds. */
+  record Declaration(
+      Keyword keyword, Name name, List<Attribute> columns, OptionalLong offsite, Span span)
       implements Statement {}
 
   enum Keyword {
