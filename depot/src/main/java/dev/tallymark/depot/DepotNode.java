@@ -7,6 +7,7 @@ import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.Member;
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -28,6 +29,7 @@ public final class DepotNode implements Depot {
   private final Host host;
   private final Genesis genesis;
   private final Catalog catalog;
+  private final Optional<TokenCipher> cipher;
   private final Streams streams;
   private final Log log;
   private final Committed committed;
@@ -39,7 +41,14 @@ public final class DepotNode implements Depot {
   /** Null unless this node leads a depot that has been admitted. */
   private @Nullable Owner owner;
 
+  /** A node that has no blinding key. */
   public DepotNode(Host host, Genesis genesis, Catalog catalog) {
+    this(host, genesis, catalog, Optional.empty());
+  }
+
+  /** Each thread that needs the cipher makes its own copy. */
+  public DepotNode(Host host, Genesis genesis, Catalog catalog, Optional<TokenCipher> cipher) {
+    this.cipher = cipher;
     this.host = host;
     this.genesis = genesis;
     this.catalog = catalog;
@@ -212,7 +221,7 @@ public final class DepotNode implements Depot {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
-      feeds = new LaneFeeds(host, genesis, catalog, depot, log, committed);
+      feeds = new LaneFeeds(host, genesis, catalog, depot, log, committed, cipher);
     }
 
     Optional<String> trouble() {

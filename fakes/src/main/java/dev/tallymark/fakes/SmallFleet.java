@@ -1,5 +1,6 @@
 package dev.tallymark.fakes;
 
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -8,6 +9,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -19,6 +21,11 @@ import java.util.stream.Stream;
  */
 public final class SmallFleet {
   private SmallFleet() {}
+
+  /** The blinding key of every simulated fleet. */
+  public static Optional<TokenCipher> cipher() {
+    return Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES]));
+  }
 
   /** With a manual clock, no static tuples and no tokens. */
   public static Genesis genesis(Schema schema, int depots, int spares, int tallies, int shards) {

@@ -86,7 +86,12 @@ final class Stage {
                 name ->
                     world.start(
                         name,
-                        host -> new DepotNode(host, GENESIS, Catalogs.follower(host, GENESIS))))
+                        host ->
+                            new DepotNode(
+                                host,
+                                GENESIS,
+                                Catalogs.follower(host, GENESIS),
+                                SmallFleet.cipher())))
             .toList();
     world.run(10_000);
     Catalog catalog = catalogs.firstEntry().getValue();

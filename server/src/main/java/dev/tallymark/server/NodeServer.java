@@ -1,8 +1,10 @@
 package dev.tallymark.server;
 
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.access.Access;
+import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
@@ -42,6 +44,7 @@ final class NodeServer {
   private final UpgradeCheck upgrade;
   private final Access access;
   private final Optional<Tls> tls;
+  private final BlindingKeys blindingKeys;
   private final Loop loop = new Loop(Loop.threads(1));
   private final RecentCloses closes = new RecentCloses();
   private final Meter meter;
@@ -55,6 +58,7 @@ final class NodeServer {
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
     tls = new Keys(dir).of(self);
+    blindingKeys = new BlindingKeys(dir);
     var addresses = new HashMap<String, Address>();
     config.processes().forEach(process -> addresses.put(process.name(), process.peer()));
     var credentials = new Credentials(name, config.secret(), tls);
@@ -69,7 +73,8 @@ final class NodeServer {
   void start() throws IOException {
     if (self.depot().isPresent()) {
       String depot = self.depot().get();
-      var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis));
+      Optional<TokenCipher> cipher = blindingKeys.of(self);
+      var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis, cipher));
       Routes routes = Api.depot(loop, self.name(), depot, genesis, supervisor, access);
       Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);

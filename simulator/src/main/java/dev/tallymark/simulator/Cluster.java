@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
@@ -75,7 +76,7 @@ final class Cluster {
                   name,
                   host -> {
                     Catalog catalog = recorded(Catalogs.follower(host, genesis));
-                    var node = new DepotNode(host, genesis, catalog);
+                    var node = new DepotNode(host, genesis, catalog, SmallFleet.cipher());
                     node.log().watch(() -> record.follow(node.log()));
                     return new Node.AtDepot(catalog, node);
                   }));

@@ -157,7 +157,10 @@ final class ScriptedFleet {
             name ->
                 members.put(
                     name,
-                    world.start(name, host -> new DepotNode(host, genesis, catalogAt(host)))));
+                    world.start(
+                        name,
+                        host ->
+                            new DepotNode(host, genesis, catalogAt(host), SmallFleet.cipher()))));
   }
 
   Machine<TallyNode> tally(String name) {

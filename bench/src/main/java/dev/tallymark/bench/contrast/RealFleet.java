@@ -6,6 +6,7 @@ import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.Machine;
+import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Host;
@@ -55,7 +56,12 @@ final class RealFleet implements Script.Audience {
                   name ->
                       world.start(
                           name,
-                          host -> new DepotNode(wiring.apply(host), genesis, catalog.at(host))))
+                          host ->
+                              new DepotNode(
+                                  wiring.apply(host),
+                                  genesis,
+                                  catalog.at(host),
+                                  SmallFleet.cipher())))
               .toList();
       clients.put(site.depot(), new Client(members.getFirst()));
     }

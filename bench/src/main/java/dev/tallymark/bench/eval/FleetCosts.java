@@ -77,7 +77,9 @@ public final class FleetCosts {
     for (var site : genesis.fleet().sites().values()) {
       for (String node : site.nodes()) {
         var machine =
-            world.start(node, host -> new DepotNode(timed(host), genesis, catalog.at(host)));
+            world.start(
+                node,
+                host -> new DepotNode(timed(host), genesis, catalog.at(host), SmallFleet.cipher()));
         owners.putIfAbsent(site.depot(), machine.node());
       }
     }

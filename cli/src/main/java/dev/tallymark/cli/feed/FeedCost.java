@@ -7,6 +7,7 @@ import dev.tallymark.cli.bench.UnsyncedDisk;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Clock;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -147,7 +149,8 @@ public final class FeedCost {
                   new FixedCatalog(fleet),
                   depot,
                   log.log(),
-                  log);
+                  log,
+                  Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES])));
           log.tellWatcher();
         });
     // A flow with no programs is sealed once they have all been started.

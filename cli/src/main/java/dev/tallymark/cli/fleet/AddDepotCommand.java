@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
@@ -48,13 +49,16 @@ public final class AddDepotCommand extends FleetCommand {
         configure(dir, dir.config());
       }
       Authority.certifyNew(new Keys(dir), dir.config().processes());
+      new BlindingKeys(dir).distribute(dir.config().nodes());
       announce(admin, dir.config());
       Newcomers.rewriteClusterFile(dir);
     }
     System.out.printf(
         "%s is in the catalog, and answers will wait for it. Start its nodes now with `tallymark up`%s.%n",
         depot,
-        hosts == null ? "" : ", after copying " + dir.fleetFile().getParent() + " to its hosts");
+        hosts == null
+            ? ""
+            : ", after copying " + dir.fleetFile().getParent() + " and keys/HOST to its hosts");
   }
 
   private void configure(FleetDir dir, FleetConfig config) throws IOException {

@@ -3,7 +3,6 @@ package dev.tallymark.cli.fleet;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.FleetDir;
-import dev.tallymark.server.config.Keys;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -69,11 +68,8 @@ public final class ConfigureCommand extends FleetCommand {
     options.found(dir, blueprint, host -> port(taken.merge(host, 1, Integer::sum) - 1));
     ClusterFile.write(dir, dir.config(), Optional.empty());
     System.out.printf(
-        "Copy %s to DIR/config on each of the %s hosts%s, and run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
-        dir.fleetFile().getParent(),
-        taken.size(),
-        new Keys(dir).useTls() ? ", with its own DIR/keys/HOST" : "",
-        dir.clusterFile());
+        "Copy %s to DIR/config on each of the %s hosts, with its own DIR/keys/HOST, and run there:%n  tallymark up --dir DIR --host NAME%nClients' addresses and tokens are in %s%n",
+        dir.fleetFile().getParent(), taken.size(), dir.clusterFile());
   }
 
   /** A host may be listed again and again, which gives it more nodes or chooses which ones. */

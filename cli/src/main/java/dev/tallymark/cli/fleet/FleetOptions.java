@@ -7,6 +7,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Blueprint;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
@@ -152,6 +153,9 @@ final class FleetOptions {
         authority.certify(process.host(), process.name());
       }
     }
+    var blinding = new BlindingKeys(dir);
+    var _ = blinding.create();
+    blinding.distribute(config.nodes());
     FleetDir.writeJson(dir.tokensFile(), tokens);
     FleetDir.writeJson(dir.fleetFile(), config);
   }

@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -37,7 +38,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Feed {
   /** What stays the same from one life of the feed to the next. */
-  record Setup(Genesis genesis, String depot, Lane lane, Kennel kennel) {}
+  record Setup(
+      Genesis genesis, String depot, Lane lane, Kennel kennel, Optional<TokenCipher> cipher) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.log.Log;
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
@@ -64,7 +65,13 @@ public final class LaneFeeds {
 
   /** {@code committed} says when the log has grown, and whether this member leads. */
   public LaneFeeds(
-      Host host, Genesis genesis, Catalog catalog, String depot, Log log, CommittedLog committed) {
+      Host host,
+      Genesis genesis,
+      Catalog catalog,
+      String depot,
+      Log log,
+      CommittedLog committed,
+      Optional<TokenCipher> cipher) {
     this.catalog = catalog;
     this.log = log;
     clock = host.clock();
@@ -76,7 +83,9 @@ public final class LaneFeeds {
             Scratch.NONE,
             host.watchdog());
     for (Lane lane : Lane.BY_PRIORITY) {
-      var setup = new Feed.Setup(genesis, depot, lane, requireNonNull(pools.get(lane)));
+      var setup =
+          new Feed.Setup(
+              genesis, depot, lane, requireNonNull(pools.get(lane)), cipher.map(TokenCipher::copy));
       feeds.put(lane, new FeedThread(host, setup, log, committed::contradictedBy));
       alarms.put(lane, new Alarm(clock, () -> tell(lane)));
     }
