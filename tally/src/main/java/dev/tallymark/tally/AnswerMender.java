@@ -13,6 +13,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Trails;
@@ -41,6 +42,7 @@ final class AnswerMender {
   private final LaneShard place;
   private final ProgramRestarts restarts;
   private final Search search;
+  private final Patience patience;
   private List<Deployment> withGaps = List.of();
   private @Nullable Fetch fetch;
   private long looks;
@@ -51,6 +53,7 @@ final class AnswerMender {
     this.catalog = catalog;
     this.answers = answers;
     place = LaneShard.answersOf(answers.lane());
+    patience = new Patience(host.clock());
     search = new Search(host, place);
     host.clock().after(LOOK_MILLIS, this::look);
   }
@@ -74,11 +77,14 @@ final class AnswerMender {
       case Note.Offer offer -> {
         if (search.heard(from, offer) && fetch == null && isHelpful(offer)) {
           LOG.info("copying answers and evidence from {}", from);
-          fetch = new Fetch(host, place, from, answers.loan().borrower(this::ended));
+          fetch = new Fetch(host, place, from, patience, answers.loan().borrower(this::ended));
         }
       }
       case Note.Pull pull -> answers.loan().lend(pull).send(host, from, place);
-      case Note.Piece piece -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
+      case Note.Piece piece -> {
+        patience.heard(piece);
+        Optional.ofNullable(fetch).ifPresent(it -> it.receive(piece));
+      }
       case Note.Withdrawn gone -> Optional.ofNullable(fetch).ifPresent(it -> it.receive(gone));
     }
   }

@@ -16,6 +16,7 @@ import dev.tallymark.node.link.Route;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Verdict;
@@ -54,6 +55,7 @@ final class Berth {
   private final Consumer<List<String>> maySettle;
   private final TwinStore store;
   private final Search search;
+  private final Patience patience;
   private final Placement placement;
   private final TwinElection election;
   private final TwinRepair repair;
@@ -92,9 +94,10 @@ final class Berth {
     this.maySettle = maySettle;
     store = new TwinStore(host, shard);
     search = new Search(host, shard);
+    patience = new Patience(host.clock());
     placement = new Placement(host, shard);
     election = new TwinElection(host, shard, propose);
-    repair = new TwinRepair(host, shard, store, this::startFromStaged);
+    repair = new TwinRepair(host, shard, store, patience, this::startFromStaged);
     look = new Alarm(host.clock(), this::look);
     store.dropUnusable();
   }
@@ -141,8 +144,11 @@ final class Berth {
           consider(from, offer);
         }
       }
-      case Note.Pull pull -> store.lend(pull).send(host, from, shard);
-      case Note.Piece piece -> fetch().ifPresent(it -> it.receive(piece));
+      case Note.Pull pull -> store.lend(from, pull).send(host, from, shard);
+      case Note.Piece piece -> {
+        patience.heard(piece);
+        fetch().ifPresent(it -> it.receive(piece));
+      }
       case Note.Withdrawn gone -> fetch().ifPresent(it -> it.receive(gone));
     }
   }
@@ -248,7 +254,7 @@ final class Berth {
     LOG.info("copying {} from {}", shard, lender);
     stop();
     store.beginCopy();
-    fetch = new Fetch(host, shard, lender, new Installer());
+    fetch = new Fetch(host, shard, lender, patience, new Installer());
   }
 
   private void startFromStaged() {

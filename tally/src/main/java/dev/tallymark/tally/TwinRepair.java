@@ -7,6 +7,7 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.tally.copy.Fetch;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.copy.Patience;
 import dev.tallymark.tally.copy.Search;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.List;
@@ -33,6 +34,7 @@ final class TwinRepair {
   private final LaneShard shard;
   private final TwinStore store;
   private final Search search;
+  private final Patience patience;
   private final Runnable whenStaged;
   private List<Long> wanted = List.of();
   private long waitMillis = FIRST_WAIT_MILLIS;
@@ -41,7 +43,8 @@ final class TwinRepair {
   private @Nullable Fetch fetch;
 
   /** {@code whenStaged} is to put the copy in the twin's place. */
-  TwinRepair(Host host, LaneShard shard, TwinStore store, Runnable whenStaged) {
+  TwinRepair(Host host, LaneShard shard, TwinStore store, Patience patience, Runnable whenStaged) {
+    this.patience = patience;
     this.host = host;
     this.shard = shard;
     this.store = store;
@@ -71,7 +74,7 @@ final class TwinRepair {
         && offer.good()
         && wanted.stream().anyMatch(Holdings.decode(offer.summary()).programs()::contains)) {
       LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
-      fetch = new Fetch(host, shard, from, new Stager());
+      fetch = new Fetch(host, shard, from, patience, new Stager());
     }
   }
 

@@ -5,8 +5,8 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.link.LaneShard;
 
 /**
- * Pulls a copy from one node, a piece at a time. So the lender holds nothing for it, and never has
- * more than one piece in the way of its seals.
+ * Pulls a copy from one node, a piece at a time. So the lender never has more than one piece in the
+ * way of its seals.
  */
 public final class Fetch {
   public interface Taker {
@@ -20,25 +20,23 @@ public final class Fetch {
   private static final long BREATH_MILLIS = 1;
   private static final long RETRY_MILLIS = 500;
 
-  /** How long it waits for a piece: as long as the copy has taken so far, within these bounds. */
-  private static final long LEAST_PATIENCE_MILLIS = 6_000;
-
-  private static final long MOST_PATIENCE_MILLIS = 60_000;
-
   private final Host host;
   private final LaneShard part;
   private final String lender;
   private final Taker taker;
   private final Alarm pull;
   private final long since;
-  private long patienceMillis = LEAST_PATIENCE_MILLIS;
+  private final Patience patience;
+  private long waitMillis;
   private byte[] cursor = new byte[0];
   private long name;
   private int tries;
   private long bytes;
   private boolean over;
 
-  public Fetch(Host host, LaneShard part, String lender, Taker taker) {
+  public Fetch(Host host, LaneShard part, String lender, Patience patience, Taker taker) {
+    this.patience = patience;
+    waitMillis = patience.millisAfter(0);
     this.host = host;
     this.part = part;
     this.lender = lender;
@@ -47,11 +45,6 @@ public final class Fetch {
     since = host.clock().steadyMillis();
     pull = new Alarm(host.clock(), this::pull);
     pull.within(0);
-  }
-
-  /** A copy of gigabytes must not begin again because its lender has paused for some seconds. */
-  static long patienceAfter(long millis) {
-    return Math.clamp(millis, LEAST_PATIENCE_MILLIS, MOST_PATIENCE_MILLIS);
   }
 
   public String lender() {
@@ -70,8 +63,9 @@ public final class Fetch {
     cursor = piece.next();
     name++;
     tries = 0;
-    patienceMillis = patienceAfter(host.clock().steadyMillis() - since);
+    waitMillis = patience.millisAfter(host.clock().steadyMillis() - since);
     if (cursor.length == 0) {
+      patience.copyIsWhole();
       end(true);
     } else {
       pull.within(BREATH_MILLIS);
@@ -91,7 +85,8 @@ public final class Fetch {
   }
 
   private void pull() {
-    if (tries++ * RETRY_MILLIS >= patienceMillis) {
+    if (tries++ * RETRY_MILLIS >= waitMillis) {
+      patience.gaveUp(name, waitMillis);
       end(false);
     } else {
       new Note.Pull(name, cursor).send(host, lender, part);

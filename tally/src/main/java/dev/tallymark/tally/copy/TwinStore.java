@@ -8,7 +8,9 @@ import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.tally.exchange.Outbox;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -17,7 +19,7 @@ import java.util.Optional;
  * restart here would have found.
  */
 public final class TwinStore {
-  private static final int PIECE_BYTES = 256 << 10;
+  private static final int PIECE_BYTES = 1 << 20;
   private static final int PIECE_KEYS = 4_096;
 
   /** A loan lasts this much longer than a borrower waits for a piece. */
@@ -31,6 +33,12 @@ public final class TwinStore {
   private final byte[] version1HoldingsKey;
   private final byte[] stagedPrefix;
   private final byte[] stagedWholeKey;
+
+  /**
+   * By borrower. It asks again and again while a slow piece is read, and that is read only once.
+   */
+  private final Map<String, Note.Piece> lastPieces = new HashMap<>();
+
   private long stagedPieces;
   private long loan;
   private long lentSince;
@@ -82,20 +90,32 @@ public final class TwinStore {
     return host.clock().steadyMillis() < lentUntil;
   }
 
-  public Note lend(Note.Pull pull) {
+  public Note lend(String borrower, Note.Pull pull) {
     boolean first = pull.cursor().length == 0;
-    long now = host.clock().steadyMillis();
     if (first && !isLent()) {
       loan = host.random().nextLong();
-      lentSince = now;
+      lentSince = host.clock().steadyMillis();
+      lastPieces.clear();
     }
     var cursor = new In(pull.cursor());
     if (first ? holdings().isEmpty() : !isLent() || cursor.fixed() != loan) {
       return new Note.Withdrawn(pull.name());
     }
-    lentUntil = now + Fetch.patienceAfter(now - lentSince) + GRACE_MILLIS;
-    int range = first ? 0 : cursor.index();
-    byte[] from = first ? prefixes.getFirst() : cursor.rest();
+    Note.Piece piece = lastPieces.get(borrower);
+    if (piece == null || piece.name() != pull.name()) {
+      piece =
+          first
+              ? read(pull.name(), 0, prefixes.getFirst())
+              : read(pull.name(), cursor.index(), cursor.rest());
+      lastPieces.put(borrower, piece);
+    }
+    // From now, since the reading may have taken longer than a loan lasts.
+    long now = host.clock().steadyMillis();
+    lentUntil = now + Patience.after(now - lentSince) + GRACE_MILLIS;
+    return piece;
+  }
+
+  private Note.Piece read(long name, int range, byte[] from) {
     List<Disk.Item> items =
         disk.scan(from, Space.after(prefixes.get(range)), PIECE_KEYS, PIECE_BYTES);
     Out piece = new Out().list(items, (item, out) -> out.bytes(item.key()).bytes(item.value()));
@@ -107,7 +127,7 @@ public final class TwinStore {
     } else if (range + 1 < prefixes.size()) {
       next.fixed(loan).natural(range + 1).raw(prefixes.get(range + 1));
     }
-    return new Note.Piece(pull.name(), piece.toBytes(), next.toBytes());
+    return new Note.Piece(name, piece.toBytes(), next.toBytes());
   }
 
   /** Erases what is here. Until {@link #finishCopy}, a restart erases what has come since. */

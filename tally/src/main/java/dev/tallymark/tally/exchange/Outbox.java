@@ -41,6 +41,9 @@ public final class Outbox {
   /** Several times what a second can add. */
   private static final int BODIES_A_TRIM = 4_096;
 
+  /** Every deleted range slows later reads a little, so there is only one for this many bodies. */
+  private static final int BODIES_A_RANGE = 4_096;
+
   /** A receiver that has read nothing for this long is down, and nobody waits for it. */
   private static final long READING_MILLIS = 1_000;
 
@@ -151,6 +154,12 @@ public final class Outbox {
     if (to > floor.position()) {
       Batch batch = sweeper.unlisted(floor.position(), to);
       LongStream.range(floor.position(), to).forEach(position -> batch.delete(keyAt(position)));
+      // A scan reads every body that was deleted singly, but leaps over a deleted range.
+      long rangeEnd = to - to % BODIES_A_RANGE;
+      if (rangeEnd > floor.position()) {
+        batch.deleteRange(
+            keyAt(floor.position() - floor.position() % BODIES_A_RANGE), keyAt(rangeEnd));
+      }
       host.disk().write(batch.put(floorKey(), new Out().natural(to).natural(version).toBytes()));
       floor = new Floor(lives, to, version);
     }
