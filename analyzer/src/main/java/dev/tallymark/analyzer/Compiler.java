@@ -2,8 +2,11 @@ package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.explain.Explainer;
 import dev.tallymark.analyzer.explain.Explanation;
+import dev.tallymark.analyzer.lookback.EndGuards;
+import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
@@ -42,7 +45,7 @@ public final class Compiler {
   public static Result<Compiled> compile(
       Schema schema, Source source, Layout layout, StartPoint startPoint) {
     return Language.check(schema, source)
-        .then(Analyzer::analyze)
+        .then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())))
         .then(analysis -> plan(analysis, layout, startPoint));
   }
 
@@ -70,7 +73,7 @@ public final class Compiler {
       Result<Program> checked, Layout layout, StartPoint startPoint) {
     Result<Compiled> result =
         checked
-            .then(Analyzer::analyze)
+            .then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())))
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
             .then(analysis -> plan(analysis, layout, startPoint));
     return new Result<>(
@@ -85,7 +88,17 @@ public final class Compiler {
         result.diagnostics());
   }
 
+  /** Whoever runs a plan with an end must still drop the answers that are stamped later. */
   private static Result<Compiled> plan(Analysis whole, Layout layout, StartPoint startPoint) {
+    long until = startPoint.scope().until();
+    return until == Time.FOR_EVER || ExactStamps.holdFor(whole)
+        ? planFromStart(whole, layout, startPoint)
+        : Analyzer.analyze(EndGuards.apply(whole, until))
+            .then(guarded -> planFromStart(guarded, layout, startPoint));
+  }
+
+  private static Result<Compiled> planFromStart(
+      Analysis whole, Layout layout, StartPoint startPoint) {
     Result<Compiled> restricted = plan(whole, layout, RestrictedProgram.of(whole, startPoint));
     // The analyses have limits, so a guard could be what makes one of them give up.
     return restricted.value().isPresent() || startPoint.start() == Time.NEVER

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.arrange;
 
 import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -93,7 +94,8 @@ public record WindowedCount(
     for (Literal literal : rule.body().subList(1, rule.body().size())) {
       if (!(literal instanceof Comparison(Operator operator, Term left, Term right, _))) {
         if (!(literal instanceof Atom atom)
-            || schema.statics().stream().noneMatch(one -> one.name().equals(atom.relation()))) {
+            || schema.statics().stream()
+                .noneMatch(one -> one.name().equals(RunScope.relationOf(atom.relation())))) {
           return Optional.empty();
         }
         hasConditions = true;

@@ -11,10 +11,18 @@ import java.util.OptionalLong;
  * @param start chooses answers: those that are final on the facts and closes up to it may be left
  *     out. {@link Time#NEVER} asks for all answers.
  * @param since hides the facts with an earlier clock, and so changes what the program means
+ * @param scope is set by the fleet, for a program that has had several versions
  */
-public record StartPoint(long start, OptionalLong since) {
+public record StartPoint(long start, OptionalLong since, RunScope scope) {
+  private static final int HAS_SINCE = 1;
+  private static final int HAS_SCOPE = 2;
+
   /** All answers, on all facts. */
   public static final StartPoint BEGINNING = at(Time.NEVER);
+
+  public StartPoint(long start, OptionalLong since) {
+    this(start, since, RunScope.WHOLE);
+  }
 
   public static StartPoint at(long start) {
     return new StartPoint(start, OptionalLong.empty());
@@ -41,12 +49,20 @@ public record StartPoint(long start, OptionalLong since) {
   }
 
   public void write(Out out) {
-    out.signed(start).flag(since.isPresent());
+    boolean scoped = !scope.equals(RunScope.WHOLE);
+    out.signed(start).octet((since.isPresent() ? HAS_SINCE : 0) | (scoped ? HAS_SCOPE : 0));
     since.ifPresent(out::signed);
+    if (scoped) {
+      scope.write(out);
+    }
   }
 
   public static StartPoint read(In in) {
+    long start = in.signed();
+    int parts = in.octet();
     return new StartPoint(
-        in.signed(), in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty());
+        start,
+        (parts & HAS_SINCE) == 0 ? OptionalLong.empty() : OptionalLong.of(in.signed()),
+        (parts & HAS_SCOPE) == 0 ? RunScope.WHOLE : RunScope.read(in));
   }
 }

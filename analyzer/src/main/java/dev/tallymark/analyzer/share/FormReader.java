@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.share;
 
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
@@ -67,7 +68,8 @@ final class FormReader {
       case 0 -> {
         String name = in.text();
         yield Stream.concat(schema.streams().stream(), schema.statics().stream())
-            .filter(relation -> relation.name().equals(name))
+            .filter(relation -> relation.name().equals(RunScope.relationOf(name)))
+            .map(one -> new Relation(name, one.columns(), one.kind(), one.span()))
             .findFirst()
             .orElseThrow();
       }

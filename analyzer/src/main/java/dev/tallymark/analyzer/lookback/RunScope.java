@@ -1,0 +1,56 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What sets one run of a program apart from a plain deployment of its source.
+ *
+ * @param until the run gives only the answers that are final on the facts and closes up to this
+ *     time. {@link Time#FOR_EVER} asks for all.
+ * @param tables for each static relation that has a later table than the founding one, the name of
+ *     the table that the run reads in its place
+ * @param outputs the order of the outputs, if it is not that of the source. Answers are stored by
+ *     the position of their output, so all versions of a program must have one order.
+ */
+public record RunScope(long until, SortedMap<String, String> tables, List<String> outputs) {
+  public static final RunScope WHOLE =
+      new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
+
+  /** No identifier has this character in it. */
+  private static final char TABLE_MARK = '@';
+
+  /** The name under which plans read one table of a static relation. */
+  public static String tableName(String relation, long digest) {
+    return relation + TABLE_MARK + Long.toHexString(digest);
+  }
+
+  /** The name that the schema has for a table. Any other name is given back as it is. */
+  public static String relationOf(String table) {
+    int mark = table.indexOf(TABLE_MARK);
+    return mark < 0 ? table : table.substring(0, mark);
+  }
+
+  public RunScope endingAt(long time) {
+    return new RunScope(time, tables, outputs);
+  }
+
+  void write(Out out) {
+    out.signed(until)
+        .list(tables.values(), (table, o) -> o.text(table))
+        .list(outputs, (output, o) -> o.text(output));
+  }
+
+  static RunScope read(In in) {
+    long until = in.signed();
+    var tables = new TreeMap<String, String>();
+    in.list(In::text).forEach(table -> tables.put(relationOf(table), table));
+    return new RunScope(
+        until, Collections.unmodifiableSortedMap(tables), List.copyOf(in.list(In::text)));
+  }
+}

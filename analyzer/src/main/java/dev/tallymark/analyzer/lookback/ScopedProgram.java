@@ -1,0 +1,93 @@
+package dev.tallymark.analyzer.lookback;
+
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Rewrites a checked program to read the tables of a {@link RunScope}, and to have its outputs. */
+public final class ScopedProgram {
+  private ScopedProgram() {}
+
+  /**
+   * Each table becomes a relation with a name of its own. So whatever equal plans share, at a depot
+   * or on a twin, is never shared by runs that read different tables.
+   */
+  public static Program of(Program program, RunScope scope) {
+    if (scope.tables().isEmpty() && scope.outputs().isEmpty()) {
+      return program;
+    }
+    var relations = new LinkedHashMap<>(program.relations());
+    var rules = new ArrayList<Rule>();
+    for (Rule rule : program.rules()) {
+      rules.add(new Rule(rule.head(), renamed(rule.body(), scope.tables()), rule.span()));
+    }
+    scope
+        .tables()
+        .forEach(
+            (name, table) -> {
+              Relation declared = program.relation(name);
+              relations.put(table, as(declared, table, declared.kind()));
+              if (program.outputs().contains(name)) {
+                relations.put(name, as(declared, name, new Relation.Derived()));
+                rules.add(copy(declared, table));
+              }
+            });
+    return new Program(
+        program.schema(),
+        Collections.unmodifiableMap(relations),
+        List.copyOf(rules),
+        program.outputs().stream()
+            .sorted(Comparator.comparingInt(scope.outputs()::indexOf))
+            .toList(),
+        program.directives());
+  }
+
+  /** The static relations that its outputs depend on. */
+  public static SortedSet<String> staticsReadBy(Program program) {
+    var read =
+        new TreeSet<>(Needs.of(program).dependencies().beneath(program.outputs(), _ -> false));
+    read.addAll(program.outputs());
+    read.removeIf(name -> !(program.relation(name).kind() instanceof Relation.Static));
+    return read;
+  }
+
+  private static Relation as(Relation relation, String name, Relation.Kind kind) {
+    return new Relation(name, relation.columns(), kind, relation.span());
+  }
+
+  private static Rule copy(Relation output, String table) {
+    List<Term> row =
+        output.columns().stream()
+            .<Term>map(column -> new Term.Variable(column.name(), column.type()))
+            .toList();
+    return new Rule(
+        new Literal.Atom(output.name(), row, output.span()),
+        List.of(new Literal.Atom(table, row, output.span())),
+        output.span());
+  }
+
+  private static List<Literal> renamed(List<Literal> body, Map<String, String> tables) {
+    return body.stream()
+        .map(
+            literal ->
+                switch (literal) {
+                  case Literal.Atom atom when tables.get(atom.relation()) instanceof String table ->
+                      new Literal.Atom(table, atom.arguments(), atom.span());
+                  case Literal.Point point -> Points.with(point, renamed(point.body(), tables));
+                  default -> literal;
+                })
+        .toList();
+  }
+}
