@@ -53,6 +53,20 @@ paths:
           description: 'The schema.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Schema'}}}
         default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: extendSchema
+      tags: [fleet]
+      summary: 'Add streams, static relations, or columns with defaults'
+      description: Takes the admin's token, at a tally node.
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: 'The whole schema.'}}}
+      responses:
+        '200':
+          description: 'The schema as it now is.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Schema'}}}
+        '422': {$ref: '#/components/responses/Problem', description: 'It is wrong, or does more than add. Nothing was changed.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stats:
     get:
       operationId: stats
@@ -780,6 +794,7 @@ components:
         name: {type: string}
         type: {enum: [symbol, number, unsigned, float, time]}
         role: {enum: [plain, owner, clock, private, blinded]}
+        default: {type: [string, number], description: 'What a fact has if it leaves the column out.'}
     Relation:
       type: object
       required: [name, columns]
@@ -962,6 +977,7 @@ components:
         depot: {type: string, description: 'Only at a depot.'}
         clock: {enum: [wall, manual]}
         close_allowance_ms: {type: integer, format: int64}
+        revision: {type: integer, description: 'How often it has been added to.'}
         streams: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         statics: {type: array, items: {$ref: '#/components/schemas/Relation'}}
         types: {type: object, additionalProperties: {type: string}}

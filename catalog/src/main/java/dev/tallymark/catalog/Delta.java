@@ -5,6 +5,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
@@ -35,6 +36,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
+  private static final String SCHEMA = "m";
 
   static Delta whole(Fleet genesis, Fleet fleet) {
     return new Delta(WHOLE, fleet.version(), differences(genesis, fleet));
@@ -83,6 +85,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     byte[] shards = items.get(SHARDS);
     byte[] retention = items.get(RETENTION);
     byte[] tallies = items.get(TALLIES);
+    byte[] schema = items.get(SCHEMA);
     return new Fleet(
         to,
         patch(base.sites(), SITE, Forms::readSite),
@@ -90,7 +93,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         shards == null ? base.shards() : Forms.readShards(new In(shards)),
         patch(base.programs(), PROGRAM, Deployment::read),
         patch(base.tokens(), TOKEN, Bearer::read),
-        retention == null ? base.retention() : Retention.read(new In(retention)));
+        retention == null ? base.retention() : Retention.read(new In(retention)),
+        schema == null ? base.schema() : SchemaChanges.read(new In(schema)));
   }
 
   /** The removal of such an item has to be kept, or the genesis would bring it back. */
@@ -154,6 +158,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     }
     if (!before.tallies().equals(after.tallies())) {
       items.put(TALLIES, Forms.bytes(after.tallies(), Forms::writeNames));
+    }
+    if (!before.schema().equals(after.schema())) {
+      items.put(SCHEMA, Forms.bytes(after.schema(), SchemaChanges::write));
     }
     if (!before.retention().equals(after.retention())) {
       items.put(RETENTION, Forms.bytes(after.retention(), Retention::write));

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteStatus;
 import dev.tallymark.node.fleet.SurvivingCloses;
@@ -96,6 +97,7 @@ final class Forms {
       case Change.AddTally c -> out.octet(40).text(c.node());
       case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
       case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
+      case Change.ExtendSchema c -> c.changes().write(out.octet(90));
       case Change.Retain c ->
           out.octet(20).natural(c.factsMillis().orElse(0)).natural(c.answersMillis().orElse(0));
       case Change.Expire c -> out.octet(21).signed(c.through()).natural(c.factsMillis());
@@ -168,6 +170,7 @@ final class Forms {
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));
+      case 90 -> new Change.ExtendSchema(SchemaChanges.read(in));
       case 20 -> new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()));
       case 21 -> new Change.Expire(in.signed(), in.natural());
       case 30 -> readIssue(in);

@@ -63,7 +63,8 @@ final class Ledger {
               found.shards(),
               found.programs(),
               found.tokens(),
-              found.retention());
+              found.retention(),
+              found.schema());
     }
   }
 

@@ -24,6 +24,7 @@ record Proposal(long id, long basis, Change change) {
       case Change.RemoveProgram _,
           Change.RevokeToken _,
           Change.Expire _,
+          Change.ExtendSchema _,
           Change.AddTally _,
           Change.ResumeProgram _,
           Change.ReplanProgram _,

@@ -24,6 +24,7 @@ final class Help {
               "down",
               "status",
               "ingest",
+              "schema",
               "depot",
               "token",
               "add-tally",

@@ -24,6 +24,7 @@ import dev.tallymark.cli.remote.DepotCommand;
 import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
+import dev.tallymark.cli.remote.SchemaCommand;
 import dev.tallymark.cli.remote.SealCommand;
 import dev.tallymark.cli.remote.StatusCommand;
 import dev.tallymark.cli.remote.TailCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.Model.CommandSpec;
       VerifyCommand.class,
       StatusCommand.class,
       IngestCommand.class,
+      SchemaCommand.class,
       DepotCommand.class,
       TokenCommand.class,
       EvalCommand.class,

@@ -54,6 +54,24 @@ class EvalCommandTest {
   }
 
   @Test
+  void linesAndAtomsMayLeaveOutColumnsThatHaveDefaults() throws IOException {
+    String schema = write("schema.dl", ".stream s(w: number = 7, d: symbol owner, t: time clock)\n.static r(a: symbol, b: symbol = \"x\")").toString();
+    write("s.facts", "d\t1\n7\td\t1\n8\td\t2\n");
+    write("r.facts", "d\n");
+    String program =
+        """
+        .decl early(t: time, b: symbol)
+        .output s, early
+        early(t, b) :- s(d, t), r(d, b), !{ s(d, u), t < u, u <= t + 1 }.
+        """;
+
+    assertThat(eval(write("p.dl", program).toString(), "--schema", schema)).isZero();
+
+    assertThat(answers("s")).containsExactlyInAnyOrder("7\td\t1", "8\td\t2");
+    assertThat(answers("early")).containsExactly("2\tx");
+  }
+
+  @Test
   void badInputIsPlacedAndLeavesNoOutput() throws IOException {
     write("scan.facts", "P1\td\t1\tr\tout\t5\tann\nP2\td\tnoon\tr\tout\t5\tann\n");
     assertThat(northgate("missing")).isOne();

@@ -106,6 +106,15 @@ public final class TallyClient {
                 answers.map(Duration::toMillis).orElse(null)));
   }
 
+  /**
+   * Adds streams, static relations and columns with defaults. For the admin.
+   *
+   * @param source the whole schema. A refusal has its diagnostics, and changes nothing.
+   */
+  public JsonNode extendSchema(String source) throws IOException, InterruptedException {
+    return nodes.call("PUT", "/v1/schema", source);
+  }
+
   public List<String> programs() throws IOException, InterruptedException {
     return list("/v1/programs", "programs")
         .map(json -> json.required("name").stringValue())

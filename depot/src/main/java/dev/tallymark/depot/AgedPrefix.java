@@ -91,6 +91,9 @@ final class AgedPrefix {
         if (!takes(taken, marks)) {
           return false;
         }
+        while (facts.size() <= taken.stream()) {
+          facts.add(0L);
+        }
         facts.set(taken.stream(), facts.get(taken.stream()) + taken.rows().size());
       }
       case Entry.Close _ -> {
@@ -102,7 +105,11 @@ final class AgedPrefix {
         worthwhile |= again.rows().stream().allMatch(row -> isDue(again.stream(), row, marks));
         return takes(again, marks);
       }
-      case Entry.Join _, Entry.ClockSetting _, Entry.State _, Entry.Expire _ -> {
+      case Entry.Join _,
+          Entry.SchemaNews _,
+          Entry.ClockSetting _,
+          Entry.State _,
+          Entry.Expire _ -> {
         return true;
       }
     }
@@ -126,10 +133,10 @@ final class AgedPrefix {
   }
 
   private boolean isDue(int stream, byte[] row, List<Mark> marks) {
-    return streams.clock(stream, row) <= Math.min(through, marks.get(stream).through());
+    return streams.clock(stream, row) <= Math.min(through, Mark.of(marks, stream).through());
   }
 
   private boolean isClosed(int stream, byte[] row, List<Mark> marks) {
-    return streams.clock(stream, row) <= marks.get(stream).through();
+    return streams.clock(stream, row) <= Mark.of(marks, stream).through();
   }
 }

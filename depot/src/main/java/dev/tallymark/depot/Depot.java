@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 
 /** What a depot's clients can ask of any of its members. Each call is answered once, and soon. */
 public interface Depot {
+  /** In a close: every stream, even one that this node has not heard of. */
+  List<Integer> ALL_STREAMS = List.of(Integer.MAX_VALUE);
+
   sealed interface Reply {}
 
   /**

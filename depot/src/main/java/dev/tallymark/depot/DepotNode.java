@@ -8,11 +8,13 @@ import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
 import dev.tallymark.depot.pair.Member;
 import dev.tallymark.engine.token.TokenCipher;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.SiteReport;
 import dev.tallymark.seal.Time;
@@ -52,7 +54,8 @@ public final class DepotNode implements Depot {
     this.host = host;
     this.genesis = genesis;
     this.catalog = catalog;
-    streams = new Streams(genesis.schema());
+    genesis.schemas().follow(catalog);
+    streams = new Streams(genesis.schemas());
     log = new Log(host.disk(), streams);
     log.index().catchUp(); // now, since a long pause later would pass for a failure
     committed =
@@ -63,6 +66,11 @@ public final class DepotNode implements Depot {
     host.network().listen(Topic.SITE, this::receiveTime);
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
+  }
+
+  /** The newest that this node has heard of. Rows must not have columns that it lacks. */
+  public Schema schema() {
+    return genesis.schema();
   }
 
   /** What this node knows to be committed. */
@@ -92,7 +100,7 @@ public final class DepotNode implements Depot {
   }
 
   private void submitClose(Request request, List<Integer> closing, Consumer<Reply> done) {
-    if (closing.stream().allMatch(this::exists)) {
+    if (closing.equals(ALL_STREAMS) || closing.stream().allMatch(this::exists)) {
       submit(request, replyTo(done));
     } else {
       done.accept(new Refused("not all of these are streams: " + closing));
@@ -157,6 +165,14 @@ public final class DepotNode implements Depot {
 
   private Optional<String> trouble() {
     return site == null ? Optional.of(NOT_LISTED) : site.trouble();
+  }
+
+  /** The owner may be cut off from the catalog, and must not take a row that it cannot read. */
+  private Request withSchemaIfNew(Request request) {
+    SchemaChanges known = genesis.schemas().changes();
+    return known.revision() > log.committedSchemaRevision()
+        ? new Request.UnderSchema(known, request)
+        : request;
   }
 
   private boolean exists(int stream) {
@@ -302,7 +318,7 @@ public final class DepotNode implements Depot {
         return true;
       }
       if (site != null && !site.member.owner().equals(host.name())) {
-        site.member.call(id, request.encode());
+        site.member.call(id, withSchemaIfNew(request).encode());
       }
       return false;
     }

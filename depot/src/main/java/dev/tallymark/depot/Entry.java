@@ -1,6 +1,7 @@
 package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -19,7 +20,16 @@ public sealed interface Entry {
     }
   }
 
-  /** The marks of all streams after a close, by their numbers in the schema. */
+  /**
+   * The schema has grown. This comes before every entry that needs it, so whoever has the log can
+   * read it, without having heard from the catalog.
+   */
+  record SchemaNews(SchemaChanges changes) implements Entry {}
+
+  /**
+   * The marks of all streams after a close, by their numbers in the schema. {@link Mark#of} gives
+   * those of streams that were added later.
+   */
   record Close(List<Mark> marks) implements Entry {}
 
   /**

@@ -19,20 +19,22 @@ final class Intake {
   record Decision(List<Entry> entries, Depot.Reply reply) {}
 
   private final Log log;
+  private final Streams streams;
   private final RandomGenerator secrets;
 
   Intake(Log log, RandomGenerator secrets) {
     this.log = log;
+    streams = log.streams();
     this.secrets = secrets;
   }
 
   /** {@code now} is the time of day, or {@link Time#NEVER} where closes do not follow it. */
   Decision append(Request.Append call, long now) {
     int stream = call.stream();
-    long closed = log.marks().get(stream).through();
+    long closed = Mark.of(log.marks(), stream).through();
     // Taken for a late one, the retry of an expired fact would be kept, and counted twice.
-    long forgotten = log.base().forgotten().get(stream);
-    FactBatch rows = FactBatch.of(call.rows());
+    long forgotten = log.base().forgotten(stream);
+    FactBatch rows = FactBatch.of(streams.stored(stream, call.rows()));
     FactKeys keys = log.index().keys(stream, rows);
     BitSet expired = forgotten == Time.NEVER ? new BitSet() : keys.through(forgotten);
     if (!expired.isEmpty()) {
@@ -55,7 +57,7 @@ final class Intake {
     }
 
     int companion = Streams.companionOf(stream);
-    long floor = Math.max(closed, log.marks().get(companion).through());
+    long floor = Math.max(closed, Mark.of(log.marks(), companion).through());
     boolean canKeep = call.keepLate() && (freshLate.isEmpty() || floor != Time.FOR_EVER);
     if (!lateLines.isEmpty() && !canKeep) {
       return new Decision(List.of(), new Depot.Late(lateLines));
@@ -66,7 +68,7 @@ final class Intake {
     }
     if (!freshLate.isEmpty()) {
       long recorded = Math.max(now, floor + 1);
-      freshLate.replaceAll(row -> Streams.stamped(row, recorded));
+      freshLate.replaceAll(row -> streams.stamped(companion, row, recorded));
       entries.add(new Entry.Facts(companion, FactBatch.of(freshLate).salted(secrets.nextLong())));
     }
     return new Decision(entries, new Depot.Acked(call.rows().size(), lateLines));
@@ -76,8 +78,9 @@ final class Intake {
     return lines.isEmpty() ? List.of() : lines.stream().boxed().toList();
   }
 
-  Decision close(long through, List<Integer> closing) {
-    List<Mark> before = log.marks();
+  Decision close(long through, List<Integer> named) {
+    List<Integer> closing = named.equals(Depot.ALL_STREAMS) ? streams.all() : named;
+    List<Mark> before = Mark.ofStreams(log.marks(), streams.count());
     var marks = new ArrayList<>(before);
     for (int stream : closing) {
       if (through > marks.get(stream).through()) {

@@ -8,6 +8,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.List;
@@ -43,6 +44,9 @@ final class Owner {
   /** Only with a wall clock. */
   private @Nullable Closer closer;
 
+  /** The newest revision of the schema that this session has put in the log. */
+  private int recordedRevision;
+
   Owner(
       Host host,
       Genesis genesis,
@@ -55,7 +59,7 @@ final class Owner {
     this.genesis = genesis;
     this.log = log;
     this.lead = lead;
-    streams = new Streams(genesis.schema());
+    streams = log.streams();
     intake = new Intake(log, host.random());
     lateness = new LatenessMeter(host, streams);
     reporter =
@@ -93,6 +97,7 @@ final class Owner {
   }
 
   void catalogChanged() {
+    recordSchema();
     reaper.catalogChanged();
     sponsor.lookForNewcomers();
   }
@@ -111,7 +116,12 @@ final class Owner {
       done.accept(new Response.Replied(new Depot.Overloaded()));
       return;
     }
+    recordSchema();
     switch (request) {
+      case Request.UnderSchema(SchemaChanges changes, Request inner) -> {
+        streams.known().learn(changes);
+        carryOut(inner, done);
+      }
       case Request.Append append -> replyWhenCommitted(take(append), done);
       case Request.Close(long through, _) when inTheFuture(through) ->
           done.accept(
@@ -208,11 +218,21 @@ final class Owner {
     return closer != null && through != Time.FOR_EVER && through > lead.now();
   }
 
+  /** Comes before any entry that a member could not read without it. */
+  private void recordSchema() {
+    SchemaChanges known = streams.known().changes();
+    if (known.revision() > recordedRevision) {
+      recordedRevision = known.revision();
+      lead.append(List.of(new Entry.SchemaNews(known)));
+    }
+  }
+
   private void closeAll(long through) {
+    recordSchema();
     if (through > log.horizon(log.length())) {
       host.trace().passed(CloseTrace.Step.BEGUN, through);
     }
-    record(intake.close(through, streams.all()));
+    record(intake.close(through, Depot.ALL_STREAMS));
   }
 
   private void replyWhenCommitted(Intake.Decision decision, Consumer<Response> done) {

@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
 import java.util.List;
 
@@ -51,10 +52,10 @@ public record Recount(
     return new Recount(
         log.start(),
         log.committed(),
-        log.prefix(log.committed()).marks().get(stream).through(),
+        Mark.of(log.prefix(log.committed()).marks(), stream).through(),
         0,
-        log.base().facts().get(stream),
-        log.base().forgotten().get(stream));
+        log.base().facts(stream),
+        log.base().forgotten(stream));
   }
 
   public void write(Out out) {

@@ -2,6 +2,7 @@ package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Entries;
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -19,6 +20,9 @@ sealed interface Request {
   record Audit(int stream, byte[] cursor) implements Request {}
 
   record Count(int stream, long through, Optional<Recount> from) implements Request {}
+
+  /** From a node that has heard of a schema which the owner may not have. */
+  record UnderSchema(SchemaChanges changes, Request request) implements Request {}
 
   record ReadClock() implements Request {}
 
@@ -38,6 +42,10 @@ sealed interface Request {
       }
       case Close(long through, List<Integer> streams) ->
           out.octet(1).signed(through).list(streams, (stream, o) -> o.natural(stream));
+      case UnderSchema(SchemaChanges changes, Request request) -> {
+        changes.write(out.octet(9));
+        out.raw(request.encode());
+      }
       case ReadClock() -> out.octet(4);
       case SetClock(Entry.ClockSetting setting) -> setting.write(out.octet(5));
       case CloseAhead(long through, List<Integer> streams) ->
@@ -53,7 +61,14 @@ sealed interface Request {
 
   static Request decode(byte[] bytes) {
     var in = new In(bytes);
-    return switch (in.octet()) {
+    int kind = in.octet();
+    return kind == 9
+        ? new UnderSchema(SchemaChanges.read(in), read(in.octet(), in))
+        : read(kind, in);
+  }
+
+  private static Request read(int kind, In in) {
+    return switch (kind) {
       case 0 -> new Append(in.index(), FactBatch.read(in), in.flag());
       case 1 -> new Close(in.signed(), in.list(In::index));
       case 20 -> new CloseAhead(in.signed(), in.list(In::index));

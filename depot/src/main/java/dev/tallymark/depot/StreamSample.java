@@ -94,7 +94,8 @@ final class StreamSample {
   }
 
   private IntStream columns() {
-    return IntStream.range(0, stream.columns().size());
+    // Stored rows may lack the added columns, so those are not sampled.
+    return IntStream.range(0, streams.known().newest().layout(stream).original());
   }
 
   private boolean isPrivate(int column) {

@@ -2,10 +2,11 @@ package dev.tallymark.depot;
 
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
-import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.estimate.DepotProfile;
 import dev.tallymark.node.estimate.StreamProfile;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +25,7 @@ final class TrafficSampler {
 
   private final Genesis genesis;
   private final Log log;
+  private final Streams streams;
   private final List<StreamSample> samples = new ArrayList<>();
 
   // The round under way takes one entry from each stride of those from next to end.
@@ -34,8 +36,14 @@ final class TrafficSampler {
   TrafficSampler(Genesis genesis, Log log, Streams streams) {
     this.genesis = genesis;
     this.log = log;
-    for (Relation stream : genesis.schema().streams()) {
-      samples.add(new StreamSample(samples.size(), stream, streams));
+    this.streams = streams;
+    followSchema();
+  }
+
+  private void followSchema() {
+    Schema schema = genesis.schema();
+    for (int stream = samples.size(); stream < schema.streams().size(); stream++) {
+      samples.add(new StreamSample(stream, schema.streams().get(stream), streams));
     }
   }
 
@@ -55,6 +63,7 @@ final class TrafficSampler {
 
   /** Reads a little, and returns whether the round has more. */
   boolean step() {
+    followSchema();
     next = Math.max(next, log.start());
     for (int facts = 0; next < end && facts < FACTS_PER_STEP; ) {
       long width = Math.min(stride, end - next);
@@ -71,12 +80,12 @@ final class TrafficSampler {
 
   DepotProfile profile() {
     CommittedLog.Prefix committed = log.prefix(log.committed());
-    var streams = new ArrayList<StreamProfile>();
+    var profiles = new ArrayList<StreamProfile>();
     for (int stream = 0; stream < samples.size(); stream++) {
-      long closed = committed.marks().get(stream).count() - log.base().facts().get(stream);
-      samples.get(stream).profile(closed).ifPresent(streams::add);
+      long closed = Mark.of(committed.marks(), stream).count() - log.base().facts(stream);
+      samples.get(stream).profile(closed).ifPresent(profiles::add);
     }
     long room = Runtime.getRuntime().maxMemory() / 100 * genesis.quotas().heapPercent();
-    return new DepotProfile(room, streams);
+    return new DepotProfile(room, profiles);
   }
 }

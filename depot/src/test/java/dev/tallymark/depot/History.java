@@ -67,7 +67,11 @@ final class History {
         }
         marks = close.marks();
       }
-      case Entry.ClockSetting _, Entry.State _, Entry.Carried _, Entry.Expire _ -> {}
+      case Entry.SchemaNews _,
+          Entry.ClockSetting _,
+          Entry.State _,
+          Entry.Carried _,
+          Entry.Expire _ -> {}
       case Entry.Join join ->
           marks.forEach(mark -> assertThat(join.at()).isGreaterThanOrEqualTo(mark.through()));
     }

@@ -2,6 +2,7 @@ package dev.tallymark.engine;
 
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
@@ -16,9 +17,9 @@ import java.util.stream.LongStream;
 public final class Due {
   private static final int TICKS = 0;
 
-  private final long[] times;
+  private long[] times;
   // No time can stand for "nothing", since a need may be for ever.
-  private final boolean[] set;
+  private boolean[] set;
 
   public Due(int streams) {
     times = new long[dials(streams)];
@@ -49,7 +50,7 @@ public final class Due {
   }
 
   public OptionalLong at(int dial) {
-    return set[dial] ? OptionalLong.of(times[dial]) : OptionalLong.empty();
+    return dial < set.length && set[dial] ? OptionalLong.of(times[dial]) : OptionalLong.empty();
   }
 
   /** The earliest close of the stream, by whichever depot, that could matter. */
@@ -68,6 +69,11 @@ public final class Due {
   }
 
   private void await(int dial, long time) {
+    if (dial >= times.length) {
+      // It was sized by a cut from before this stream was added to the schema.
+      times = Arrays.copyOf(times, dial + 1);
+      set = Arrays.copyOf(set, dial + 1);
+    }
     times[dial] = set[dial] ? Math.min(times[dial], time) : time;
     set[dial] = true;
   }

@@ -1,10 +1,13 @@
 package dev.tallymark.engine;
 
 import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Cut;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +48,20 @@ public interface Engine {
    */
   record Setup(
       Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since, InPlace inPlace) {
+    /** A stage sees a static relation with the columns that it was planned for. */
+    public Setup {
+      if (schema.revision() > 0) {
+        statics = new HashMap<>(statics);
+        for (Table table : stage.tables()) {
+          Relation relation = table.relation();
+          if (relation.kind() instanceof Relation.Static) {
+            statics.computeIfPresent(
+                relation.name(), (_, rows) -> AddedColumns.fit(rows, relation, schema));
+          }
+        }
+      }
+    }
+
     /** For an engine that keeps all its tables itself. */
     public Setup(Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since) {
       this(schema, stage, statics, since, InPlace.NONE);

@@ -33,13 +33,18 @@ public final class FactFiles {
     var statics = new LinkedHashMap<String, List<byte[]>>();
     for (Relation relation : schema.statics()) {
       Path file = path(directory, relation);
-      statics.put(relation.name(), Files.exists(file) ? read(file, relation) : List.of());
+      statics.put(relation.name(), Files.exists(file) ? read(file, relation, schema) : List.of());
     }
     return statics;
   }
 
   public static Path path(Path directory, Relation relation) {
     return directory.resolve(relation.name() + ".facts");
+  }
+
+  /** For a relation of the schema, whose lines may leave out the columns that have defaults. */
+  public static List<byte[]> read(Path file, Relation relation, Schema schema) throws IOException {
+    return readAll(new FactReader(file, relation, schema.layout(relation), "\t"), false);
   }
 
   public static List<byte[]> read(Path file, Relation relation) throws IOException {
@@ -49,7 +54,11 @@ public final class FactFiles {
   /** With {@code headers}, the first line is skipped. */
   public static List<byte[]> read(Path file, Relation relation, String delimiter, boolean headers)
       throws IOException {
-    try (var reader = new FactReader(file, relation, delimiter)) {
+    return readAll(new FactReader(file, relation, delimiter), headers);
+  }
+
+  private static List<byte[]> readAll(FactReader reader, boolean headers) throws IOException {
+    try (reader) {
       if (headers) {
         reader.skipLine();
       }

@@ -10,6 +10,8 @@ import java.util.Arrays;
  * unknown names, and it is also true of a depot that has joined unheard of: it joins above the
  * closes of the depot that carries the news (I7).
  *
+ * <p>A stream beyond those that it has was added to the schema, and counts as not closed at all.
+ *
  * <p>Laws: {@link #includes} is a partial order with {@link #meet} as its greatest lower bound, and
  * a meet covers a need exactly when both cuts do. There is no join, on purpose: two senders that
  * have each worked through one cut have not between them worked through both (I3).
@@ -113,12 +115,12 @@ public final class Cut {
 
   /** How far every depot has closed the stream. */
   public long through(int stream) {
-    return slowest[stream];
+    return stream < slowest.length ? slowest[stream] : Time.NEVER;
   }
 
   /** How far any depot has closed the stream. */
   public long furthest(int stream) {
-    return furthest[stream];
+    return stream < furthest.length ? furthest[stream] : Time.NEVER;
   }
 
   /**
@@ -126,8 +128,8 @@ public final class Cut {
    * is none. Depots that have closed ahead of the clock, or for ever, do not set the pace.
    */
   public long leading(int stream, long limit) {
-    if (furthest[stream] <= limit) {
-      return furthest[stream];
+    if (furthest(stream) <= limit) {
+      return furthest(stream);
     }
     return Arrays.stream(through[stream])
         .filter(time -> time <= limit)
@@ -137,12 +139,12 @@ public final class Cut {
 
   public long through(int stream, String depot) {
     int position = roster.indexOf(depot);
-    return position < 0 ? slowest[stream] : through[stream][position];
+    return position < 0 || stream >= through.length ? through(stream) : through[stream][position];
   }
 
   public long through(int stream, Depots depots) {
     if (!(depots instanceof Depots.Named(var names))) {
-      return slowest[stream];
+      return through(stream);
     }
     long least = Time.FOR_EVER;
     for (String name : names) {
@@ -173,6 +175,9 @@ public final class Cut {
     if (this == other) {
       return true;
     }
+    if (streams() != other.streams()) {
+      return withStreamsOf(other).includes(other.withStreamsOf(this));
+    }
     Roster both = roster.and(other.roster);
     for (int stream = 0; stream < streams(); stream++) {
       // Mostly every depot is past all those of the other cut, or none has closed the stream.
@@ -190,6 +195,9 @@ public final class Cut {
   }
 
   public Cut meet(Cut other) {
+    if (streams() != other.streams()) {
+      return withStreamsOf(other).meet(other.withStreamsOf(this));
+    }
     if (roster.equals(other.roster) && horizon <= other.horizon && other.includes(this)) {
       return this;
     }
@@ -208,6 +216,13 @@ public final class Cut {
       }
     }
     return new Cut(both, Math.min(horizon, other.horizon), rows);
+  }
+
+  private Cut withStreamsOf(Cut other) {
+    return streams() >= other.streams()
+        ? this
+        : new Cut(
+            roster, other.streams(), horizon, (s, d) -> s < streams() ? through[s][d] : Time.NEVER);
   }
 
   private boolean isAsBefore(int stream) {

@@ -51,10 +51,20 @@ public final class CompilingExaminer implements Examiner {
   private static final int STARTED_PERCENT = 300;
 
   private final Genesis genesis;
-  private final FairExecutor threads = new FairExecutor("compile", THREADS, MAX_WAITING);
+  private final FairExecutor threads;
 
   CompilingExaminer(Genesis genesis) {
+    this(genesis, new FairExecutor("compile", THREADS, MAX_WAITING));
+  }
+
+  private CompilingExaminer(Genesis genesis, FairExecutor threads) {
     this.genesis = genesis;
+    this.threads = threads;
+  }
+
+  @Override
+  public CompilingExaminer atRevision(int schemaRevision) {
+    return new CompilingExaminer(genesis.atRevision(schemaRevision), threads);
   }
 
   @Override
@@ -66,9 +76,11 @@ public final class CompilingExaminer implements Examiner {
       FleetProfile fleet,
       BooleanSupplier abandoned,
       Consumer<Verdict> done) {
+    CompilingExaminer steady = atRevision(genesis.schema().revision());
     try {
       threads.execute(
-          caller, () -> done.accept(verdict(source, startPoint, localWork, fleet, abandoned)));
+          caller,
+          () -> done.accept(steady.verdict(source, startPoint, localWork, fleet, abandoned)));
     } catch (RejectedExecutionException _) {
       done.accept(new Busy());
     }

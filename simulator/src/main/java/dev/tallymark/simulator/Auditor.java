@@ -20,7 +20,7 @@ final class Auditor {
 
   void ask(DepotRecord depot) {
     for (Machine<Node.AtDepot> machine : depot.machines()) {
-      for (int stream : Scanner.ALL_STREAMS) {
+      for (int stream = 0; stream < machine.node().depot().schema().streams().size(); stream++) {
         for (long through : List.of(Workload.LAST / 2L, depot.horizon(), depot.closed(stream))) {
           var question =
               new Question(

@@ -51,7 +51,7 @@ final class Cluster {
             name,
             host -> {
               Catalog catalog = recorded(Catalogs.member(host, genesis));
-              return new Node.AtTally(catalog, new TallyNode(host, genesis, catalog));
+              return new Node.AtTally(catalog, new TallyNode(host, asFounded(), catalog));
             }));
     tallies.getLast().disk().observe(Residency::checkWritten);
     tallies.getLast().disk().observe(copies::watch);
@@ -65,7 +65,7 @@ final class Cluster {
 
   /** Its machines are not started. */
   DepotRecord addSite(String depot, List<String> nodes) {
-    var record = new DepotRecord(depot, world, genesis.schema(), expiries);
+    var record = new DepotRecord(depot, world, genesis.schemas().founding(), expiries);
     depots.put(depot, record);
     for (String name : nodes) {
       depotOfNode.put(name, depot);
@@ -76,7 +76,7 @@ final class Cluster {
                   name,
                   host -> {
                     Catalog catalog = recorded(Catalogs.follower(host, genesis));
-                    var node = new DepotNode(host, genesis, catalog, SmallFleet.cipher());
+                    var node = new DepotNode(host, asFounded(), catalog, SmallFleet.cipher());
                     node.log().watch(() -> record.follow(node.log()));
                     return new Node.AtDepot(catalog, node);
                   }));
@@ -141,6 +141,11 @@ final class Cluster {
     return machine;
   }
 
+  /** A node that starts has only its configuration, and none of what was added to the schema. */
+  private Genesis asFounded() {
+    return genesis.atRevision(0);
+  }
+
   private Catalog recorded(Catalog catalog) {
     record(catalog.current());
     catalog.watch(this::record);
@@ -148,6 +153,7 @@ final class Cluster {
   }
 
   private void record(Fleet fleet) {
+    genesis.schemas().learn(fleet.schema());
     Fleet known = fleets.putIfAbsent(fleet.version(), fleet);
     if (known == null && fleets.get(fleet.version() - 1) instanceof Fleet before) {
       watchers.forEach(watcher -> watcher.accept(before, fleet));

@@ -10,6 +10,7 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
@@ -29,7 +30,7 @@ import java.util.TreeMap;
 final class DepotRecord {
   private final String name;
   private final World world;
-  private final Schema schema;
+  private final Schema schema = Revisions.NEWEST;
   private final Streams streams;
   private final List<Machine<Node.AtDepot>> machines = new ArrayList<>();
   private final List<Long> digests = new ArrayList<>();
@@ -42,15 +43,15 @@ final class DepotRecord {
   private final TreeMap<Long, List<Fact>> kept = new TreeMap<>();
 
   private final Expiries expiries;
+  private int schemaRevision;
   private boolean mending;
   private Optional<Entry.ClockSetting> clockSetting = Optional.empty();
 
-  DepotRecord(String name, World world, Schema schema, Expiries expiries) {
+  DepotRecord(String name, World world, Schema founding, Expiries expiries) {
     this.expiries = expiries;
     this.name = name;
     this.world = world;
-    this.schema = schema;
-    streams = new Streams(schema);
+    streams = new Streams(founding);
     schema.streams().forEach(_ -> closes.add(new TreeMap<>(Map.of(Time.NEVER, 0L))));
   }
 
@@ -149,12 +150,17 @@ final class DepotRecord {
     switch (entry) {
       case Entry.Facts(int stream, List<byte[]> rows) -> {
         for (byte[] row : rows) {
+          String named = schema.streams().get(stream).name();
           var fact =
               new Fact(
-                  schema.streams().get(stream).name(),
+                  named,
                   name,
                   streams.clock(stream, row),
-                  Values.decode(row));
+                  Revisions.stored(named, Values.decode(row)));
+          Violation.check(
+              Revisions.allows(Revisions.schema(schemaRevision), fact),
+              "a log has a schema before the facts that need it",
+              fact);
           Violation.check(fact.clock() > closed(stream), "no fact is taken below a close", fact);
           Violation.check(facts.add(fact) != repeats, "a fact is held once", fact);
           if (repeats) {
@@ -164,8 +170,10 @@ final class DepotRecord {
         }
       }
       case Entry.Close(List<Mark> marks) -> {
-        for (int stream = 0; stream < marks.size(); stream++) {
-          Mark mark = marks.get(stream);
+        long least = marks.stream().mapToLong(Mark::through).min().orElseThrow();
+        for (int stream = 0; stream < closes.size(); stream++) {
+          // A stream that is not there yet will begin closed as far as all the others.
+          Mark mark = stream < marks.size() ? marks.get(stream) : new Mark(least, 0);
           Violation.check(mark.through() >= closed(stream), "a close is never taken back", name);
           Violation.check(
               mark.count() == count(stream, mark.through()),
@@ -179,6 +187,10 @@ final class DepotRecord {
         Map<Long, List<Fact>> gone = kept.headMap(expiry.start());
         expiries.check(this, expiry, gone.values().stream().flatMap(List::stream).toList());
         gone.clear();
+      }
+      case Entry.SchemaNews(SchemaChanges changes) -> {
+        streams.known().learn(changes);
+        schemaRevision = Math.max(schemaRevision, changes.revision());
       }
       case Entry.ClockSetting setting -> {
         Violation.check(

@@ -54,7 +54,7 @@ final class Expiries {
     Retention retention = fleet.retention();
     for (Fact fact : gone) {
       Violation.check(
-          fact.clock() <= depot.closed(Workload.SCHEMA.streamNumber(fact.stream())),
+          fact.clock() <= depot.closed(Revisions.NEWEST.streamNumber(fact.stream())),
           "only closed facts expire",
           fact);
       Violation.check(

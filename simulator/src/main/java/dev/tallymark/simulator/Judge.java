@@ -239,7 +239,7 @@ final class Judge {
 
   /** What one engine gives for the whole program, on the facts and closes up to a time. */
   private Set<Row> finalThrough(long through) {
-    Genesis genesis = cluster.genesis();
+    Genesis genesis = cluster.genesis().atRevision(program.schemaRevision());
     Plan plan = planInOneProcess();
     Stage stage = plan.stages().getFirst();
     var rows = new HashSet<Row>();
@@ -256,7 +256,9 @@ final class Judge {
         .forEach(
             fact ->
                 engine.fact(
-                    genesis.schema().streamNumber(fact.stream()), Values.encode(fact.values())));
+                    genesis.schema().streamNumber(fact.stream()),
+                    Values.encode(
+                        Revisions.seenIn(genesis.schema(), fact.stream(), fact.values()))));
     engine.advance(
         new Cut(
             new Roster(cluster.depots().keySet()),
@@ -270,7 +272,8 @@ final class Judge {
     if (inOneProcess == null) {
       var source = new Source(program.name(), program.source());
       inOneProcess =
-          Compiler.compile(cluster.genesis().schema(), source, new Layout.OneProcess())
+          Compiler.compile(
+                  Revisions.schema(program.schemaRevision()), source, new Layout.OneProcess())
               .orElseThrow();
     }
     return inOneProcess;
@@ -292,6 +295,7 @@ final class Judge {
     return cluster.depots().values().stream()
         .flatMap(depot -> depot.facts().stream())
         .filter(fact -> fact.clock() <= through)
+        .filter(fact -> Revisions.schema(program.schemaRevision()).streamNumber(fact.stream()) >= 0)
         .toList();
   }
 
@@ -301,7 +305,7 @@ final class Judge {
     if (lastModel == null || lastModel.horizon != horizon || !lastModel.facts.equals(facts)) {
       var rows = new LinkedHashSet<Row>();
       oracle
-          .model(facts, horizon)
+          .model(Revisions.forOracle(program.schemaRevision(), facts), horizon)
           .forEach(
               (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
       lastModel = new Model(facts, horizon, Collections.unmodifiableSet(rows));

@@ -59,7 +59,7 @@ final class Scanner {
         (node, done) ->
             node.close(
                 through,
-                streams,
+                streams.equals(ALL_STREAMS) ? Depot.ALL_STREAMS : streams,
                 reply -> {
                   depot.follow(node.log());
                   if (reply instanceof Depot.Closed) {
@@ -76,11 +76,16 @@ final class Scanner {
   }
 
   void setClock(long delay, OptionalLong allowanceMillis, Runnable then) {
+    after(delay, () -> untilDefinite(settingClock(allowanceMillis), _ -> then.run()));
+  }
+
+  /** It is not idle until then. */
+  void after(long delay, Runnable call) {
     underWay++;
     world.after(
         delay,
         () -> {
-          untilDefinite(settingClock(allowanceMillis), _ -> then.run());
+          call.run();
           underWay--;
         });
   }
@@ -169,18 +174,28 @@ final class Scanner {
 
   private Call appending(List<Fact> facts, boolean keepLate) {
     sent.addAll(facts);
-    int stream = Workload.SCHEMA.streamNumber(facts.getFirst().stream());
-    return (node, done) ->
-        node.append(
-            stream,
-            facts.stream().map(fact -> Values.encode(fact.values())).toList(),
-            keepLate,
-            reply -> {
-              // An owner replies before it tells those who watch its log.
-              depot.follow(node.log());
-              check(facts, stream, reply);
-              done.accept(reply);
-            });
+    int stream = Revisions.NEWEST.streamNumber(facts.getFirst().stream());
+    return (node, done) -> {
+      if (!facts.stream().allMatch(fact -> Revisions.allows(node.schema(), fact))) {
+        done.accept(new Depot.Unavailable("it has not heard of the schema"));
+        return;
+      }
+      // As over HTTP, a row has every column that the node knows of.
+      node.append(
+          stream,
+          facts.stream()
+              .map(
+                  fact ->
+                      Values.encode(Revisions.seenIn(node.schema(), fact.stream(), fact.values())))
+              .toList(),
+          keepLate,
+          reply -> {
+            // An owner replies before it tells those who watch its log.
+            depot.follow(node.log());
+            check(facts, stream, reply);
+            done.accept(reply);
+          });
+    };
   }
 
   private void check(List<Fact> facts, int stream, Depot.Reply reply) {
@@ -222,7 +237,7 @@ final class Scanner {
 
   private static boolean isKept(Fact late, Fact held) {
     return held.stream().equals(late.stream() + "_late")
-        && held.values().subList(0, late.values().size()).equals(late.values());
+        && Revisions.withoutRecorded(held).equals(late.values());
   }
 
   private void untilDefinite(Call call, Consumer<Depot.Reply> then) {

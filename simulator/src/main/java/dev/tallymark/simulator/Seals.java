@@ -77,7 +77,7 @@ final class Seals {
             .map(cluster.depots()::get)
             .mapToLong(
                 depot ->
-                    IntStream.range(0, Workload.SCHEMA.streams().size())
+                    IntStream.range(0, Revisions.NEWEST.streams().size())
                         .mapToLong(depot::closed)
                         .max()
                         .orElseThrow())
@@ -131,7 +131,7 @@ final class Seals {
     var through = new HashMap<List<Object>, Long>();
     for (Tally.Witness witness : marks) {
       DepotRecord depot = cluster.depots().get(witness.depot());
-      int stream = Workload.SCHEMA.streamNumber(witness.stream());
+      int stream = Revisions.NEWEST.streamNumber(witness.stream());
       Mark mark = witness.mark();
       if (depot == null) {
         throw new Violation("evidence is of depots that exist", witness);

@@ -57,6 +57,7 @@ public final class Simulation {
   private final Moves moves;
   private final Priorities priorities;
   private final Upgrades upgrades;
+  private final SchemaGrowth growth;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -77,6 +78,9 @@ public final class Simulation {
     moves = new Moves(cluster);
     upgrades =
         new Upgrades(seed, operator, shape, cluster.genesis().fleet().retention().isReplayable());
+    growth =
+        new SchemaGrowth(
+            seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);
     priorities = new Priorities(seed, operator, shape, this::tell);
   }
 
@@ -120,6 +124,7 @@ public final class Simulation {
     addFamilies();
     addLateStarters();
     addOffloaded();
+    growth.start();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(
@@ -204,6 +209,22 @@ public final class Simulation {
     for (int i = own.percent(15) ? own.between(1, 3) : 0; i > 0; i--) {
       addProgram("o" + i, name -> workload.offloaded(name, own), own.percent(20));
     }
+  }
+
+  /** If its facts have expired it is left out. */
+  private void addUnderLaterSchema(Change.AddProgram add) {
+    operator.after(
+        dice.upToOneOf(0, shape.millis() / 5),
+        priorities.draw(add),
+        fleet -> {
+          Deployment program = requireNonNull(fleet.programs().get(add.name()));
+          tell("added " + program);
+          var judge = new Judge(cluster, workload, program);
+          judges.add(judge);
+          subscribers.add(new Subscriber(world, dice.split(), judge, cluster.tallies()));
+          priorities.perhapsChange(program);
+        },
+        _ -> {});
   }
 
   private void addTally(String name) {
@@ -403,7 +424,7 @@ public final class Simulation {
     DepotRecord depot = cluster.depots().get(waiting.depot());
     Violation.check(
         depot != null
-            && waiting.through() <= depot.closed(Workload.SCHEMA.streamNumber(waiting.stream()))
+            && waiting.through() <= depot.closed(Revisions.NEWEST.streamNumber(waiting.stream()))
             && waiting.through() < waiting.needed(),
         "a depot that is waited for is behind",
         waiting);
@@ -541,6 +562,7 @@ public final class Simulation {
     sharing.report(seen);
     priorities.report(seen);
     upgrades.report(seen);
+    growth.report(seen);
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

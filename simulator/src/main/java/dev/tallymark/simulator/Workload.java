@@ -44,7 +44,7 @@ final class Workload {
   /** No script has a later time. */
   static final int LAST = 23;
 
-  private static final String SCHEMA_TEXT =
+  static final String SCHEMA_TEXT =
       RandomCases.SCHEMA + ".stream probe(depot: symbol owner, at: time clock)\n";
   static final Schema SCHEMA = Language.schema(new Source("schema", SCHEMA_TEXT)).orElseThrow();
 
@@ -171,8 +171,15 @@ final class Workload {
   }
 
   Oracle oracle(Deployment program) {
+    Schema schema = Revisions.schema(program.schemaRevision());
+    var seen = new TreeMap<>(statics);
+    seen.replaceAll(
+        (name, rows) -> rows.stream().map(row -> Revisions.seenIn(schema, name, row)).toList());
     return new Oracle(
-        SCHEMA_TEXT, statics, program.source(), program.startPoint().since().orElse(0));
+        Revisions.textForOracle(program.schemaRevision()),
+        seen,
+        program.source(),
+        program.startPoint().since().orElse(0));
   }
 
   /** Facts of a depot, by the time of the script that they belong to. */

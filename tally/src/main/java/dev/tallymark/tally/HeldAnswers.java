@@ -72,7 +72,8 @@ final class HeldAnswers {
     }
     ask(
         stage + 1,
-        IntStream.range(0, previews.getFirst().closes().size())
+        IntStream.range(
+                0, previews.stream().mapToInt(one -> one.closes().size()).min().orElseThrow())
             .mapToObj(
                 stream ->
                     previews.stream()

@@ -78,6 +78,7 @@ public final class TallyNode implements Tally {
     this.host = host;
     this.catalog = catalog;
 
+    genesis.schemas().follow(catalog);
     plans = new Plans(host, genesis, this::replacePlans);
     plans.hasten(catalog.current());
     this.heapBytes = heapBytes;

@@ -12,6 +12,7 @@ import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,12 +28,14 @@ import java.util.stream.Collectors;
 /** Splits the depots' stage of a plan into its extracts and the remainder. */
 public final class FindExtracts {
   private final Stage stage;
+  private final Schema schema;
   private final Map<String, Table> tables = new HashMap<>();
   private final Map<String, List<Step>> byHead = new HashMap<>();
   private final Set<String> changing = new HashSet<>();
   private final Set<String> ofOneFact = new HashSet<>();
 
-  private FindExtracts(Stage stage) {
+  private FindExtracts(Stage stage, Schema schema) {
+    this.schema = schema;
     this.stage = stage;
     for (Table table : stage.tables()) {
       String name = table.relation().name();
@@ -62,7 +65,7 @@ public final class FindExtracts {
             .filter(table -> table.arranged().isPresent())
             .map(table -> table.relation().name())
             .collect(Collectors.toSet());
-    return new FindExtracts(plan.stages().getFirst()).split(arranged);
+    return new FindExtracts(plan.stages().getFirst(), plan.schema()).split(arranged);
   }
 
   /** The rows of arranged tables are no part of it: each twin orders those for all its programs. */
@@ -144,6 +147,7 @@ public final class FindExtracts {
                 one ->
                     !(one instanceof Compaction.Superseded later) || needed.containsKey(later.by()))
             .toList();
-    return Form.of(new Stage(List.copyOf(needed.values()), strata, sends, stateless, compactions));
+    return Form.of(
+        new Stage(List.copyOf(needed.values()), strata, sends, stateless, compactions), schema);
   }
 }

@@ -23,8 +23,8 @@ public final class Form {
     this.id = id;
   }
 
-  static Form of(Stage stage) {
-    byte[] bytes = FormWriter.write(stage);
+  static Form of(Stage stage, Schema schema) {
+    byte[] bytes = FormWriter.write(stage, schema);
     try {
       return new Form(
           bytes, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong());

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /** Reads what {@link FormWriter} wrote, and makes up the names that it left out. */
 final class FormReader {
@@ -67,17 +66,25 @@ final class FormReader {
     return switch (in.octet()) {
       case 0 -> {
         String name = in.text();
-        yield Stream.concat(schema.streams().stream(), schema.statics().stream())
-            .filter(relation -> relation.name().equals(RunScope.relationOf(name)))
-            .map(one -> new Relation(name, one.columns(), one.kind(), one.span()))
-            .findFirst()
-            .orElseThrow();
+        yield input(name, schema.layout(declared(name)).original());
       }
+      case 4 -> input(in.text(), in.index());
       case 1 -> tick(madeUp, new Relation.Tick(in.signed()));
       case 3 -> tick(madeUp, new Relation.Tick(in.signed(), OptionalLong.of(in.signed())));
       default ->
           new Relation(madeUp, in.list(_ -> column(type())), new Relation.Derived(), Span.NOWHERE);
     };
+  }
+
+  /** A plan sees only the columns that the relation had when it was made. */
+  private Relation input(String name, int columns) {
+    Relation input = declared(name);
+    List<Column> all = input.columns();
+    return new Relation(name, columns == all.size() ? all : all.subList(0, columns), input.kind(), input.span());
+  }
+
+  private Relation declared(String name) {
+    return schema.find(RunScope.relationOf(name)).orElseThrow();
   }
 
   private static Relation tick(String name, Relation.Tick kind) {

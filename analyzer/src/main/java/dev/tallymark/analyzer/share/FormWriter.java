@@ -10,6 +10,7 @@ import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -28,10 +29,14 @@ final class FormWriter {
   /** Of the step or table that is being written. */
   private final Map<String, Integer> variables = new HashMap<>();
 
-  private FormWriter() {}
+  private final Schema schema;
 
-  static byte[] write(Stage stage) {
-    var writer = new FormWriter();
+  private FormWriter(Schema schema) {
+    this.schema = schema;
+  }
+
+  static byte[] write(Stage stage, Schema schema) {
+    var writer = new FormWriter(schema);
     stage.tables().forEach(t -> writer.relations.put(t.relation().name(), writer.relations.size()));
     writer.each(stage.tables(), table -> writer.relation(table.relation()));
     stage.tables().forEach(writer::lifetime);
@@ -68,7 +73,15 @@ final class FormWriter {
 
   private void relation(Relation relation) {
     switch (relation.kind()) {
-      case Relation.Stream _, Relation.Static _ -> out.octet(0).text(relation.name());
+      case Relation.Stream _, Relation.Static _ -> {
+        // Without a number, a form means the columns that the relation began with.
+        int columns = relation.columns().size();
+        if (columns == schema.layout(relation).original()) {
+          out.octet(0).text(relation.name());
+        } else {
+          out.octet(4).text(relation.name()).natural(columns);
+        }
+      }
       case Relation.Tick(long period, var from) -> {
         out.octet(from.isPresent() ? 3 : 1).signed(period);
         from.ifPresent(out::signed);

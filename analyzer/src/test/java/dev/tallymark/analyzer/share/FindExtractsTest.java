@@ -51,7 +51,9 @@ class FindExtractsTest {
       Stream.concat(
               outline.extracts().stream().map(Extract::form),
               outline.remainder().stream().map(Outline.Remainder::form))
-          .forEach(form -> assertThat(Form.of(form.stage(plan.schema()))).isEqualTo(form));
+          .forEach(
+              form ->
+                  assertThat(Form.of(form.stage(plan.schema()), plan.schema())).isEqualTo(form));
     }
   }
 

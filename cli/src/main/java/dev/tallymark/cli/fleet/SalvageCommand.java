@@ -3,7 +3,6 @@ package dev.tallymark.cli.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.depot.log.Streams;
-import dev.tallymark.language.core.Schema;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
@@ -49,14 +48,14 @@ public final class SalvageCommand extends FleetCommand {
     if (Backup.read(from, dir.config()).depot().isEmpty()) {
       throw new BadConfig(from + " is a backup of the catalog, which has no facts.");
     }
-    Schema schema = Inputs.schema(dir.schemaFile());
-    int number = schema.streamNumber(stream);
-    if (number < 0 || Streams.isCompanion(number)) {
-      throw new BadConfig("The schema declares no stream `" + stream + "`.");
-    }
     try (Store store = new RocksPlace(from, RocksSettings.DEPOT).openToRead()) {
+      var saved = new SavedFacts(store, Inputs.schema(dir.schemaFile()));
+      int number = saved.newestSchema().streamNumber(stream);
+      if (number < 0 || Streams.isCompanion(number)) {
+        throw new BadConfig("The schema declares no stream `" + stream + "`.");
+      }
       var out = new OutputStreamWriter(System.out, UTF_8);
-      long facts = new SavedFacts(store, schema).write(number, successor, out);
+      long facts = saved.write(number, successor, out);
       out.flush();
       System.err.println(facts + " facts");
     }

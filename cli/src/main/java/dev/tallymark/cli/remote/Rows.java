@@ -9,9 +9,11 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -38,6 +40,7 @@ final class Rows {
 
   private final String file;
   private final Map<String, String> types = new LinkedHashMap<>();
+  private final Set<String> withDefaults = new HashSet<>();
   private final String owner;
   private final Sink sink;
 
@@ -47,6 +50,10 @@ final class Rows {
     this.sink = sink;
     columns.forEach(
         column -> types.put(column.path("name").asString(), column.path("type").asString()));
+    columns
+        .valueStream()
+        .filter(column -> column.has("default"))
+        .forEach(column -> withDefaults.add(column.path("name").asString()));
     owner =
         columns
             .valueStream()
@@ -125,7 +132,10 @@ final class Rows {
   private List<String> checked(List<String> cells, long line) {
     List<String> header = cells.stream().map(String::strip).toList();
     List<String> wanting =
-        types.keySet().stream().filter(name -> Collections.frequency(header, name) != 1).toList();
+        types.keySet().stream()
+            .filter(name -> header.contains(name) || !withDefaults.contains(name))
+            .filter(name -> Collections.frequency(header, name) != 1)
+            .toList();
     if (!wanting.isEmpty()) {
       throw wrong(
           line, "must name each column once, and does not so name " + String.join(", ", wanting));
@@ -146,6 +156,9 @@ final class Rows {
     ObjectNode fact = Json.object();
     types.forEach(
         (name, type) -> {
+          if (!header.contains(name)) {
+            return; // it has a default
+          }
           String cell = cells.get(header.indexOf(name));
           try {
             switch (type) {

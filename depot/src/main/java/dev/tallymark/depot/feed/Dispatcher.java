@@ -95,7 +95,7 @@ final class Dispatcher implements LaggingParts.Owner {
                           .filter(
                               one ->
                                   behind.contains(part)
-                                      || marks.get(one.stream()).through() < one.needed()))
+                                      || Mark.of(marks, one.stream()).through() < one.needed()))
               .sorted(Comparator.comparingLong(DepotClaim.Holding::needed))
               .toList();
     }

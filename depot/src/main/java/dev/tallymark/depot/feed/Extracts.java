@@ -202,7 +202,7 @@ final class Extracts {
     for (boolean first = true;
         pass.nextFact < facts.size() && (first || fuel.isLeft());
         first = false) {
-      fact.open(facts, pass.nextFact++);
+      fact.open(facts, pass.nextFact++, works.added().get(entry.stream()));
       chosen.find(entry.stream(), fact, match, charge);
       long before = extractor.work();
       if (!matched.isEmpty()) {

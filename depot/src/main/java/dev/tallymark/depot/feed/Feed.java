@@ -96,7 +96,7 @@ final class Feed {
     this.host = host;
     this.catalog = catalog;
     this.log = log;
-    genesis = setup.genesis;
+    genesis = setup.genesis.snapshot();
     depot = setup.depot;
     lane = setup.lane;
     kennel = setup.kennel;
@@ -105,6 +105,11 @@ final class Feed {
     turn = new Alarm(host.clock(), this::turn);
     backfills = new BackfillFlows(host, lane, this::openBackfill);
     log.watch(this::logChanged);
+  }
+
+  /** A feed reads by one revision of the schema, and another feed takes over for the next. */
+  int schemaRevision() {
+    return genesis.schema().revision();
   }
 
   void follow(Fleet newer) {
@@ -263,7 +268,10 @@ final class Feed {
       log.contradictedBy(lacking.get());
       return false;
     }
-    return !clashes(twin, order);
+    // A twin may have heard of a stream or a column before this node has. It will ask again.
+    return !clashes(twin, order)
+        && order.rows().arrangements().stream()
+            .allMatch(one -> one.spec().isAllowedBy(genesis.schema()));
   }
 
   private boolean isOfThisLog(LogPoint point) {

@@ -133,7 +133,7 @@ final class FeedThread implements Readers {
   }
 
   private void take(News news) {
-    if (run != null && (run.term != news.term || news.head.isEmpty())) {
+    if (run != null && (run.term != news.term || news.head.isEmpty() || hasOldSchema(run))) {
       run.end();
       if (news.fleet.inLane(setup.lane()).programs().isEmpty()) {
         Space.dropRemoved(
@@ -150,6 +150,11 @@ final class FeedThread implements Readers {
             current.followed.follow(head);
           });
     }
+  }
+
+  /** The node learns a schema before it hands over any entry or program that needs it. */
+  private boolean hasOldSchema(Run current) {
+    return current.feed.schemaRevision() < setup.genesis().schema().revision();
   }
 
   /** One life of the feed. It is the feed's clock, so that no timer outlives it. */

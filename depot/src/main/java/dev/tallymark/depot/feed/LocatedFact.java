@@ -1,9 +1,13 @@
 package dev.tallymark.depot.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of one fact where it lies, with its columns located. One object serves for fact after
@@ -16,6 +20,7 @@ final class LocatedFact {
   private int[] starts = new int[8];
 
   private int columns;
+  private @Nullable AddedColumns added;
 
   /** The hashes of the columns whose bits are set in {@code hashed}. */
   private final long[] hashes = new long[Long.SIZE];
@@ -28,12 +33,22 @@ final class LocatedFact {
     open(batch.buffer(), batch.from(row), batch.to(row));
   }
 
+  /** The same, with defaults for the added columns that the stored row leaves out. */
+  void open(FactBatch batch, int row, AddedColumns gained) {
+    open(batch, row);
+    if (columns < gained.columns()) {
+      open(gained.whole(toBytes()));
+    }
+    added = gained.isEmpty() ? null : gained;
+  }
+
   void open(byte[] fact) {
     open(fact, 0, fact.length);
   }
 
   private void open(byte[] buffer, int from, int to) {
     bytes = buffer;
+    added = null;
     hashed = 0;
     hashedKey = -1;
     while ((columns = Values.locate(buffer, from, to, starts)) < 0) {
@@ -70,11 +85,20 @@ final class LocatedFact {
     return shard;
   }
 
-  /** How many bytes it has outside these columns. */
+  /**
+   * How many bytes it has outside these columns, which are in ascending order. Defaults of added
+   * columns do not count, so the size is the same under every revision of the schema.
+   */
   int sizeWithout(int[] some) {
     int size = starts[columns] - starts[0];
     for (int column : some) {
       size -= starts[column + 1] - starts[column];
+    }
+    for (int column = added == null ? columns : added.first(); column < columns; column++) {
+      if (Arrays.binarySearch(some, column) < 0
+          && requireNonNull(added).isDefault(column, bytes, starts[column], starts[column + 1])) {
+        size -= starts[column + 1] - starts[column];
+      }
     }
     return size;
   }

@@ -149,7 +149,7 @@ final class RowChunks {
     FactBatch facts = FactBatch.of(entry.rows());
     int next = first;
     for (int bytes = 0; next < facts.size() && bytes < CHUNK_BYTES; next++) {
-      fact.open(facts, next);
+      fact.open(facts, next, works.added().get(entry.stream()));
       bytes += fact.sizeWithout(privateColumns);
       long clock = fact.number(clockColumn);
       chunk.leastClock = Math.min(chunk.leastClock, clock);

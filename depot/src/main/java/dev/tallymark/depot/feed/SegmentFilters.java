@@ -70,7 +70,10 @@ final class SegmentFilters {
     clock = host.clock();
     building = new Alarm(clock, this::buildSome);
     this.log = log;
-    columns = schema.streams().stream().map(SegmentFilters::publicSymbols).toArray(int[][]::new);
+    columns =
+        schema.streams().stream()
+            .map(stream -> publicSymbols(stream, schema))
+            .toArray(int[][]::new);
   }
 
   /** For a reader that wants the facts which pass any of these guards. */
@@ -246,8 +249,9 @@ final class SegmentFilters {
   }
 
   /** What is skipped shows in the timing of seals, so it must not depend on a private value. */
-  private static int[] publicSymbols(Relation stream) {
-    List<Column> all = stream.columns();
+  private static int[] publicSymbols(Relation stream, Schema schema) {
+    // Nor can it depend on an added column, since a filter may be older than that.
+    List<Column> all = stream.columns().subList(0, schema.layout(stream).original());
     return IntStream.range(0, all.size())
         .filter(at -> all.get(at).type() == Type.SYMBOL)
         .filter(at -> all.get(at).isOrdinary())

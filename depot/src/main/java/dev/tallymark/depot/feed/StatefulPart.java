@@ -350,7 +350,7 @@ final class StatefulPart {
       FactBatch batch = FactBatch.of(entry.rows());
       var fact = new LocatedFact();
       for (int row = 0; row < batch.size(); row++) {
-        fact.open(batch, row);
+        fact.open(batch, row, works.added().get(entry.stream()));
         if (guard.passes(entry.stream(), fact)) {
           facts.add(fact.toBytes());
         }

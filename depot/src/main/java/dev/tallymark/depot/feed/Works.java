@@ -2,6 +2,7 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
@@ -24,6 +25,7 @@ record Works(
     CommittedLog log,
     SegmentFilters filters,
     Statics statics,
+    List<AddedColumns> added,
     Unclaimed unclaimed,
     Convoy rowConvoy,
     Convoy cohortConvoy,
@@ -38,7 +40,8 @@ record Works(
         lane,
         log,
         new SegmentFilters(host, log, genesis.schema()),
-        new Statics(genesis.statics()),
+        new Statics(genesis.statics(), genesis.schema()),
+        AddedColumns.ofStreams(genesis.schema()),
         new Unclaimed(host.clock(), log, twins),
         new Convoy(host.clock()),
         new Convoy(host.clock()),
@@ -67,9 +70,9 @@ record Works(
   Cut cut(List<Mark> marks) {
     return new Cut(
         new Roster(List.of(depot)),
-        marks.size(),
+        streams(),
         Time.NEVER,
-        (stream, _) -> marks.get(stream).through());
+        (stream, _) -> Mark.of(marks, stream).through());
   }
 
   int shards() {

@@ -2,6 +2,7 @@ package dev.tallymark.depot.log;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -21,6 +22,7 @@ import java.util.Optional;
  * @param facts for each stream, how many facts it had
  * @param carriedAt where the log started when facts were last carried on, or 0
  * @param clock the last clock setting in it
+ * @param schema at least all the news of the schema that it had
  */
 public record Base(
     long log,
@@ -30,7 +32,8 @@ public record Base(
     List<Long> forgotten,
     List<Long> facts,
     long carriedAt,
-    Optional<Entry.ClockSetting> clock) {
+    Optional<Entry.ClockSetting> clock,
+    SchemaChanges schema) {
   /** Of a log that is whole. */
   static Base none(long log, int streams) {
     List<Mark> open = Collections.nCopies(streams, Mark.NONE);
@@ -42,7 +45,17 @@ public record Base(
         Collections.nCopies(streams, Time.NEVER),
         Collections.nCopies(streams, 0L),
         0,
-        Optional.empty());
+        Optional.empty(),
+        SchemaChanges.NONE);
+  }
+
+  /** A stream that was added since has lost nothing. */
+  public long forgotten(int stream) {
+    return stream < forgotten.size() ? forgotten.get(stream) : Time.NEVER;
+  }
+
+  public long facts(int stream) {
+    return stream < facts.size() ? facts.get(stream) : 0;
   }
 
   public Point point() {
@@ -58,7 +71,8 @@ public record Base(
       Entry.Expire expiry,
       CommittedLog.Prefix gone,
       long newestGone,
-      Optional<Entry.ClockSetting> clockGone) {
+      Optional<Entry.ClockSetting> clockGone,
+      SchemaChanges known) {
     return new Base(
         log,
         gone,
@@ -67,7 +81,8 @@ public record Base(
         expiry.forgotten(),
         expiry.facts(),
         expiry.carries() ? gone.position() : carriedAt,
-        clockGone);
+        clockGone,
+        known);
   }
 
   public void write(Out out) {
@@ -80,10 +95,16 @@ public record Base(
         .list(forgotten, (time, o) -> o.signed(time))
         .list(facts, (count, o) -> o.natural(count))
         .natural(carriedAt);
-    clock.ifPresent(setting -> setting.write(out));
+    if (clock.isPresent() || schema.revision() > 0) {
+      out.flag(clock.isPresent());
+      clock.ifPresent(setting -> setting.write(out));
+      schema.write(out);
+    }
   }
 
-  /** Reads to the end of the input, because only some bases end with a clock setting. */
+  /**
+   * Reads to the end of the input, because only some bases end with a clock setting and a schema.
+   */
   public static Base read(In in) {
     long log = in.fixed();
     Point point = Point.read(in);
@@ -102,6 +123,7 @@ public record Base(
         in.list(In::signed),
         in.list(In::natural),
         in.natural(),
-        in.hasMore() ? Optional.of(Entry.ClockSetting.read(in)) : Optional.empty());
+        in.hasMore() && in.flag() ? Optional.of(Entry.ClockSetting.read(in)) : Optional.empty(),
+        in.hasMore() ? SchemaChanges.read(in) : SchemaChanges.NONE);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.depot.log;
 
 import dev.tallymark.depot.Entry;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
@@ -15,6 +16,7 @@ public final class Entries {
   private static final int CARRIED = 4;
   private static final int EXPIRE = 5;
   private static final int CLOCK_SETTING = 6;
+  private static final int SCHEMA_NEWS = 9;
   private static final int SALTED_FACTS = 32;
   private static final int SALTED_STATE = 33;
 
@@ -31,6 +33,7 @@ public final class Entries {
       case Entry.Facts(int stream, List<byte[]> rows) -> write(stream, FactBatch.of(rows), out);
       case Entry.Close(List<Mark> marks) -> write(marks, out.octet(CLOSE));
       case Entry.Join(String depot, long at) -> out.octet(JOIN).text(depot).signed(at);
+      case Entry.SchemaNews news -> news.changes().write(out.octet(SCHEMA_NEWS));
       case Entry.ClockSetting setting -> setting.write(out.octet(CLOCK_SETTING));
       case Entry.State state ->
           (state.salt() == UNSALTED
@@ -58,6 +61,7 @@ public final class Entries {
       case SALTED_FACTS -> facts(SALTED_FACTS, in);
       case CLOSE -> new Entry.Close(marks(in));
       case CLOCK_SETTING -> Entry.ClockSetting.read(in);
+      case SCHEMA_NEWS -> new Entry.SchemaNews(SchemaChanges.read(in));
       case JOIN -> join(in);
       case STATE -> state(UNSALTED, in);
       case SALTED_STATE -> state(in.fixed(), in);
@@ -127,6 +131,7 @@ public final class Entries {
           case Entry.Close close -> (long) OVERHEAD * close.marks().size();
           case Entry.Join join -> join.depot().length();
           case Entry.ClockSetting _ -> 0;
+          case Entry.SchemaNews news -> news.changes().source().length();
           case Entry.State state -> state.piece().length;
           case Entry.Carried carried -> weight(carried.facts().rows());
           case Entry.Expire expiry -> 2L * OVERHEAD * expiry.facts().size();

@@ -35,12 +35,12 @@ public final class FactIndex {
   private final Log log;
   private final IndexLimits limits;
   private final KeptLateFacts keptLate;
-  private final PageTree[] trees;
+  private PageTree[] trees = {};
 
   // For each stream, how many facts it has ever had, and a time that none of them is after. These
   // are saved in the log's head with every entry.
-  private final long[] totals;
-  private final long[] newest;
+  private long[] totals = {};
+  private long[] newest = {};
 
   // The pages have the facts of all entries before this position, and so many rows of that entry.
   private long position = UNREAD;
@@ -58,11 +58,20 @@ public final class FactIndex {
     this.log = log;
     this.limits = limits;
     keptLate = new KeptLateFacts(disk, streams, log::name);
-    trees = new PageTree[streams.count()];
-    Arrays.setAll(trees, stream -> new PageTree(disk, IndexKeys.PAGE.key(stream).toBytes()));
-    totals = new long[streams.count()];
-    newest = new long[streams.count()];
-    Arrays.fill(newest, Time.NEVER);
+    makeRoomFor(streams.count());
+  }
+
+  private void makeRoomFor(int count) {
+    int had = trees.length;
+    if (count > had) {
+      trees = Arrays.copyOf(trees, count);
+      totals = Arrays.copyOf(totals, count);
+      newest = Arrays.copyOf(newest, count);
+      for (int stream = had; stream < count; stream++) {
+        trees[stream] = new PageTree(disk, IndexKeys.PAGE.key(stream).toBytes());
+        newest[stream] = Time.NEVER;
+      }
+    }
   }
 
   /** Indexes the entries that it has not seen. After a restart, the first use does so anyway. */
@@ -85,6 +94,7 @@ public final class FactIndex {
   }
 
   public FactKeys keys(int stream, List<byte[]> rows) {
+    makeRoomFor(streams.count());
     FactBatch batch = FactBatch.of(rows);
     if (lastKeys == null || lastKeys.stream != stream || lastKeys.rows.buffer() != batch.buffer()) {
       lastKeys = new FactKeys(stream, batch, streams.clockColumn(stream), log.name());
@@ -108,6 +118,7 @@ public final class FactIndex {
 
   /** The mark for closing a stream through a time later than its last close. */
   public Mark advance(int stream, Mark last, long through) {
+    makeRoomFor(streams.count());
     if (through >= newest[stream] || last.count() == totals[stream]) {
       return new Mark(through, totals[stream]);
     }
@@ -184,7 +195,8 @@ public final class FactIndex {
   /** Drops what it knows of the closed facts up to a time for each stream, as entries expire. */
   void forget(List<Long> through, Batch batch) {
     catchUp();
-    for (int stream = 0; stream < totals.length; stream++) {
+    makeRoomFor(through.size());
+    for (int stream = 0; stream < through.size(); stream++) {
       long time = through.get(stream);
       if (totals[stream] > 0 && time != Time.NEVER) {
         trees[stream].dropThrough(time, batch);
@@ -199,7 +211,8 @@ public final class FactIndex {
   /** Knows no fact before a position, but that there were so many. */
   void restart(long start, List<Long> facts, Batch batch) {
     batch.deletePrefix(Space.FACTS.key().toBytes());
-    Arrays.setAll(totals, facts::get);
+    makeRoomFor(facts.size());
+    Arrays.setAll(totals, stream -> stream < facts.size() ? facts.get(stream) : 0);
     Arrays.fill(newest, Time.NEVER);
     Arrays.stream(trees).forEach(PageTree::clear);
     position = start;
@@ -207,17 +220,38 @@ public final class FactIndex {
     checkpointInto(batch);
   }
 
+  /** The totals of the streams that the fleet was founded with. */
   void write(Out out) {
-    for (int stream = 0; stream < totals.length; stream++) {
+    write(0, streams.founding(), out);
+  }
+
+  /** Those of the others, which end the log's head. */
+  void writeAdded(Out out) {
+    write(streams.founding(), totals.length, out);
+  }
+
+  private void write(int from, int to, Out out) {
+    for (int stream = from; stream < to; stream++) {
       out.natural(totals[stream]).signed(newest[stream]);
     }
   }
 
   void read(In in) {
-    for (int stream = 0; stream < totals.length; stream++) {
-      totals[stream] = in.natural();
-      newest[stream] = in.signed();
+    for (int stream = 0; stream < streams.founding(); stream++) {
+      read(stream, in);
     }
+  }
+
+  void readAdded(In in) {
+    for (int stream = streams.founding(); in.hasMore(); stream++) {
+      makeRoomFor(stream + 1);
+      read(stream, in);
+    }
+  }
+
+  private void read(int stream, In in) {
+    totals[stream] = in.natural();
+    newest[stream] = in.signed();
   }
 
   private void readCheckpoint() {

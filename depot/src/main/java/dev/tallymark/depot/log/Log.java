@@ -41,6 +41,7 @@ public final class Log {
   private final Streams streams;
   private final States states;
   private final ClockSettings clockSettings;
+  private final SchemaRecord schema;
   private final Hasher hasher = new Hasher();
   private final Recent recent = new Recent();
   private final TreeMap<Long, Entry.Join> joins = new TreeMap<>();
@@ -62,6 +63,7 @@ public final class Log {
 
   public Log(Disk disk, Streams streams, IndexLimits limits) {
     this.disk = disk;
+    schema = new SchemaRecord(disk, streams.known());
     index = new FactIndex(disk, streams, this, limits);
     this.streams = streams;
     states = new States(disk);
@@ -73,9 +75,10 @@ public final class Log {
       length = in.natural();
       index.read(in);
       expiries.addAll(in.list(In::natural));
+      index.readAdded(in);
     }
     byte[] expired = disk.get(BASE);
-    base = expired == null ? Base.none(name, streams.count()) : Base.read(new In(expired));
+    base = expired == null ? Base.none(name, streams.founding()) : Base.read(new In(expired));
     committed = start();
     byte[] positions = disk.get(JOINS);
     if (positions != null) {
@@ -96,7 +99,7 @@ public final class Log {
 
   /** The empty prefix, whether or not it has expired. */
   public CommittedLog.Prefix origin() {
-    return Base.none(name, streams.count()).prefix();
+    return Base.none(name, streams.founding()).prefix();
   }
 
   public Base base() {
@@ -120,6 +123,10 @@ public final class Log {
   /** From any thread. */
   @Nullable Stored cached(long position) {
     return recent.get(position);
+  }
+
+  public Streams streams() {
+    return streams;
   }
 
   public FactIndex index() {
@@ -182,6 +189,11 @@ public final class Log {
     return clockSettings.lastBefore(position).or(base::clock);
   }
 
+  /** A revision of the schema that every member which can ever lead has heard of. */
+  public int committedSchemaRevision() {
+    return schema.revisionBefore(committed);
+  }
+
   public CommittedLog.Prefix prefix(long position) {
     return new CommittedLog.Prefix(
         position,
@@ -214,7 +226,7 @@ public final class Log {
   public void rename(long newName) {
     Invariant.check(length == 0, "only an empty log takes another name");
     name = newName;
-    base = Base.none(name, streams.count());
+    base = Base.none(name, streams.founding());
     write(new Batch());
   }
 
@@ -239,6 +251,7 @@ public final class Log {
     var batch = new Batch().deleteRange(key(start()), key(length));
     states.dropBefore(Long.MAX_VALUE, batch);
     clockSettings.drop(0, length, batch);
+    schema.add(from.schema(), from.prefix().position() - 1, batch);
     index.restart(from.prefix().position(), from.facts(), batch);
     joins.clear();
     expiries.clear();
@@ -255,7 +268,11 @@ public final class Log {
     }
     Base next =
         base.after(
-            expiry, prefix(expiry.start()), newest(expiry.start()), clockSetting(expiry.start()));
+            expiry,
+            prefix(expiry.start()),
+            newest(expiry.start()),
+            clockSetting(expiry.start()),
+            streams.known().changes());
     var batch = new Batch().deleteRange(key(start()), key(expiry.start()));
     states.dropBefore(expiry.start(), batch);
     clockSettings.drop(0, expiry.start(), batch);
@@ -307,6 +324,8 @@ public final class Log {
         states.add(state, length, batch);
       } else if (entry instanceof Entry.ClockSetting setting) {
         clockSettings.add(length, setting, batch);
+      } else if (entry instanceof Entry.SchemaNews news) {
+        schema.add(news.changes(), length, batch);
       } else if (entry instanceof Entry.Expire) {
         expiries.add(length);
       }
@@ -340,6 +359,7 @@ public final class Log {
   public void truncate(long newLength) {
     Invariant.check(newLength >= committed, "what is committed stays");
     long oldLength = length;
+    schema.truncate(newLength);
     while (length > newLength) {
       var batch = new Batch().delete(key(length - 1));
       index.removeLast(batch);
@@ -416,6 +436,7 @@ public final class Log {
     var head = new Out().fixed(name).natural(length);
     index.write(head);
     head.list(expiries, (at, out) -> out.natural(at));
+    index.writeAdded(head);
     disk.write(batch.put(HEAD, head.toBytes()));
   }
 

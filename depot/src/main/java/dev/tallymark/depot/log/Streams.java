@@ -1,25 +1,30 @@
 package dev.tallymark.depot.log;
 
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.seal.Out;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Where a schema's streams keep their clocks, and which are the companions for late facts. */
+/**
+ * Where a schema's streams keep their clocks, which are the companions for late facts, and how
+ * their rows are stored. It follows the schema as that grows, and is for the node's own thread.
+ */
 public final class Streams {
-  private final int[] clockColumns;
+  private final KnownSchema known;
+  private Schema schema = Schema.EMPTY;
+  private int[] clockColumns = {};
+  private List<AddedColumns> added = List.of();
 
   public Streams(Schema schema) {
-    clockColumns = new int[schema.streams().size()];
-    for (int stream = 0; stream < clockColumns.length; stream++) {
-      Relation relation = schema.streams().get(stream);
-      clockColumns[stream] =
-          isCompanion(stream) ? relation.columns().size() - 1 : relation.indexOf(Column.Role.CLOCK);
-    }
+    this(new KnownSchema(schema));
+  }
+
+  public Streams(KnownSchema known) {
+    this.known = known;
   }
 
   public static boolean isCompanion(int stream) {
@@ -30,8 +35,17 @@ public final class Streams {
     return stream + 1;
   }
 
+  public KnownSchema known() {
+    return known;
+  }
+
   public int count() {
-    return clockColumns.length;
+    return known.newest().streams().size();
+  }
+
+  /** How many the fleet was founded with. */
+  int founding() {
+    return known.founding().streams().size();
   }
 
   public List<Integer> all() {
@@ -39,22 +53,60 @@ public final class Streams {
   }
 
   int clockColumn(int stream) {
+    follow();
     return clockColumns[stream];
   }
 
   public long clock(int stream, byte[] row) {
-    return Values.number(row, clockColumns[stream]);
+    return Values.number(row, clockColumn(stream));
   }
 
-  /** The companion's row for a late fact. */
-  public static byte[] stamped(byte[] row, long recorded) {
-    var out = new Out().raw(row);
+  /** The rows as they are stored and compared, which is without the defaults at their ends. */
+  public List<byte[]> stored(int stream, List<byte[]> rows) {
+    follow();
+    if (added.get(stream).isEmpty()) {
+      return rows;
+    }
+    FactBatch given = FactBatch.of(rows);
+    byte[] buffer = given.buffer();
+    var stored = new FactBatch.Builder();
+    for (int row = 0; row < given.size(); row++) {
+      int from = given.from(row);
+      stored.add(buffer, from, added.get(stream).storedEnd(buffer, from, given.to(row)));
+    }
+    return stored.build();
+  }
+
+  /** The companion's row for a late fact. Added columns come after the time of recording. */
+  public byte[] stamped(int companion, byte[] row, long recorded) {
+    int at = Values.offset(row, clockColumn(companion));
+    var out = new Out().raw(row, 0, at);
     Values.writeNumber(out, recorded);
-    return out.toBytes();
+    return out.raw(row, at, row.length - at).toBytes();
   }
 
   /** The late fact in a companion's row. */
-  byte[] unstamped(int companion, byte[] row) {
-    return Arrays.copyOf(row, Values.offset(row, clockColumns[companion]));
+  public byte[] unstamped(int companion, byte[] row) {
+    int rest = Values.offset(row, clockColumn(companion) + 1);
+    return new Out()
+        .raw(row, 0, Values.offset(row, clockColumn(companion)))
+        .raw(row, rest, row.length - rest)
+        .toBytes();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // each revision is made once
+  private void follow() {
+    if (schema != known.newest()) {
+      schema = known.newest();
+      added = AddedColumns.ofStreams(schema);
+      clockColumns =
+          IntStream.range(0, added.size())
+              .map(
+                  stream ->
+                      isCompanion(stream)
+                          ? added.get(stream).first() - 1
+                          : schema.streams().get(stream).indexOf(Column.Role.CLOCK))
+              .toArray();
+    }
   }
 }

@@ -113,7 +113,8 @@ public final class Evaluation {
       Relation stream = plan.schema().streams().get(number);
       Path file = FactFiles.path(facts, stream);
       if (Files.exists(file)) {
-        opened.add(new StreamFile(file, stream, number, closesMatter));
+        opened.add(
+            new StreamFile(file, stream, plan.schema().layout(stream), number, closesMatter));
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.engine.FactFiles;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Out;
@@ -15,7 +16,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Reads the tuples of one relation from a file, line by line. */
 public final class FactReader implements Closeable {
@@ -24,6 +28,11 @@ public final class FactReader implements Closeable {
   private static final long CLOCK_LIMIT = 1L << 53;
 
   private final Relation relation;
+  private final ColumnLayout layout;
+
+  /** The columns of the current line's fields. */
+  private List<Integer> order;
+
   private final Type[] types;
   private final byte[] delimiter;
   private final Lines lines;
@@ -33,6 +42,16 @@ public final class FactReader implements Closeable {
   private long clock;
 
   public FactReader(Path file, Relation relation, String delimiter) throws IOException {
+    this(file, relation, ColumnLayout.of(relation.columns().size(), Map.of()), delimiter);
+  }
+
+  /**
+   * Lines have the columns in the schema's written order, and may leave out those with defaults.
+   */
+  public FactReader(Path file, Relation relation, ColumnLayout layout, String delimiter)
+      throws IOException {
+    this.layout = layout;
+    order = layout.written();
     if (delimiter.isEmpty()) {
       throw new FactFiles.Malformed(file + ": the delimiter is empty");
     }
@@ -61,8 +80,10 @@ public final class FactReader implements Closeable {
   /** The line's tuple, in the form of {@link Values}. */
   public byte[] values() throws IOException {
     out.clear();
+    chooseOrder();
     int from = lines.start();
-    for (int column = 0; column < types.length; column++) {
+    for (int field = 0; field < order.size(); field++) {
+      int column = order.get(field);
       int to = fieldEnd(column, from);
       if (types[column] == Type.SYMBOL) {
         requireUtf8(column, from, to);
@@ -83,7 +104,33 @@ public final class FactReader implements Closeable {
     if (from < lines.end() && types.length > 0) {
       throw lines.problem(from, "column " + (types.length + 1) + " is one too many: " + shape());
     }
-    return out.toBytes();
+    return layout.defaults().isEmpty() ? out.toBytes() : withDefaults(out.toBytes());
+  }
+
+  private void chooseOrder() throws IOException {
+    if (layout.defaults().isEmpty()) {
+      return;
+    }
+    int fields = 0;
+    for (int from = lines.start(); from <= lines.end(); fields++) {
+      from = fieldEnd(0, from) + delimiter.length;
+    }
+    if (fields != order.size()) {
+      order = layout.columnsFor(fields).orElse(layout.written());
+    }
+  }
+
+  /** Puts the values of a line in the order of the columns' numbers, and fills the gaps. */
+  private byte[] withDefaults(byte[] fields) {
+    List<Object> given = Values.decode(fields);
+    return Values.encode(
+        IntStream.range(0, types.length)
+            .mapToObj(
+                column ->
+                    order.contains(column)
+                        ? given.get(order.indexOf(column))
+                        : layout.defaultOf(column).orElseThrow())
+            .toList());
   }
 
   /** The clock of the fact that {@link #values} gave last. */
@@ -93,9 +140,10 @@ public final class FactReader implements Closeable {
 
   /** Reads nothing of the line but its clock. */
   public long peekClock() throws IOException {
+    chooseOrder();
     int from = lines.start();
-    for (int column = 0; column < clockColumn; column++) {
-      from = fieldEnd(column, from) + delimiter.length;
+    for (int field = 0; order.get(field) != clockColumn; field++) {
+      from = fieldEnd(order.get(field), from) + delimiter.length;
     }
     return number(clockColumn, from, fieldEnd(clockColumn, from));
   }
@@ -178,7 +226,11 @@ public final class FactReader implements Closeable {
   }
 
   private String describe(int column) {
-    return "column " + (column + 1) + " (" + relation.columns().get(column).name() + ")";
+    return "column "
+        + (order.indexOf(column) + 1)
+        + " ("
+        + relation.columns().get(column).name()
+        + ")";
   }
 
   private String shape() {

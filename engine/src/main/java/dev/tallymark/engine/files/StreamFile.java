@@ -2,6 +2,7 @@ package dev.tallymark.engine.files;
 
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.FactFiles;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -27,10 +28,11 @@ final class StreamFile implements Closeable {
   private boolean ended;
 
   /** {@code survey} says whether closes are of any use. */
-  StreamFile(Path file, Relation stream, int number, boolean survey) throws IOException {
+  StreamFile(Path file, Relation stream, ColumnLayout layout, int number, boolean survey)
+      throws IOException {
     this.number = number;
-    earliest = survey && Files.isRegularFile(file) ? survey(file, stream) : new long[0];
-    reader = new FactReader(file, stream, "\t");
+    earliest = survey && Files.isRegularFile(file) ? survey(file, stream, layout) : new long[0];
+    reader = new FactReader(file, stream, layout, "\t");
   }
 
   int number() {
@@ -71,9 +73,9 @@ final class StreamFile implements Closeable {
     reader.close();
   }
 
-  private static long[] survey(Path file, Relation stream) throws IOException {
+  private static long[] survey(Path file, Relation stream, ColumnLayout layout) throws IOException {
     var blocks = new LongArrayList();
-    try (var reader = new FactReader(file, stream, "\t")) {
+    try (var reader = new FactReader(file, stream, layout, "\t")) {
       long least = Time.FOR_EVER;
       for (long line = 1; reader.nextLine(); line++) {
         least = Math.min(least, reader.peekClock());

@@ -25,7 +25,7 @@ final class CutOrder {
   }
 
   boolean includes(Cut cut, Cut other) {
-    for (int stream = 0; stream < cut.streams(); stream++) {
+    for (int stream = 0; stream < other.streams(); stream++) {
       if (cut.through(stream) < other.through(stream)) {
         return false;
       }

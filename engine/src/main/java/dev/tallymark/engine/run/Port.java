@@ -1,5 +1,6 @@
 package dev.tallymark.engine.run;
 
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.store.Codec;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.seal.Cut;
@@ -19,6 +20,9 @@ final class Port {
   private final int clock;
   private final long[] tuple;
 
+  /** Null unless it takes the facts of a stream that has gained columns. */
+  private @Nullable AddedColumns added;
+
   Port(LiveTable table, Codec codec, boolean[] used) {
     this.table = table;
     this.codec = codec;
@@ -33,6 +37,15 @@ final class Port {
 
   Port(LiveTable table, Codec codec) {
     this(table, codec, Codec.all(table.store().types().size()));
+  }
+
+  void fillFrom(AddedColumns columns) {
+    added = columns.isEmpty() ? null : columns;
+  }
+
+  /** A fact with exactly the columns that the table was planned with. */
+  byte[] asPlanned(byte[] fact) {
+    return added == null ? fact : added.withColumns(fact, tuple.length);
   }
 
   void expect(byte[] values) {

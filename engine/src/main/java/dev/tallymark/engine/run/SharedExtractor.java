@@ -223,7 +223,8 @@ public final class SharedExtractor implements Extractor {
         if (relation.kind() instanceof Relation.Stream) {
           boolean[] used = slots.get(schema.streamNumber(relation.name())).used;
           boolean[] usedHere = shape.usedColumns(relation);
-          for (int column = 0; column < used.length; column++) {
+          // A plan of an earlier revision of the schema has only the first of the columns.
+          for (int column = 0; column < usedHere.length; column++) {
             used[column] |= usedHere[column];
           }
         } else if (shape.isFixed(relation.name())) {
@@ -235,7 +236,8 @@ public final class SharedExtractor implements Extractor {
       symbolic =
           Codec.symbolic(
               shape.steps().getFirst().head().arguments().stream().map(Term::type).toList());
-      fixed.forEach((name, store) -> load(store, statics.getOrDefault(name, List.of())));
+      var fitted = new Engine.Setup(schema, stage, statics, Time.NEVER).statics();
+      fixed.forEach((name, store) -> load(store, fitted.getOrDefault(name, List.of())));
       flats.add(this);
       // It may want a column that was passed over.
       decoded = false;

@@ -3,6 +3,7 @@ package dev.tallymark.engine.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Due;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Pages;
@@ -149,6 +150,7 @@ public final class StageEngine implements Engine {
     } else if (relation.kind() instanceof Relation.Stream) {
       int stream = setup.schema().streamNumber(relation.name());
       streams[stream] = new Port(table, codec, circuit.shape.usedColumns(relation));
+      streams[stream].fillFrom(new AddedColumns(setup.schema().layout(relation)));
     } else if (relation.kind() instanceof Relation.Tick(long period, var from)) {
       tickers.add(new Ticker(table, period, from.orElse(since)));
     }
@@ -186,7 +188,8 @@ public final class StageEngine implements Engine {
   public void fact(int stream, byte[] values) {
     Port port = streams[stream];
     if (port != null) {
-      byte[] taken = pseudonymized == null ? values : pseudonymized.fact(stream, values);
+      byte[] seen = port.asPlanned(values);
+      byte[] taken = pseudonymized == null ? seen : pseudonymized.fact(stream, seen);
       inbox.add(new Fact(port, stream, taken));
       inboxBytes += taken.length;
     }

@@ -35,7 +35,8 @@ statement
   | head (',' head)* ('<=' subsumer=atom)? (':-' body)? '.'                     # clause
   ;
 
-column : word ':' type=IDENT roles+=IDENT* ;
+column : word ':' type=IDENT roles+=IDENT* ('=' constant roles+=IDENT*)? ;
+constant : minus='-'? value=(STRING | INTEGER | UNSIGNED | FLOAT | DURATION) ;
 hint : {isHint()}? IDENT DURATION? ;
 option : IDENT '=' value=(STRING | IDENT | INTEGER | TRUE | FALSE) ;
 order : INTEGER ':' '(' (INTEGER (',' INTEGER)*)? ')' ;

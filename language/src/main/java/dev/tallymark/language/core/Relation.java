@@ -51,6 +51,10 @@ public record Relation(String name, List<Column> columns, Kind kind, Span span) 
     }
   }
 
+  public List<String> columnNames() {
+    return columns().stream().map(Column::name).toList();
+  }
+
   /** The positions of all the columns with this role. */
   public int[] columnsWith(Column.Role role) {
     return IntStream.range(0, columns.size())

@@ -2,20 +2,29 @@ package dev.tallymark.language.core;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The fleet's inputs.
  *
- * @param streams in order of declaration, each followed by its {@code _late} companion. A stream's
- *     position here is its number on disk and on the wire.
+ * @param streams in the order in which the fleet gained them, each followed by its {@code _late}
+ *     companion. A stream's position here is its number on disk and on the wire.
  * @param types the primitive behind each name that the schema declares with {@code .type}
+ * @param layouts by relation. Those with no default and no added column may be left out.
+ * @param revision how often it has been added to since the fleet was founded
  */
-public record Schema(List<Relation> streams, List<Relation> statics, Map<String, Type> types) {
+public record Schema(
+    List<Relation> streams,
+    List<Relation> statics,
+    Map<String, Type> types,
+    Map<String, ColumnLayout> layouts,
+    int revision) {
   public static final Schema EMPTY = new Schema(List.of(), List.of());
 
   /** A schema with no types of its own. */
   public Schema(List<Relation> streams, List<Relation> statics) {
-    this(streams, statics, Map.of());
+    this(streams, statics, Map.of(), Map.of(), 0);
   }
 
   /** The number of the stream, or -1. */
@@ -26,5 +35,23 @@ public record Schema(List<Relation> streams, List<Relation> statics, Map<String,
       }
     }
     return -1;
+  }
+
+  public Stream<Relation> relations() {
+    return Stream.concat(streams.stream(), statics.stream());
+  }
+
+  public Optional<Relation> find(String name) {
+    return relations().filter(relation -> relation.name().equals(name)).findFirst();
+  }
+
+  /** For a relation of the schema as this revision has it, or for a program's own. */
+  public ColumnLayout layout(Relation relation) {
+    // A plan names a later table of a static relation as in `region@1f`.
+    int table = relation.kind() instanceof Relation.Static ? relation.name().indexOf('@') : -1;
+    String name = table < 0 ? relation.name() : relation.name().substring(0, table);
+    return layouts.get(name) instanceof ColumnLayout layout
+        ? layout
+        : ColumnLayout.of(relation.columns().size(), Map.of());
   }
 }

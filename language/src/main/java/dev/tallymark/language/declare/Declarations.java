@@ -1,6 +1,7 @@
 package dev.tallymark.language.declare;
 
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Relation;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 /** The types, relations and states that a source may name. */
 public final class Declarations {
   private final Findings findings;
+  private final Schema schema;
   private final Sorts sorts;
   private final Map<String, Signature> signatures = new LinkedHashMap<>();
 
@@ -38,6 +40,7 @@ public final class Declarations {
 
   Declarations(Tree tree, Schema schema, Findings findings) {
     this.findings = findings;
+    this.schema = schema;
     this.sorts = new Sorts(tree, schema.types(), findings);
   }
 
@@ -158,6 +161,15 @@ public final class Declarations {
                   "the second")
               .label(first.span(), "the first"));
     }
+    if (attribute.defaultValue().isPresent()
+        && !(kind instanceof Relation.Stream || kind instanceof Relation.Static)) {
+      findings.add(
+          Diagnostic.error(
+              "misplaced",
+              "only the schema's columns can have defaults",
+              attribute.defaultValue().get().span(),
+              "remove this"));
+    }
     if (attribute.role() != Column.Role.PLAIN && !(kind instanceof Relation.Stream)) {
       String role = attribute.role().name().toLowerCase(Locale.ROOT);
       findings.add(
@@ -168,6 +180,10 @@ public final class Declarations {
                   "not in a stream")
               .help("remove `" + role + "`"));
     }
+  }
+
+  public ColumnLayout layout(Signature signature) {
+    return schema.layout(signature.relation());
   }
 
   public Sorts sorts() {

@@ -1,23 +1,28 @@
 package dev.tallymark.language.declare;
 
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.syntax.Statement;
 import dev.tallymark.language.syntax.Tree;
 import dev.tallymark.language.text.Findings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Checks a schema, and gives each stream its late companion. */
 public final class Schemas {
   private static final String RECORDED = "recorded";
 
   private final Findings findings;
+  private final Map<String, ColumnLayout> layouts = new HashMap<>();
 
   private Schemas(Findings findings) {
     this.findings = findings;
@@ -36,9 +41,11 @@ public final class Schemas {
         case Statement.Declaration d when d.keyword() == Statement.Keyword.STREAM ->
             declarations
                 .add(d, new Relation.Stream(d.offsite()))
-                .ifPresent(s -> streams.add(checked(s.relation(), d)));
+                .ifPresent(s -> streams.add(checked(withDefaults(s.relation(), d), d)));
         case Statement.Declaration d when d.keyword() == Statement.Keyword.STATIC ->
-            declarations.add(d, new Relation.Static()).ifPresent(s -> statics.add(s.relation()));
+            declarations
+                .add(d, new Relation.Static())
+                .ifPresent(s -> statics.add(withDefaults(s.relation(), d)));
         case Statement.Subtype _, Statement.Union _ -> {}
         default ->
             findings.add(
@@ -66,8 +73,24 @@ public final class Schemas {
                             .label(stream.span(), "it holds the late facts of this stream")));
       }
       withCompanions.addAll(List.of(stream, late));
+      if (layouts.get(stream.name()) instanceof ColumnLayout layout) {
+        layouts.put(late.name(), ColumnLayout.of(late.columns().size(), layout.defaults()));
+      }
     }
-    return new Schema(List.copyOf(withCompanions), List.copyOf(statics), declarations.types());
+    return new Schema(
+        List.copyOf(withCompanions),
+        List.copyOf(statics),
+        declarations.types(),
+        Map.copyOf(layouts),
+        0);
+  }
+
+  private Relation withDefaults(Relation relation, Statement.Declaration declaration) {
+    Map<Integer, Term> defaults = ColumnDefaults.of(declaration, relation, findings);
+    if (!defaults.isEmpty()) {
+      layouts.put(relation.name(), ColumnLayout.of(relation.columns().size(), defaults));
+    }
+    return relation;
   }
 
   private Relation checked(Relation stream, Statement.Declaration declaration) {

@@ -29,7 +29,7 @@ public record Signature(Relation relation, List<Sort> sorts, boolean isState) {
   }
 
   public List<String> columnNames() {
-    return relation.columns().stream().map(Column::name).toList();
+    return relation.columnNames();
   }
 
   public boolean isFromSchema() {

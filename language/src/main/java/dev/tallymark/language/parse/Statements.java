@@ -6,6 +6,7 @@ import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.grammar.RulesLexer;
 import dev.tallymark.language.grammar.RulesParser;
+import dev.tallymark.language.syntax.Expr;
 import dev.tallymark.language.syntax.Goal;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.syntax.Statement;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.antlr.v4.runtime.Token;
 
@@ -120,7 +122,25 @@ final class Statements {
       role = Column.Role.valueOf(word.text().toUpperCase(Locale.ROOT));
     }
     return new Statement.Attribute(
-        places.name(node.word().getStart()), places.name(node.type), role);
+        places.name(node.word().getStart()),
+        places.name(node.type),
+        role,
+        Optional.ofNullable(node.constant()).map(this::constant));
+  }
+
+  private Expr constant(RulesParser.ConstantContext node) {
+    Expr value = Constants.leaf(node.value.getType(), places.of(node.value));
+    Span span = places.of(node);
+    return node.minus == null
+        ? value
+        : switch (value) {
+          case Expr.Whole whole -> new Expr.Whole(whole.value().negate(), span);
+          case Expr.Decimal decimal -> new Expr.Decimal(-decimal.value(), span);
+          case Expr.Duration duration -> new Expr.Duration(-duration.millis(), span);
+          default ->
+              throw new Refusal(
+                  SyntaxErrors.error("this constant cannot be negative", span, "remove the sign"));
+        };
   }
 
   private static void expect(Name word, String what, List<String> known) {

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Resolves an atom: finds its relation, and puts its arguments in the order of the columns. */
 record Atoms(Declarations declarations, Findings findings) {
@@ -52,7 +53,9 @@ record Atoms(Declarations declarations, Findings findings) {
                       : "declare it with `.state`, or give it a `time` column"));
     }
     List<Expr> arguments =
-        atom.columns().map(c -> byName(atom, c, signature)).orElse(atom.arguments());
+        atom.columns()
+            .map(c -> byName(atom, c, signature))
+            .orElseGet(() -> byPosition(atom, signature));
     int wanted = signature.sorts().size();
     if (arguments.size() != wanted) {
       findings.add(
@@ -68,13 +71,37 @@ record Atoms(Declarations declarations, Findings findings) {
                   "wrong number of arguments")
               .help(
                   "it is `"
-                      + signature.outline()
+                      + outline(signature)
                       + "`"
                       + (wanted > 3
                           ? "; in a body, `" + signature.name() + "{column: x}` names only some"
                           : "")));
     }
     return new Item.Read(signature, arguments, atom.time(), atom.span());
+  }
+
+  /** Columns with defaults may be left out. Arguments that do not fit stay as they are. */
+  private List<Expr> byPosition(Goal.Atom atom, Signature signature) {
+    Optional<List<Integer>> columns =
+        signature.isFromSchema()
+            ? declarations.layout(signature).columnsFor(atom.arguments().size())
+            : Optional.empty();
+    if (columns.isEmpty()) {
+      return atom.arguments();
+    }
+    var arguments =
+        new ArrayList<Expr>(
+            Collections.nCopies(signature.sorts().size(), new Expr.Wildcard(atom.span())));
+    for (int i = 0; i < columns.get().size(); i++) {
+      arguments.set(columns.get().get(i), atom.arguments().get(i));
+    }
+    return arguments;
+  }
+
+  private String outline(Signature signature) {
+    return declarations.layout(signature).written().stream()
+        .map(signature.columnNames()::get)
+        .collect(Collectors.joining(", ", signature.name() + "(", ")"));
   }
 
   private List<Expr> byName(Goal.Atom atom, List<Name> given, Signature signature) {
@@ -94,7 +121,7 @@ record Atoms(Declarations declarations, Findings findings) {
                 column.span(),
                 "unknown column");
         findings.add(
-            Spelling.suggest(error, column.text(), columns, "it is `" + signature.outline() + "`"));
+            Spelling.suggest(error, column.text(), columns, "it is `" + outline(signature) + "`"));
       } else if (first != null) {
         findings.add(
             Diagnostic.error(

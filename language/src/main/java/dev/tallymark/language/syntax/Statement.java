@@ -4,6 +4,7 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Directive;
 import dev.tallymark.language.core.Span;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A declaration, directive or clause. One that lists several relations is repeated for each. */
@@ -22,7 +23,7 @@ public sealed interface Statement {
     STATIC
   }
 
-  record Attribute(Name name, Name type, Column.Role role) {}
+  record Attribute(Name name, Name type, Column.Role role, Optional<Expr> defaultValue) {}
 
   /** {@code .type name <: parent} */
   record Subtype(Name name, Name parent, Span span) implements Statement {}

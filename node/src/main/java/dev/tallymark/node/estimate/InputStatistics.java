@@ -1,9 +1,11 @@
 package dev.tallymark.node.estimate;
 
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.node.estimate.RowRate.Kind;
 import dev.tallymark.node.estimate.RowRate.Spread;
@@ -84,7 +86,10 @@ final class InputStatistics {
 
   private Set<Object> scan(Lookup lookup) {
     var values = new HashSet<>();
-    for (byte[] encoded : genesis.statics().getOrDefault(lookup.relation, List.of())) {
+    Schema schema = genesis.schema();
+    List<byte[]> rows = genesis.statics().getOrDefault(lookup.relation, List.of());
+    for (byte[] encoded :
+        schema.find(lookup.relation).map(one -> AddedColumns.fit(rows, one, schema)).orElse(rows)) {
       List<Object> row = Values.decode(encoded);
       if (IntStream.range(0, lookup.constants.size())
           .allMatch(i -> matches(lookup.constants.get(i), row.get(i)))) {

@@ -152,6 +152,9 @@ public sealed interface Change {
    */
   record SettleShard(int shard, List<String> twins) implements Change {}
 
+  /** Refused unless it is the next revision, so it was compared with the schema in force. */
+  record ExtendSchema(SchemaChanges changes) implements Change {}
+
   /** Empty means for ever. Refused for facts unless every shard has two twins. */
   record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
 

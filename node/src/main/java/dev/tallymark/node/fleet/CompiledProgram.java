@@ -29,7 +29,7 @@ public record CompiledProgram(LookBack lookBack, Outline outline, StoredPlan pla
   /** Refuses a plan that the nodes could not read back. */
   public static Result<CompiledProgram> of(Source source, Plan plan, LookBack lookBack) {
     byte[] encoded = PlanCodec.encode(plan);
-    var stored = StoredPlan.of(encoded);
+    var stored = StoredPlan.of(encoded, plan.schema().revision());
     if (encoded.length > MAX_PLAN_BYTES || stored.decode(plan.schema()).isEmpty()) {
       var start = new Span(source, 0, 0);
       return Result.refused(

@@ -167,4 +167,9 @@ public record Deployment(
         in.fixed(),
         ProgramOptions.read(in));
   }
+
+  /** The revision of the schema that it was deployed under, and sees for as long as it runs. */
+  public int schemaRevision() {
+    return options.plan().map(StoredPlan::schemaRevision).orElse(0);
+  }
 }

@@ -28,18 +28,36 @@ public record Fleet(
     List<List<String>> shards,
     SortedMap<String, Deployment> programs,
     SortedMap<String, Bearer> tokens,
-    Retention retention) {
+    Retention retention,
+    SchemaChanges schema) {
+
+  /** With the founding schema. */
+  public Fleet(
+      long version,
+      SortedMap<String, Site> sites,
+      List<String> tallies,
+      List<List<String>> shards,
+      SortedMap<String, Deployment> programs,
+      SortedMap<String, Bearer> tokens,
+      Retention retention) {
+    this(version, sites, tallies, shards, programs, tokens, retention, SchemaChanges.NONE);
+  }
+
+  Fleet withSchema(SchemaChanges changes) {
+    return new Fleet(version + 1, sites, tallies, shards, programs, tokens, retention, changes);
+  }
+
   Fleet withTokens(SortedMap<String, Bearer> held) {
-    return new Fleet(version + 1, sites, tallies, shards, programs, held, retention);
+    return new Fleet(version + 1, sites, tallies, shards, programs, held, retention, schema);
   }
 
   public Fleet with(long newVersion, Retention kept) {
-    return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept);
+    return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept, schema);
   }
 
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
-    return new Fleet(version + 1, sites, nodes, twins, programs, tokens, retention);
+    return new Fleet(version + 1, sites, nodes, twins, programs, tokens, retention, schema);
   }
 
   /** The fleet as one lane sees it. The programs of the other lanes count as removed. */
@@ -52,7 +70,7 @@ public record Fleet(
                 .filter(run -> run.priority() == lane)
                 .orElseGet(program::currentRun));
     own.values().removeIf(program -> program.priority() != lane);
-    return new Fleet(version, sites, tallies, shards, own, tokens, retention);
+    return new Fleet(version, sites, tallies, shards, own, tokens, retention, schema);
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */

@@ -8,13 +8,14 @@ import java.util.OptionalLong;
 /**
  * What a fleet is founded with. It is configuration, the same at every node, and never changes.
  *
+ * @param schemas the founding schema, and the later revisions that this node has heard of
  * @param statics the tuples of each static relation, in the form of {@code Values}
  * @param closeAllowanceMillis with a wall clock, how far behind it depots close by themselves
  * @param fleet version 0 of the catalog
  * @param quotas the exception: no answer depends on them, so they may change between starts
  */
 public record Genesis(
-    Schema schema,
+    KnownSchema schemas,
     Map<String, List<byte[]>> statics,
     OptionalLong closeAllowanceMillis,
     Fleet fleet,
@@ -25,5 +26,29 @@ public record Genesis(
       OptionalLong closeAllowanceMillis,
       Fleet fleet) {
     this(schema, statics, closeAllowanceMillis, fleet, Quotas.DEFAULT);
+  }
+
+  public Genesis(
+      Schema schema,
+      Map<String, List<byte[]>> statics,
+      OptionalLong closeAllowanceMillis,
+      Fleet fleet,
+      Quotas quotas) {
+    this(new KnownSchema(schema), statics, closeAllowanceMillis, fleet, quotas);
+  }
+
+  /** The newest schema that this node has heard of. It can grow between two calls. */
+  public Schema schema() {
+    return schemas.newest();
+  }
+
+  /** The same with a schema that stays at one revision, which this node must have heard of. */
+  public Genesis atRevision(int revision) {
+    return new Genesis(schemas.through(revision), statics, closeAllowanceMillis, fleet, quotas);
+  }
+
+  /** The same with a schema that stays as it is now. */
+  public Genesis snapshot() {
+    return atRevision(schema().revision());
   }
 }

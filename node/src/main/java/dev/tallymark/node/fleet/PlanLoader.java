@@ -32,7 +32,7 @@ final class PlanLoader {
 
   PlanLoader(Deployment program, Genesis genesis) {
     this.program = program;
-    this.genesis = genesis;
+    this.genesis = genesis.atRevision(program.schemaRevision());
     source = new Source(program.name(), program.source());
     layout = new Layout.Fleet(genesis.fleet().shards().size(), program.options().localWork());
   }

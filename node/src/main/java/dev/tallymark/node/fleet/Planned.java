@@ -51,7 +51,10 @@ public record Planned(
   public static Planned of(Deployment program, Genesis genesis) {
     Deque<Planned> recent = RECENT.get();
     for (Planned planned : recent) {
-      if (planned.genesis == genesis
+      if (planned.genesis.fleet() == genesis.fleet()
+          && planned.genesis.schemas().founding() == genesis.schemas().founding()
+          && planned.genesis.statics() == genesis.statics()
+          && planned.genesis.schema().revision() <= genesis.schema().revision()
           && planned.program.equals(program)
           && planned.program.planBytes() == program.planBytes()) {
         return planned;

@@ -18,18 +18,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredPlan {
   private final long digest;
+  private final int schemaRevision;
 
   /** Empty if only the digest is here. */
   private final byte[] body;
 
-  private StoredPlan(long digest, byte[] body) {
+  private StoredPlan(long digest, int schemaRevision, byte[] body) {
+    this.schemaRevision = schemaRevision;
     this.digest = digest;
     this.body = body;
   }
 
   /** From the bytes of {@link PlanCodec#encode}. */
+  public static StoredPlan of(byte[] encoded, int schemaRevision) {
+    return new StoredPlan(digestOf(encoded), schemaRevision, Squeeze.pack(encoded));
+  }
+
+  /** For the founding schema. */
   public static StoredPlan of(byte[] encoded) {
-    return new StoredPlan(digestOf(encoded), Squeeze.pack(encoded));
+    return of(encoded, 0);
+  }
+
+  /** The revision that it was made for, and must be decoded with. */
+  public int schemaRevision() {
+    return schemaRevision;
   }
 
   /** Empty if only the digest is here, or if this build cannot run the plan. */
@@ -44,7 +56,7 @@ public final class StoredPlan {
   }
 
   StoredPlan digestOnly() {
-    return new StoredPlan(digest, new byte[0]);
+    return new StoredPlan(digest, schemaRevision, new byte[0]);
   }
 
   /** How much of the catalog it takes at this node. */
@@ -53,11 +65,11 @@ public final class StoredPlan {
   }
 
   void write(Out out) {
-    out.fixed(digest).bytes(body);
+    out.fixed(digest).natural(schemaRevision).bytes(body);
   }
 
   static StoredPlan read(In in) {
-    return new StoredPlan(in.fixed(), in.bytes());
+    return new StoredPlan(in.fixed(), in.index(), in.bytes());
   }
 
   private static long digestOf(byte[] encoded) {
@@ -70,7 +82,9 @@ public final class StoredPlan {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof StoredPlan plan && plan.digest == digest;
+    return other instanceof StoredPlan plan
+        && plan.digest == digest
+        && plan.schemaRevision == schemaRevision;
   }
 
   @Override

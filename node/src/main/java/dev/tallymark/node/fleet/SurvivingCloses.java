@@ -20,17 +20,22 @@ import java.util.stream.IntStream;
  */
 public record SurvivingCloses(List<Long> through, long lastProgram, SortedSet<Long> behind) {
   public long of(long program, int stream) {
-    return program > lastProgram || behind.contains(program) || stream >= through.size()
-        ? Time.NEVER
-        : through.get(stream);
+    return program > lastProgram || behind.contains(program) ? Time.NEVER : through(stream);
+  }
+
+  /** A stream that was added later is closed as far as all the others, as {@code Mark.of} says. */
+  private long through(int stream) {
+    return stream < through.size()
+        ? through.get(stream)
+        : through.stream().min(Long::compare).orElse(Time.NEVER);
   }
 
   SurvivingCloses meet(SurvivingCloses other) {
     var both = new TreeSet<>(behind);
     both.addAll(other.behind);
     List<Long> least =
-        IntStream.range(0, Math.min(through.size(), other.through.size()))
-            .mapToObj(stream -> Math.min(through.get(stream), other.through.get(stream)))
+        IntStream.range(0, Math.max(through.size(), other.through.size()))
+            .mapToObj(stream -> Math.min(through(stream), other.through(stream)))
             .toList();
     return new SurvivingCloses(least, Math.min(lastProgram, other.lastProgram), both);
   }

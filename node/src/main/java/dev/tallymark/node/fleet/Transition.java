@@ -45,6 +45,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
+      case Change.ExtendSchema(SchemaChanges next) -> extendSchema(fleet, next);
       case Change.Retain retain -> retain(fleet, retain);
       case Change.Expire expire -> expire(fleet, expire);
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
@@ -266,6 +267,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
     return withSite(fleet, site.with(site.log(), at), fleet.tokens());
   }
 
+  private static Transition extendSchema(Fleet fleet, SchemaChanges next) {
+    return next.revision() == fleet.schema().revision() + 1
+        ? changed(fleet.withSchema(next))
+        : unchanged(fleet, next.equals(fleet.schema()));
+  }
+
   private static Transition retain(Fleet fleet, Change.Retain retain) {
     if (retain.factsMillis().isPresent()
         && fleet.shards().stream().anyMatch(twins -> twins.size() < 2)) {
@@ -296,7 +303,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.shards(),
             programs,
             fleet.tokens(),
-            fleet.retention()));
+            fleet.retention(),
+            fleet.schema()));
   }
 
   static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
@@ -313,7 +321,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.shards(),
             fleet.programs(),
             tokens,
-            fleet.retention()));
+            fleet.retention(),
+            fleet.schema()));
   }
 
   private static Transition withTokens(Fleet fleet, Optional<SortedMap<String, Bearer>> tokens) {

@@ -51,9 +51,14 @@ public record DepotClaim(
 
   /** Refuses a claim that does not fit a schema of so many streams. */
   public DepotClaim ofStreams(int streams) {
-    boolean fits = coverage.usual().fits(streams) && rows.fits(streams);
+    return ofStreams(streams, streams);
+  }
+
+  /** The same for a schema that has grown. The depot may have heard of more of that, or less. */
+  public DepotClaim ofStreams(int founding, int streams) {
+    boolean fits = coverage.usual().fits(founding) && rows.fits(founding);
     for (Reach reach : coverage.places()) {
-      fits &= reach.fits(streams);
+      fits &= reach.fits(founding);
     }
     for (Holding one : holding) {
       fits &= one.stream < streams;

@@ -20,7 +20,7 @@ public record Reach(
   public static final Reach START = new Reach(0, 0, List.of(), Time.NEVER, List.of());
 
   public Mark mark(int stream) {
-    return marks.isEmpty() ? Mark.NONE : marks.get(stream);
+    return Mark.of(marks, stream);
   }
 
   /** The facts that its closes count. */
@@ -40,8 +40,9 @@ public record Reach(
     return new LogPoint(position, digest);
   }
 
+  /** {@code streams} are the founding ones. A depot may know of more than this node does. */
   boolean fits(int streams) {
-    return marks.isEmpty() || marks.size() == streams;
+    return marks.isEmpty() || marks.size() >= streams;
   }
 
   public void write(Out out) {

@@ -10,6 +10,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -23,10 +24,10 @@ final class AnswerCalls {
   /** What a depot that has never closed is said to have closed through. */
   private static final long NEVER_CLOSED = -1;
 
-  private final Schema schema;
+  private final Supplier<Schema> schema;
   private final Supervisor<Tally> supervisor;
 
-  AnswerCalls(Schema schema, Supervisor<Tally> supervisor) {
+  AnswerCalls(Supplier<Schema> schema, Supervisor<Tally> supervisor) {
     this.schema = schema;
     this.supervisor = supervisor;
   }

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,13 @@ final class AnswerStream {
 
   private final Session<Tally> session;
   private final Exchange exchange;
-  private final Schema schema;
+  private final Supplier<Schema> schema;
   private Tally.@Nullable Subscription subscription;
   private long since;
   private boolean scheduled;
   private boolean spoke;
 
-  AnswerStream(Session<Tally> session, Schema schema) {
+  AnswerStream(Session<Tally> session, Supplier<Schema> schema) {
     this.session = session;
     this.schema = schema;
     exchange = session.exchange();
@@ -80,7 +81,7 @@ final class AnswerStream {
     List<Tally.Event> events = session.ask(_ -> source.poll(Tally.Subscription.EVENTS_A_POLL));
     if (!events.isEmpty()) {
       spoke = true;
-      exchange.response().write(Events.text(schema, since, events));
+      exchange.response().write(Events.text(schema.get(), since, events));
     }
   }
 

@@ -58,7 +58,7 @@ public final class Api {
         "/v1/health",
         site.health(health(name, supervisor, Depot::health, Api::depotHealth)));
     Bodies bodies = bodies();
-    var calls = new DepotCalls(depot, genesis.schema(), supervisor, bodies, routes.traffic());
+    var calls = new DepotCalls(depot, genesis::schema, supervisor, bodies, routes.traffic());
     routes.add("POST", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::append)));
     routes.add("GET", FACTS, gate.forDepot(depot, site.unlessWrittenOff(calls::audit)));
     routes.add("POST", CLOSE, gate.forDepot(depot, site.unlessWrittenOff(calls::close)));
@@ -83,6 +83,7 @@ public final class Api {
     routes.add("DELETE", PROGRAM, elsewhere);
     routes.add("POST", RESUME, elsewhere);
     routes.add("PUT", PRIORITY, elsewhere);
+    routes.add("PUT", "/v1/schema", elsewhere);
     return routes;
   }
 
@@ -99,7 +100,7 @@ public final class Api {
     Bodies bodies = bodies();
     var programs = new ProgramCalls(genesis, supervisor, bodies, examiner);
     var roster = new RosterCalls(supervisor, bodies);
-    var answers = new AnswerCalls(genesis.schema(), supervisor);
+    var answers = new AnswerCalls(genesis::schema, supervisor);
     routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
     routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
     routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
@@ -136,6 +137,8 @@ public final class Api {
         "GET",
         "/v1/schema",
         gate.forAnyone(call -> ClockCalls.fleetSchema(call, genesis, supervisor)));
+    routes.add(
+        "PUT", "/v1/schema", gate.forAdmin(new SchemaCalls(genesis, supervisor, bodies)::put));
     var fleet = new FleetCalls(genesis, supervisor);
     routes.add("GET", "/v1/fleet", gate.forAnalysts(fleet::fleet));
     routes.add("GET", "/v1/fleet/programs", gate.forAnalysts(fleet::programs));
@@ -176,7 +179,7 @@ public final class Api {
         supervisor,
         access,
         stats,
-        new DepotMetrics(genesis.schema(), routes.traffic()));
+        new DepotMetrics(genesis::schema, routes.traffic()));
   }
 
   public static void addTallyStats(

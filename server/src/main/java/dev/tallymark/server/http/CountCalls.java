@@ -32,7 +32,10 @@ final class CountCalls {
   }
 
   void count(Exchange exchange) {
-    int stream = depot.stream(exchange.path("stream"), 404);
+    depot.withStream(exchange, stream -> count(exchange, stream));
+  }
+
+  private void count(Exchange exchange, int stream) {
     long through =
         Times.ofQuery(exchange.query("through").orElse(""))
             .orElseThrow(() -> new Problem(400, "`through` must be " + Times.FORMS + "."));

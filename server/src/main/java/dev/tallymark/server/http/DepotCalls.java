@@ -1,6 +1,7 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.server.Budget;
@@ -11,8 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,22 +32,57 @@ final class DepotCalls {
 
   private final Budget factMemory = Budget.ofHeap(FACTS_SHARE_OF_HEAP);
   private final String depot;
-  private final Schema schema;
+  private final Supplier<Schema> schemas;
   private final Supervisor<Depot> supervisor;
   private final Bodies bodies;
   private final Traffic traffic;
 
   DepotCalls(
-      String depot, Schema schema, Supervisor<Depot> supervisor, Bodies bodies, Traffic traffic) {
+      String depot,
+      Supplier<Schema> schemas,
+      Supervisor<Depot> supervisor,
+      Bodies bodies,
+      Traffic traffic) {
     this.depot = depot;
-    this.schema = schema;
+    this.schemas = schemas;
     this.supervisor = supervisor;
     this.bodies = bodies;
     this.traffic = traffic;
   }
 
   void append(Exchange exchange) {
-    int stream = stream(exchange.path("stream"), 404);
+    withStream(exchange, stream -> append(exchange, stream));
+  }
+
+  /** The number of the stream that the path names. */
+  void withStream(Exchange exchange, IntConsumer then) {
+    String name = exchange.path("stream");
+    onceKnown(
+        exchange, schema -> schema.streamNumber(name) >= 0, () -> then.accept(stream(name, 404)));
+  }
+
+  /**
+   * Goes on at once if the schema passes the test, and otherwise when this node has heard of every
+   * change. A scanner drops what gets a 400, so "not heard of" must not pass for "does not exist".
+   */
+  private void onceKnown(Exchange exchange, Predicate<Schema> suffices, Runnable then) {
+    if (suffices.test(schemas.get())) {
+      then.run();
+      return;
+    }
+    exchange.<Boolean>hold(
+        supervisor.catalog()::refresh,
+        fresh -> {
+          if (!fresh && !suffices.test(schemas.get())) {
+            throw Problem.unavailable(
+                "its schema lacks a stream or a column that the call names, and it cannot reach the catalog to ask whether that has been added");
+          }
+          then.run();
+        });
+  }
+
+  private void append(Exchange exchange, int stream) {
+    Schema schema = schemas.get();
     // Each stream is followed by its companion.
     if (stream % 2 == 1) {
       String source = schema.streams().get(stream - 1).name();
@@ -55,12 +93,43 @@ final class DepotCalls {
     if (late.isPresent() && !late.get().equals("keep")) {
       throw new Problem(400, "`late` can only be `keep`. Leave it out to have late facts refused.");
     }
-    var facts = new FactLines(schema.streams().get(stream), depot);
+    Relation relation = schema.streams().get(stream);
+    var facts = new FactLines(relation, schema.layout(relation), depot);
+    Consumer<byte[]> parse = withinFactMemory(exchange, facts);
+    Runnable store = () -> store(exchange, stream, facts, late.isPresent());
     bodies.stream(
         exchange,
         MAX_FACTS_BYTES,
-        withinFactMemory(exchange, facts),
-        () -> store(exchange, stream, facts, late.isPresent()));
+        parse,
+        () -> whenParsed(exchange, schema, stream, facts, parse, store));
+  }
+
+  /** If a column was unknown to {@code used}, the rest of the body waits for a later schema. */
+  private void whenParsed(
+      Exchange exchange,
+      Schema used,
+      int stream,
+      FactLines facts,
+      Consumer<byte[]> parse,
+      Runnable then) {
+    if (!facts.lacksColumn()) {
+      then.run();
+      return;
+    }
+    Predicate<Schema> isLater = schema -> schema.revision() > used.revision();
+    onceKnown(
+        exchange,
+        isLater,
+        () -> {
+          Schema newest = schemas.get();
+          if (isLater.test(newest)) {
+            Relation grown = newest.streams().get(stream);
+            parse.accept(facts.resume(grown, newest.layout(grown)));
+            whenParsed(exchange, newest, stream, facts, parse, then);
+          } else {
+            then.run();
+          }
+        });
   }
 
   /** Parses each piece of a body, and counts its facts until the exchange is finished. */
@@ -124,7 +193,21 @@ final class DepotCalls {
   }
 
   void close(Exchange exchange) {
-    bodies.object(exchange, MAX_CLOSE_BYTES, body -> close(exchange, body));
+    bodies.object(
+        exchange,
+        MAX_CLOSE_BYTES,
+        body ->
+            onceKnown(
+                exchange,
+                schema -> hasAll(schema, body.path("streams")),
+                () -> close(exchange, body)));
+  }
+
+  private static boolean hasAll(Schema schema, JsonNode names) {
+    return names
+        .valueStream()
+        .filter(JsonNode::isString)
+        .allMatch(name -> schema.streamNumber(name.stringValue()) >= 0);
   }
 
   private void close(Exchange exchange, JsonNode body) {
@@ -186,7 +269,7 @@ final class DepotCalls {
 
   private List<Integer> streams(JsonNode names) {
     if (names.isMissingNode() || names.isNull()) {
-      return IntStream.range(0, schema.streams().size()).boxed().toList();
+      return Depot.ALL_STREAMS;
     }
     if (!names.isArray() || names.isEmpty() || !names.valueStream().allMatch(JsonNode::isString)) {
       throw new Problem(400, "`streams` must list streams by name. Leave it out to close all.");
@@ -204,8 +287,8 @@ final class DepotCalls {
   }
 
   void audit(Exchange exchange) {
-    int stream = stream(exchange.path("stream"), 404);
-    page(new Session<>(exchange, supervisor), stream, Optional.empty());
+    withStream(
+        exchange, stream -> page(new Session<>(exchange, supervisor), stream, Optional.empty()));
   }
 
   private void page(Session<Depot> session, int stream, Optional<byte[]> from) {
@@ -226,7 +309,10 @@ final class DepotCalls {
   private void send(Session<Depot> session, int stream, Depot.Page page) {
     Exchange exchange = session.exchange();
     var text = new JsonText();
-    page.rows().forEach(row -> text.row(schema.streams().get(stream), row).raw("\n"));
+    Schema schema = schemas.get();
+    Relation relation = schema.streams().get(stream);
+    var added = new AddedColumns(schema.layout(relation));
+    page.rows().forEach(row -> text.row(relation, added.whole(row)).raw("\n"));
     Future<Void> written = exchange.response().write(text.finish());
     Optional<byte[]> next = page.next();
     if (next.isEmpty()) {
@@ -237,6 +323,7 @@ final class DepotCalls {
   }
 
   int stream(String name, int status) {
+    Schema schema = schemas.get();
     int number = schema.streamNumber(name);
     if (number < 0) {
       String known =

@@ -9,9 +9,10 @@ import dev.tallymark.seal.Mark;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A depot says nothing of single programs: there are thousands, at each of a thousand nodes. */
-record DepotMetrics(Schema schema, Traffic traffic) implements MetricsCall.Role<Depot> {
+record DepotMetrics(Supplier<Schema> schema, Traffic traffic) implements MetricsCall.Role<Depot> {
   @Override
   public Health health(Depot depot) {
     return depot.health();
@@ -39,11 +40,11 @@ record DepotMetrics(Schema schema, Traffic traffic) implements MetricsCall.Role<
         .value(log.position());
     out.gauge("tallymark_closed_through_seconds", "The stream's close, in event time.");
     for (int stream = 0; stream < marks.size(); stream++) {
-      out.millis(marks.get(stream).through(), "stream", schema.streams().get(stream).name());
+      out.millis(marks.get(stream).through(), "stream", schema.get().streams().get(stream).name());
     }
     out.gauge("tallymark_closed_facts", "Distinct facts ever committed, up to that close.");
     for (int stream = 0; stream < marks.size(); stream++) {
-      out.value(marks.get(stream).count(), "stream", schema.streams().get(stream).name());
+      out.value(marks.get(stream).count(), "stream", schema.get().streams().get(stream).name());
     }
   }
 }

@@ -18,13 +18,13 @@ import java.util.function.Function;
 final class DraftCalls {
   private static final int MAX_TRIAL_BYTES = 1 << 20;
 
-  private final Drafts drafts;
+  private final Genesis genesis;
   private final Bodies bodies;
   private final FairExecutor analyses = new FairExecutor("analyses", 1, 32);
   private final FairExecutor trials = new FairExecutor("trials", 1, 4);
 
   DraftCalls(Genesis genesis, Bodies bodies) {
-    drafts = new Drafts(genesis);
+    this.genesis = genesis;
     this.bodies = bodies;
   }
 
@@ -36,14 +36,18 @@ final class DraftCalls {
             run(
                 exchange,
                 analyses,
-                poll -> drafts.analysis(ProgramCalls.decode(bytes), poll).toString()));
+                poll -> new Drafts(genesis).analysis(ProgramCalls.decode(bytes), poll).toString()));
   }
 
   void trial(Exchange exchange) {
     bodies.whole(
         exchange,
         MAX_TRIAL_BYTES,
-        bytes -> run(exchange, trials, poll -> drafts.trial(Bodies.parseObject(bytes), poll)));
+        bytes ->
+            run(
+                exchange,
+                trials,
+                poll -> new Drafts(genesis).trial(Bodies.parseObject(bytes), poll)));
   }
 
   private static void run(Exchange exchange, FairExecutor thread, Function<Runnable, String> json) {

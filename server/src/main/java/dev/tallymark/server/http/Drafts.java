@@ -43,8 +43,8 @@ final class Drafts {
   private final Schema schema;
 
   Drafts(Genesis genesis) {
-    this.genesis = genesis;
-    schema = genesis.schema();
+    this.genesis = genesis.snapshot();
+    schema = this.genesis.schema();
   }
 
   ObjectNode analysis(String text, Runnable poll) {
@@ -144,10 +144,11 @@ final class Drafts {
   }
 
   /** As its own depot would. */
-  private static byte[] parse(Relation stream, JsonNode fact, int line) {
+  private byte[] parse(Relation stream, JsonNode fact, int line) {
     JsonNode owner = fact.path(stream.columns().get(stream.indexOf(Column.Role.OWNER)).name());
     try {
-      return new FactParser(stream, owner.isString() ? owner.stringValue() : "")
+      return new FactParser(
+              stream, schema.layout(stream), owner.isString() ? owner.stringValue() : "")
           .parse(CharBuffer.wrap(fact.toString().toCharArray()), line);
     } catch (Problem problem) {
       throw new Problem(400, "In `" + stream.name() + "`: " + problem.getMessage())

@@ -31,6 +31,11 @@ public interface Examiner {
 
   record Busy() implements Verdict {}
 
+  /** One that judges by an earlier revision of the schema, as for a program that is deployed. */
+  default Examiner atRevision(int schemaRevision) {
+    return this;
+  }
+
   /**
    * Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned.
    *

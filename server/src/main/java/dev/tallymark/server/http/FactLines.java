@@ -1,9 +1,12 @@
 package dev.tallymark.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -20,8 +23,9 @@ final class FactLines {
   /** Blanks around a fact do not count. */
   static final int MAX_LINE_BYTES = 1 << 20;
 
-  private final PlainFactParser plain;
-  private final Relation stream;
+  private PlainFactParser plain;
+  private Relation stream;
+  private ColumnLayout layout;
   private final String depot;
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private FactBatch.Builder rows = new FactBatch.Builder();
@@ -34,8 +38,20 @@ final class FactLines {
   // Kept until the end, so that a body that is also too large is refused for that.
   private @Nullable Problem firstProblem;
 
+  /**
+   * The body from the first line with an unknown column on. The schema may have gained that column
+   * a moment ago, and then this is parsed after all.
+   */
+  private @Nullable Out unparsed;
+
+  /** For a stream with no defaults. */
   FactLines(Relation stream, String depot) {
-    plain = new PlainFactParser(stream, depot);
+    this(stream, Schema.EMPTY.layout(stream), depot);
+  }
+
+  FactLines(Relation stream, ColumnLayout layout, String depot) {
+    plain = new PlainFactParser(stream, layout, depot);
+    this.layout = layout;
     this.stream = stream;
     this.depot = depot;
   }
@@ -60,6 +76,36 @@ final class FactLines {
     }
     if (firstProblem == null) {
       keep(piece, start);
+    } else if (unparsed != null) {
+      unparsed.raw(piece, start, piece.length - start);
+    }
+  }
+
+  /** At the end of the body: whether only a column that the schema lacks has stopped it. */
+  boolean lacksColumn() {
+    endBody();
+    return unparsed != null;
+  }
+
+  /**
+   * Takes a later revision of the stream, and returns the rest of the body, to be given to it
+   * again. The rows so far stay right, since a revision only adds columns that have defaults.
+   */
+  byte[] resume(Relation grown, ColumnLayout grownLayout) {
+    byte[] rest = requireNonNull(unparsed).toBytes();
+    stream = grown;
+    layout = grownLayout;
+    plain = new PlainFactParser(stream, layout, depot);
+    parser = null;
+    firstProblem = null;
+    unparsed = null;
+    return rest;
+  }
+
+  private void endBody() {
+    if (firstProblem == null && partial.size() > 0) {
+      endLine(ByteBuffer.wrap(partial.toBytes()));
+      partial.clear();
     }
   }
 
@@ -93,9 +139,7 @@ final class FactLines {
 
   /** All the facts, or else it throws the first {@link Problem}. */
   List<byte[]> finish() {
-    if (firstProblem == null) {
-      endLine(ByteBuffer.wrap(partial.toBytes()));
-    }
+    endBody();
     if (firstProblem != null) {
       throw firstProblem;
     }
@@ -117,7 +161,7 @@ final class FactLines {
 
   private FactParser parser() {
     if (parser == null) {
-      parser = new FactParser(stream, depot);
+      parser = new FactParser(stream, layout, depot);
     }
     return parser;
   }
@@ -132,6 +176,8 @@ final class FactLines {
   }
 
   private void endLine(ByteBuffer bytes) {
+    int from = bytes.position();
+    int length = bytes.remaining();
     try {
       if (trim(bytes).hasRemaining()) {
         if (bytes.remaining() > MAX_LINE_BYTES) {
@@ -146,7 +192,12 @@ final class FactLines {
       }
       line++;
     } catch (Problem problem) {
-      refuse(problem);
+      if (parser != null && parser.metUnknownColumn()) {
+        firstProblem = problem;
+        unparsed = new Out().raw(bytes.array(), from, length).octet('\n');
+      } else {
+        refuse(problem);
+      }
     }
   }
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Out;
 import java.math.BigInteger;
@@ -34,6 +36,7 @@ final class FactParser {
   private static final Pattern NAME = Pattern.compile("\\w{1,64}");
 
   private final Relation stream;
+  private final ColumnLayout layout;
   private final String depot;
   private final List<Column> columns;
   private final Map<String, Integer> positions = new HashMap<>();
@@ -41,8 +44,15 @@ final class FactParser {
   private final long[] numbers;
   private final String[] symbols;
   private final Out row = new Out();
+  private boolean metUnknownColumn;
 
+  /** For a stream with no defaults. */
   FactParser(Relation stream, String depot) {
+    this(stream, Schema.EMPTY.layout(stream), depot);
+  }
+
+  FactParser(Relation stream, ColumnLayout layout, String depot) {
+    this.layout = layout;
     this.stream = stream;
     this.depot = depot;
     columns = stream.columns();
@@ -72,6 +82,11 @@ final class FactParser {
     return encode(line);
   }
 
+  /** Whether it has refused a line that a later revision of the schema might allow. */
+  boolean metUnknownColumn() {
+    return metUnknownColumn;
+  }
+
   static Problem malformed(int line, String what) {
     return refused(400, line, what);
   }
@@ -87,6 +102,7 @@ final class FactParser {
     if (position == null) {
       String known = columns.stream().map(Column::name).collect(Collectors.joining(", "));
       String which = NAME.matcher(name).matches() ? " `" + name + "`" : "";
+      metUnknownColumn = true;
       throw malformed(
           line, "has an unknown column" + which + "; `" + stream.name() + "` has " + known);
     }
@@ -176,9 +192,13 @@ final class FactParser {
     row.clear();
     for (int i = 0; i < columns.size(); i++) {
       if (!seen[i]) {
-        throw malformed(line, "lacks the column `" + columns.get(i).name() + "`");
-      }
-      if (columns.get(i).type() == Type.SYMBOL) {
+        String name = columns.get(i).name();
+        Object value =
+            layout
+                .defaultOf(i)
+                .orElseThrow(() -> malformed(line, "lacks the column `" + name + "`"));
+        row.raw(Values.encode(List.of(value)));
+      } else if (columns.get(i).type() == Type.SYMBOL) {
         Values.writeSymbol(row, utf8(i, line));
       } else {
         Values.writeNumber(row, numbers[i]);

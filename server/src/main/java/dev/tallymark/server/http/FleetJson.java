@@ -52,7 +52,7 @@ final class FleetJson {
         view.fleet().sites().get(depot.name()) instanceof Site site
             && site.status().closedAhead().isPresent();
     for (int stream = 0; stream < leading.length; stream++) {
-      long through = depot.closes().get(stream).mark().through();
+      long through = depot.close(stream).mark().through();
       boolean sets = through != Time.FOR_EVER && !(closedAhead && through > now);
       leading[stream] = Math.max(leading[stream], sets ? through : Time.NEVER);
     }
@@ -134,7 +134,7 @@ final class FleetJson {
 
   private static TwinView.Close newest(List<TwinView.Depot> all, int stream) {
     return all.stream()
-        .map(depot -> depot.closes().get(stream))
+        .map(depot -> depot.close(stream))
         .max(
             Comparator.<TwinView.Close>comparingLong(close -> close.mark().through())
                 .thenComparingLong(TwinView.Close::stillMillis))

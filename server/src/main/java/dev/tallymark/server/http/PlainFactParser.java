@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A short cut for the lines that scanners mostly send: ASCII with no escapes, and integers. It
@@ -33,7 +36,14 @@ final class PlainFactParser {
   // The layout of the last line: the text before each value, and the column of that value.
   private final byte[][] separators;
   private final int[] order;
+  private final boolean[] given;
+  private int members;
   private boolean hasLayout;
+
+  /** For each column that a line may leave out, its encoded default. */
+  private final byte[][] defaults;
+
+  private int defaultBytes;
 
   /** For each column its number, or where its symbol starts. */
   private final long[] values;
@@ -42,7 +52,7 @@ final class PlainFactParser {
   private int symbolBytes;
   private byte[] row = {};
 
-  PlainFactParser(Relation stream, String depot) {
+  PlainFactParser(Relation stream, ColumnLayout layout, String depot) {
     this.depot = depot.getBytes(UTF_8);
     columns = stream.columns().size();
     names = new byte[columns][];
@@ -57,6 +67,12 @@ final class PlainFactParser {
     order = new int[columns];
     values = new long[columns];
     symbolLengths = new int[columns];
+    given = new boolean[columns];
+    defaults = new byte[columns][];
+    for (int column : layout.defaults().keySet()) {
+      defaults[column] = Values.encode(List.of(layout.defaultOf(column).orElseThrow()));
+      defaultBytes += defaults[column].length;
+    }
   }
 
   /**
@@ -66,7 +82,8 @@ final class PlainFactParser {
    */
   int parse(byte[] line, int from, int to) {
     int at = hasLayout ? membersAsBefore(line, from, to) : NOT_PLAIN;
-    if (at == NOT_PLAIN) {
+    // A line may begin as the last one did, and then give a column that the last one left out.
+    if (at == NOT_PLAIN || (members < columns && mark('}', line, at, to) == NOT_PLAIN)) {
       at = membersInAnyLayout(line, from, to);
       hasLayout = at != NOT_PLAIN;
     }
@@ -75,12 +92,17 @@ final class PlainFactParser {
 
   /** Adds the fact that it has just parsed. {@link FactParser} would give the same. */
   void addTo(FactBatch.Builder rows, byte[] line) {
-    int most = symbolBytes + Values.MAX_HEAD_BYTES * columns;
+    int most = symbolBytes + defaultBytes + Values.MAX_HEAD_BYTES * columns;
     if (row.length < most) {
       row = new byte[2 * most];
     }
     int size = 0;
     for (int column = 0; column < columns; column++) {
+      if (!given[column]) {
+        System.arraycopy(defaults[column], 0, row, size, defaults[column].length);
+        size += defaults[column].length;
+        continue;
+      }
       size =
           types[column] == Type.SYMBOL
               ? Values.putSymbol(row, size, line, (int) values[column], symbolLengths[column])
@@ -92,7 +114,7 @@ final class PlainFactParser {
   private int membersAsBefore(byte[] line, int from, int to) {
     symbolBytes = 0;
     int at = from;
-    for (int member = 0; member < columns && at != NOT_PLAIN; member++) {
+    for (int member = 0; member < members && at != NOT_PLAIN; member++) {
       byte[] separator = separators[member];
       if (separator.length > to - at || !startsWith(line, at, separator)) {
         return NOT_PLAIN;
@@ -104,22 +126,30 @@ final class PlainFactParser {
 
   private int membersInAnyLayout(byte[] line, int from, int to) {
     symbolBytes = 0;
-    boolean[] seen = new boolean[columns];
+    Arrays.fill(given, false);
     int at = from;
-    for (int member = 0; member < columns && at != NOT_PLAIN; member++) {
-      int name = mark(member == 0 ? '{' : ',', line, at, to);
-      int afterName = name == NOT_PLAIN ? NOT_PLAIN : string(line, name, to);
+    for (members = 0; members < columns && at != NOT_PLAIN; members++) {
+      int name = mark(members == 0 ? '{' : ',', line, at, to);
+      if (name == NOT_PLAIN) {
+        return othersHaveDefaults() ? at : NOT_PLAIN;
+      }
+      int afterName = string(line, name, to);
       int column = afterName == NOT_PLAIN ? -1 : columnNamed(line, name + 1, afterName - 1);
-      int value = column < 0 || seen[column] ? NOT_PLAIN : mark(':', line, afterName, to);
+      int value = column < 0 || given[column] ? NOT_PLAIN : mark(':', line, afterName, to);
       if (value == NOT_PLAIN) {
         return NOT_PLAIN;
       }
-      seen[column] = true;
-      order[member] = column;
-      separators[member] = Arrays.copyOfRange(line, at, value);
+      given[column] = true;
+      order[members] = column;
+      separators[members] = Arrays.copyOfRange(line, at, value);
       at = value(column, line, value, to);
     }
     return at;
+  }
+
+  private boolean othersHaveDefaults() {
+    return IntStream.range(0, columns)
+        .allMatch(column -> given[column] || defaults[column] != null);
   }
 
   private int columnNamed(byte[] line, int from, int to) {

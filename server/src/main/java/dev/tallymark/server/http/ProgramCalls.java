@@ -163,7 +163,7 @@ final class ProgramCalls {
         });
   }
 
-  /** The default start goes by the depots' clocks, which may have been set a moment ago. */
+  /** The schema, and the depots' clocks that the default start goes by, may have just changed. */
   private void withSourceAndStart(
       Exchange exchange, Optional<StartPoint> given, BiConsumer<byte[], StartPoint> then) {
     long now = System.currentTimeMillis();
@@ -171,17 +171,13 @@ final class ProgramCalls {
         exchange,
         MAX_SOURCE_BYTES,
         bytes -> {
-          if (given.isPresent()) {
-            then.accept(bytes, given.get());
-            return;
-          }
           var session = new Session<>(exchange, supervisor);
           session.<Boolean>await(
               (machines, done) -> machines.catalog().refresh(done),
               _ -> {
                 Fleet fleet = session.ask(machines -> machines.catalog().current());
                 boolean wall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-                then.accept(bytes, wall ? StartPoint.at(now) : StartPoint.BEGINNING);
+                then.accept(bytes, given.orElse(wall ? StartPoint.at(now) : StartPoint.BEGINNING));
               });
         });
   }
@@ -371,22 +367,32 @@ final class ProgramCalls {
       Consumer<Examiner.Refused> otherwise) {
     var abandoned = new AtomicBoolean();
     exchange.whenFinished(() -> abandoned.set(true));
-    examiner.examine(
-        exchange.bearer().name(),
-        source,
-        startPoint,
-        localWork,
-        fleet,
-        abandoned::get,
-        verdict ->
-            exchange.later(
-                () -> {
-                  switch (verdict) {
-                    case Examiner.Accepted accepted -> then.accept(accepted);
-                    case Examiner.Busy _ -> throw Problem.overloaded();
-                    case Examiner.Refused refused -> otherwise.accept(refused);
-                  }
-                }));
+    examinerFor(exchange, source)
+        .examine(
+            exchange.bearer().name(),
+            source,
+            startPoint,
+            localWork,
+            fleet,
+            abandoned::get,
+            verdict ->
+                exchange.later(
+                    () -> {
+                      switch (verdict) {
+                        case Examiner.Accepted accepted -> then.accept(accepted);
+                        case Examiner.Busy _ -> throw Problem.overloaded();
+                        case Examiner.Refused refused -> otherwise.accept(refused);
+                      }
+                    }));
+  }
+
+  /** A deployed program keeps its schema, in which its own names may still be free. */
+  private Examiner examinerFor(Exchange exchange, Source source) {
+    String name = source.name().replaceFirst("\\.dl$", "");
+    return programs(new Session<>(exchange, supervisor)).get(name) instanceof Deployment held
+            && held.source().equals(source.text())
+        ? examiner.atRevision(held.schemaRevision())
+        : examiner;
   }
 
   static Map<String, Deployment> programs(Session<Tally> session) {

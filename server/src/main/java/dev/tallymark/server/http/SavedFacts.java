@@ -18,10 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a depot's facts out of a store that is not running, in the form that a depot takes. */
 public record SavedFacts(Store store, Schema schema) {
+  /** The founding schema with all that the log has added to it. */
+  public Schema newestSchema() {
+    return open().streams().known().newest();
+  }
+
+  private Log open() {
+    return new Log(new ReadOnlyDisk(store), new Streams(schema));
+  }
+
   /** Writes one stream's facts as if another depot had taken them, and says how many they were. */
   public long write(int stream, String successor, Writer out) throws IOException {
-    var log = new Log(new ReadOnlyDisk(store), new Streams(schema));
-    Relation relation = schema.streams().get(stream);
+    Log log = open();
+    Relation relation = log.streams().known().newest().streams().get(stream);
     long facts = 0;
     for (long position = log.start(); position < log.length(); position++) {
       Entry entry = log.read(position);
@@ -29,7 +38,11 @@ public record SavedFacts(Store store, Schema schema) {
       if (held instanceof Entry.Facts(int of, List<byte[]> rows)
           && (of == stream || of == Streams.companionOf(stream))) {
         var text = new JsonText();
-        rows.forEach(row -> text.row(relation, ownedBy(successor, relation, row)).raw("\n"));
+        for (byte[] row : rows) {
+          // A fact that was kept as late loses the time at which it was recorded.
+          byte[] fact = of == stream ? row : log.streams().unstamped(of, row);
+          text.row(relation, ownedBy(successor, relation, fact)).raw("\n");
+        }
         out.write(text.finish());
         facts += rows.size();
       }
@@ -37,9 +50,8 @@ public record SavedFacts(Store store, Schema schema) {
     return facts;
   }
 
-  /** A fact that was kept as late also loses the time at which it was recorded. */
   private static byte[] ownedBy(String depot, Relation relation, byte[] row) {
-    var values = new ArrayList<>(Values.decode(row).subList(0, relation.columns().size()));
+    var values = new ArrayList<>(Values.decode(row));
     values.set(relation.indexOf(Column.Role.OWNER), depot);
     return Values.encode(values);
   }

@@ -1,14 +1,18 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.server.Json;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,14 +24,16 @@ final class SchemaJson {
     Schema schema = genesis.schema();
     ObjectNode json = Json.object().put("clock", allowance.isPresent() ? "wall" : "manual");
     allowance.ifPresent(millis -> json.put("close_allowance_ms", millis));
+    json.put("revision", schema.revision());
     ArrayNode streams = json.putArray("streams");
     for (int stream = 0; stream < schema.streams().size(); stream++) {
-      streams.add(relation(schema.streams().get(stream)).put("late", isLate(stream)));
+      streams.add(relation(schema.streams().get(stream), schema).put("late", isLate(stream)));
     }
     ArrayNode statics = json.putArray("statics");
     for (Relation one : schema.statics()) {
       statics.add(
-          relation(one).put("rows", genesis.statics().getOrDefault(one.name(), List.of()).size()));
+          relation(one, schema)
+              .put("rows", genesis.statics().getOrDefault(one.name(), List.of()).size()));
     }
     ObjectNode types = json.putObject("types");
     new TreeMap<>(schema.types()).forEach((name, type) -> types.put(name, word(type)));
@@ -40,16 +46,34 @@ final class SchemaJson {
   }
 
   static ObjectNode relation(Relation relation) {
+    return relation(relation, Schema.EMPTY);
+  }
+
+  /** With its columns in the order of the schema's text. */
+  static ObjectNode relation(Relation relation, Schema schema) {
+    ColumnLayout layout = schema.layout(relation);
     ObjectNode json = Json.object().put("name", relation.name());
     ArrayNode columns = json.putArray("columns");
-    for (Column column : relation.columns()) {
-      columns
-          .addObject()
-          .put("name", column.name())
-          .put("type", word(column.type()))
-          .put("role", word(column.role()));
+    for (int number : layout.written()) {
+      Column column = relation.columns().get(number);
+      ObjectNode one =
+          columns
+              .addObject()
+              .put("name", column.name())
+              .put("type", word(column.type()))
+              .put("role", word(column.role()));
+      layout.defaultOf(number).ifPresent(value -> one.set("default", value(column.type(), value)));
     }
     return json;
+  }
+
+  private static JsonNode value(Type type, Object value) {
+    return Json.tree(
+        switch (value) {
+          case Long bits when type == Type.FLOAT -> Double.longBitsToDouble(bits);
+          case Long bits when type == Type.UNSIGNED -> new BigInteger(Long.toUnsignedString(bits));
+          default -> value;
+        });
   }
 
   private static String word(Enum<?> value) {

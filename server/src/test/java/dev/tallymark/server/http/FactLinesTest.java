@@ -1,4 +1,7 @@
 package dev.tallymark.server.http;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +71,31 @@ class FactLinesTest {
     byte[] row = Values.encode(List.of("d000", 7L, text + "é📦\n", n, u, x));
     String body = new JsonText().row(READING, row).raw("\r\n").row(READING, row).finish();
     assertThat(fed(body.getBytes(UTF_8), pieceBytes).finish()).containsExactly(row, row);
+  }
+
+  @Property(tries = 90)
+  void aBodyGoesOnOnceTheSchemaHasItsColumn(@ForAll @IntRange(min = 1, max = 90) int pieceBytes) {
+    Schema grown = Language.schema(new Source("schema", ".stream s(depot: symbol owner, at: time clock, w: number = 3)")).orElseThrow();
+    Relation stream = grown.streams().getFirst();
+    var lines = new FactLines(new Relation("s", stream.columns().subList(0, 2), stream.kind(), stream.span()), "d");
+    String body =
+        """
+        {"depot":"d","at":1}
+        {"depot":"d","at":2,"w":4}
+        {"depot":"d","at":3}
+        {"depot":"d","at":4,"w":5}
+        {"depot":"\\u0064","at":5}\
+        """;
+    for (int at = 0; at < body.length(); at += pieceBytes) {
+      lines.accept(body.substring(at, Math.min(body.length(), at + pieceBytes)).getBytes(UTF_8));
+    }
+
+    assertThat(lines.lacksColumn()).isTrue();
+    lines.accept(lines.resume(stream, grown.layout(stream)));
+
+    assertThat(lines.finish().stream().map(Values::decode))
+        .containsExactly(List.of("d", 1L), List.of("d", 2L, 4L), List.of("d", 3L, 3L), List.of("d", 4L, 5L), List.of("d", 5L, 3L));
+    assertThat(lines.linesOf(List.of(4))).containsExactly(4);
   }
 
   @Test

@@ -65,7 +65,7 @@ public final class Answers {
     this.plans = plans;
     this.fleet = fleet;
     clerk = new Clerk(host);
-    evidence = new EvidenceStore(host.disk(), genesis.schema());
+    evidence = new EvidenceStore(host.disk(), genesis::schema);
     for (Lane lane : Lane.BY_PRIORITY) {
       lanes.put(lane, new AnswerLane(host, lane, fleet, evidence, clerk, plans, whenSuspended));
     }

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The closes that answers have relied on. Each is a fact about a depot's log, true for good. */
@@ -30,11 +31,11 @@ final class EvidenceStore {
   private static final int BYTES_A_READ = 256 << 10;
 
   private final Disk disk;
-  private final Schema schema;
+  private final Supplier<Schema> schemas;
 
-  EvidenceStore(Disk disk, Schema schema) {
+  EvidenceStore(Disk disk, Supplier<Schema> schemas) {
     this.disk = disk;
-    this.schema = schema;
+    this.schemas = schemas;
   }
 
   void add(Item.Evidence evidence, Batch batch) {
@@ -92,6 +93,7 @@ final class EvidenceStore {
       return new Tally.NotHereYet();
     }
     // A need has a stream's latest part first, and that one's mark covers the later parts too.
+    Schema schema = schemas.get();
     var marks = new LinkedHashMap<List<Object>, Tally.Witness>();
     for (Need.Part part : seal.need().parts()) {
       if (part.stream() >= schema.streams().size()) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,7 @@ final class ArrangementStore {
   /** Dropping or spilling a segment takes about a millisecond. */
   private static final int SEGMENTS_PER_STEP = 2;
 
-  private final Schema schema;
+  private final Supplier<Schema> schema;
   private final Disk disk;
   private final byte[] prefix;
   private final ArrangementMemory memory;
@@ -56,7 +57,7 @@ final class ArrangementStore {
 
   /** The store owns every key that starts with the prefix. */
   ArrangementStore(
-      Schema schema,
+      Supplier<Schema> schema,
       Disk disk,
       byte[] prefix,
       ArrangementMemory memory,
@@ -262,7 +263,7 @@ final class ArrangementStore {
     var arrangement =
         new SharedArrangement(
             id,
-            new Arrangement(schema, spec, values, limits),
+            new Arrangement(schema.get(), spec, values, limits),
             new RowLog(disk, prefixOf(id), limits.pieceBytes()),
             floor);
     live.put(id, arrangement);

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -65,6 +66,16 @@ public final class Arrangements {
   /** It owns every key of the disk that starts with the prefix. */
   public Arrangements(
       Host host, Schema schema, byte[] prefix, ArrangementMemory memory, ArrangementLimits limits) {
+    this(host, () -> schema, prefix, memory, limits);
+  }
+
+  /** For a schema that can grow. */
+  public Arrangements(
+      Host host,
+      Supplier<Schema> schema,
+      byte[] prefix,
+      ArrangementMemory memory,
+      ArrangementLimits limits) {
     this.host = host;
     store =
         new ArrangementStore(schema, host.disk(), prefix, memory, limits, host.random().nextLong());

@@ -4,6 +4,8 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.KnownSchema;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -81,6 +83,7 @@ final class Checkpoints {
 
   private final Host host;
   private final Blob blob;
+  private final KnownSchema schemas;
   private final Evaluations evaluations;
   private final Places places;
   private final BooleanSupplier isFirstTwin;
@@ -101,12 +104,14 @@ final class Checkpoints {
   Checkpoints(
       Host host,
       LaneShard shard,
+      KnownSchema schemas,
       Evaluations evaluations,
       Places places,
       BooleanSupplier isFirstTwin) {
     this.host = host;
     this.evaluations = evaluations;
     this.places = places;
+    this.schemas = schemas;
     this.isFirstTwin = isFirstTwin;
     blob = new Blob(host.disk(), keyOf(shard));
     step = new Alarm(host.clock(), this::step);
@@ -126,6 +131,8 @@ final class Checkpoints {
     return blob.read(
         sections -> {
           var places = new In(sections.next().readAllBytes());
+          // A copy may run programs of a schema that this node's catalog has yet to hear of.
+          schemas.learn(SchemaChanges.read(places));
           return new Restored(new In(places.bytes()), places, evaluations.restore(sections));
         });
   }
@@ -255,7 +262,9 @@ final class Checkpoints {
   }
 
   private void finish(Saving saving) {
-    var all = new Out().bytes(saving.given);
+    var all = new Out();
+    schemas.changes().write(all);
+    all.bytes(saving.given);
     places.writeSent(all);
     byte[] programs =
         evaluations.describe(saving.version, saving.saved, List.copyOf(saving.left), saving.gone);

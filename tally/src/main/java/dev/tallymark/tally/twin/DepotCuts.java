@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class DepotCuts {
     }
   }
 
-  private final int streams;
+  private final IntSupplier knownStreams;
   private Grouping[] groupings = new Grouping[0];
 
   /** The programs that some depot lists, and the peers of each. */
@@ -47,8 +48,8 @@ final class DepotCuts {
   private List<Peers> distinct = List.of();
   private long splits;
 
-  DepotCuts(int streams) {
-    this.streams = streams;
+  DepotCuts(IntSupplier knownStreams) {
+    this.knownStreams = knownStreams;
   }
 
   /** The coverages are in the order of the roster, and {@code writtenOff} has positions in it. */
@@ -149,7 +150,8 @@ final class DepotCuts {
     private final Roster roster;
     private final int[] firstSlots;
     private final long[] horizons;
-    private final long[][] through = new long[streams][];
+    private final int streams;
+    private final long[][] through;
 
     Closes(Roster roster, List<Coverage> coverages, BitSet writtenOff) {
       this.roster = roster;
@@ -162,6 +164,13 @@ final class DepotCuts {
         slots.addAll(coverages.get(depot).places());
         closedForEver.set(firstSlots[depot], slots.size(), writtenOff.get(depot));
       }
+      // A stream that only a depot has heard of can still bring ticks, unless it is closed too.
+      int most = knownStreams.getAsInt();
+      for (Reach slot : slots) {
+        most = Math.max(most, slot.marks().size());
+      }
+      streams = most;
+      through = new long[streams][];
       horizons = new long[slots.size()];
       Arrays.setAll(horizons, slot -> slots.get(slot).horizon());
       for (int stream = 0; stream < streams; stream++) {

@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.link.ClaimCodec;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
@@ -31,7 +32,7 @@ final class DepotSource implements Inlink.Receiver {
   record Context(
       Host host,
       LaneShard place,
-      int streams,
+      KnownSchema schemas,
       RowIntake rows,
       RowPacer pacer,
       Terms terms,
@@ -40,7 +41,15 @@ final class DepotSource implements Inlink.Receiver {
       FurthestPoints furthest,
       SwitchedOffDepots switchedOff,
       Frontier.Receiver receiver,
-      Owner owner) {}
+      Owner owner) {
+    int streams() {
+      return schemas.newest().streams().size();
+    }
+
+    DepotClaim checked(DepotClaim claim) {
+      return claim.ofStreams(schemas.founding().streams().size(), streams());
+    }
+  }
 
   /** The frontier, which says what to order and makes cuts of what has come. */
   interface Owner {
@@ -85,7 +94,7 @@ final class DepotSource implements Inlink.Receiver {
   DepotSource(Context context, String depot) {
     this.context = context;
     this.depot = depot;
-    stillness = new Stillness(context.streams, now());
+    stillness = new Stillness(context::streams, now());
   }
 
   String depot() {
@@ -143,12 +152,7 @@ final class DepotSource implements Inlink.Receiver {
 
   Mark newestMark(int stream) {
     Stream<Mark> ahead =
-        context
-            .switchedOff
-            .logOf(depot)
-            .filter(log -> stream < log.marks().size())
-            .map(log -> log.marks().get(stream))
-            .stream();
+        context.switchedOff.logOf(depot).map(log -> Mark.of(log.marks(), stream)).stream();
     return Stream.concat(coverage().reaches().map(reach -> reach.mark(stream)), ahead)
         .max(Comparator.comparingLong(Mark::through))
         .orElseThrow();
@@ -202,7 +206,7 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   boolean hasLeft() {
-    return IntStream.range(0, context.streams)
+    return IntStream.range(0, context.streams())
         .allMatch(stream -> coverage().usual().mark(stream).through() == Time.FOR_EVER);
   }
 
@@ -262,7 +266,7 @@ final class DepotSource implements Inlink.Receiver {
   public void sealed(byte[] bytes) {
     DepotClaim claim;
     try {
-      claim = codec.decode(bytes).ofStreams(context.streams);
+      claim = context.checked(codec.decode(bytes));
     } catch (In.Malformed e) {
       // Later seals of this flow may rely on its lists.
       link().reopen();

@@ -56,7 +56,6 @@ final class Frontier implements DepotSource.Owner {
 
   private final Host host;
   private final LaneShard place;
-  private final int streams;
 
   private final RowIntake rows;
   private final RowPacer pacer;
@@ -94,7 +93,6 @@ final class Frontier implements DepotSource.Owner {
     this.place = place;
 
     furthest = new FurthestPoints(host);
-    streams = genesis.schema().streams().size();
 
     fleet = genesis.fleet();
     pacer =
@@ -111,7 +109,7 @@ final class Frontier implements DepotSource.Owner {
         new DepotSource.Context(
             host,
             place,
-            streams,
+            genesis.schemas(),
             rows,
             pacer,
             terms,
@@ -244,7 +242,7 @@ final class Frontier implements DepotSource.Owner {
   }
 
   DepotClaim decode(byte[] claim) {
-    return DepotClaim.decode(claim).ofStreams(streams);
+    return context.checked(DepotClaim.decode(claim));
   }
 
   Coverage coverage(String depot) {

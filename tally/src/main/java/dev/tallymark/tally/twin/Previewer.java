@@ -74,9 +74,7 @@ final class Previewer {
     Planned planned = evaluation.planned();
     Cut real = frontier.cuts().of(planned.id());
     List<Long> closes = question.closes().isEmpty() ? leading(real) : question.closes();
-    if (question.stage() < 1
-        || question.stage() >= planned.plan().stages().size()
-        || closes.size() != real.streams()) {
+    if (question.stage() < 1 || question.stage() >= planned.plan().stages().size()) {
       throw new In.Malformed("a preview of another plan");
     }
     var wished =
@@ -86,7 +84,9 @@ final class Previewer {
             real.horizon(),
             (stream, depot) ->
                 Math.max(
-                    closes.get(stream), real.through(stream, real.roster().names().get(depot))));
+                    // Shards hear of a new stream at different times.
+                    stream < closes.size() ? closes.get(stream) : Time.NEVER,
+                    real.through(stream, real.roster().names().get(depot))));
     Engine engine = evaluation.engine(question.stage());
     if (wished.equals(real) || engine.stateBytes() > MAX_STATE_BYTES) {
       return new Preview(closes, List.of(), wished.equals(real));

@@ -41,8 +41,8 @@ final class ProgramCuts {
     this.context = context;
     this.sources = sources;
     this.roster = roster;
-    ofPrograms = new DepotCuts(context.streams());
-    ofRows = new DepotCuts(context.streams());
+    ofPrograms = new DepotCuts(context::streams);
+    ofRows = new DepotCuts(context::streams);
     historyDue = new Alarm(context.host().clock(), context.receiver()::moved);
   }
 

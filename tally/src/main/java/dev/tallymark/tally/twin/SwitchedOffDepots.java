@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Mostly;
 import java.util.HashMap;
@@ -106,7 +107,7 @@ final class SwitchedOffDepots {
     var owingNothing = new HashMap<String, ClosedAhead>();
     logs.forEach(
         (depot, log) -> {
-          if (log.latestFact() < since && log.marks().size() == cut.streams()) {
+          if (log.latestFact() < since) {
             owingNothing.put(depot, log);
           }
         });
@@ -125,7 +126,7 @@ final class SwitchedOffDepots {
           String depot = cut.roster().names().get(position);
           long ahead =
               owingNothing.get(depot) instanceof ClosedAhead log
-                  ? log.marks().get(stream).through()
+                  ? Mark.of(log.marks(), stream).through()
                   : Time.NEVER;
           return Math.max(ahead, cut.through(stream, depot));
         });

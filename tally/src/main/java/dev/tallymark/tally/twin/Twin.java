@@ -141,7 +141,7 @@ public final class Twin {
     var arrangements =
         new Arrangements(
             host,
-            genesis.schema(),
+            genesis::schema,
             Checkpoints.rowsKeyOf(place),
             kennel.arrangementMemory(),
             ArrangementLimits.DEFAULT);
@@ -182,7 +182,9 @@ public final class Twin {
         new WaitingReplies(
             host.clock(),
             program -> WaitingSearch.begin(genesis.schema(), frontier, evaluations, program));
-    checkpoints = new Checkpoints(host, place, evaluations, new Places(), this::isFirstTwin);
+    checkpoints =
+        new Checkpoints(
+            host, place, genesis.schemas(), evaluations, new Places(), this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
       arrangements.deleteOrphans();

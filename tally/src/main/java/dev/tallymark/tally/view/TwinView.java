@@ -28,7 +28,12 @@ public record TwinView(boolean caughtUp, long backlog, List<Depot> depots, List<
       long entries,
       long entriesKnown,
       int backfilling,
-      List<Close> closes) {}
+      List<Close> closes) {
+    /** The twin may not have heard of the stream yet. */
+    public Close close(int stream) {
+      return stream < closes.size() ? closes.get(stream) : new Close(Mark.NONE, 0);
+    }
+  }
 
   /** {@code stillMillis} is how long the close has not moved, or else how long the twin has run. */
   public record Close(Mark mark, long stillMillis) {}

@@ -22,7 +22,7 @@ class DepotCutsTest {
   private static final ProgramSet PROGRAMS =
       ProgramSet.of(LongStream.range(0, 12).boxed().toList());
 
-  private final DepotCuts cuts = new DepotCuts(2);
+  private final DepotCuts cuts = new DepotCuts(() -> 2);
   private final List<Coverage> coverages =
       new ArrayList<>(Collections.nCopies(3, Coverage.level(at(9))));
 

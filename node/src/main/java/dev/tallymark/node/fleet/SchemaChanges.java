@@ -1,0 +1,72 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.SchemaAddition;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.declare.SchemaComparison;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * All that has been added to the schema since the fleet was founded. With the founding schema it
+ * gives every revision.
+ *
+ * @param source the text of the newest revision, or empty if there has been none
+ * @param additions one for each revision after the founding one
+ */
+public record SchemaChanges(String source, List<SchemaAddition> additions) {
+  public static final SchemaChanges NONE = new SchemaChanges("", List.of());
+
+  public int revision() {
+    return additions.size();
+  }
+
+  /**
+   * The changes after a new text, which are these if it adds nothing. Refused unless it only adds.
+   *
+   * @param current the schema that these changes give
+   */
+  public Result<SchemaChanges> followedBy(Source text, Schema current) {
+    return Language.schema(text)
+        .then(wanted -> SchemaComparison.addition(current, wanted, text))
+        .then(added -> Result.of(added.isEmpty() ? this : with(text, added), List.of()));
+  }
+
+  private SchemaChanges with(Source text, SchemaAddition added) {
+    return new SchemaChanges(
+        text.text(), Stream.concat(additions.stream(), Stream.of(added)).toList());
+  }
+
+  /** Every revision, by its number. */
+  List<Schema> revisions(Schema founding) {
+    Schema declared = Language.schema(new Source("schema.dl", source)).orElseThrow();
+    var revisions = new ArrayList<>(List.of(founding));
+    additions.forEach(added -> revisions.add(added.applyTo(revisions.getLast(), declared)));
+    return List.copyOf(revisions);
+  }
+
+  public void write(Out out) {
+    out.text(source).list(additions, SchemaChanges::write);
+  }
+
+  public static SchemaChanges read(In in) {
+    return new SchemaChanges(in.text(), in.list(SchemaChanges::readAddition));
+  }
+
+  private static void write(SchemaAddition added, Out out) {
+    out.list(added.types(), (name, o) -> o.text(name));
+    out.list(
+        added.relations(),
+        (one, o) -> o.text(one.relation()).list(one.names(), (name, p) -> p.text(name)));
+  }
+
+  private static SchemaAddition readAddition(In in) {
+    return new SchemaAddition(
+        in.list(In::text), in.list(_ -> new SchemaAddition.Columns(in.text(), in.list(In::text))));
+  }
+}

@@ -1,0 +1,210 @@
+package dev.tallymark.simulator;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import java.util.function.Consumer;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.depot.Depot;
+import dev.tallymark.node.fleet.KnownSchema;
+import java.util.List;
+import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.seal.Time;
+import dev.tallymark.engine.Values;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What the random runs seldom reach, or do not ask, when the schema grows. */
+class SchemaGrowthTest {
+  private static final long HOUR = ScriptedFleet.HOUR;
+  private static final int SCAN = 0;
+  private static final int DAMAGE = 8;
+
+  private static final String GROWN =
+      """
+      .stream damage(parcel: symbol, depot: symbol owner, at: time clock)
+      .stream scan(parcel: symbol, lane: symbol = "main", depot: symbol owner, at: time clock,
+                   route: symbol, status: symbol, due: time, signer: symbol private)
+      .stream dispatch(parcel: symbol, depot: symbol owner, next: symbol, at: time clock)
+      .stream packed(item: symbol, container: symbol, depot: symbol owner, at: time clock)
+      .stream customs(parcel: symbol, depot: symbol owner, at: time clock, action: symbol)
+      .static region(depot: symbol, name: symbol)
+      .static route_stop(route: symbol, depot: symbol, minutes: number = 10)
+      """;
+
+  private static final String UNDAMAGED =
+      """
+      .decl fine(parcel: symbol)
+      .output fine
+      fine(p) :- scan{parcel: p, at: t}, !{ damage{parcel: p, at: u}, t < u, u <= t + 1h }.
+      """;
+
+  private static final String COUNTED =
+      """
+      .decl hourly(n: number)
+      .output hourly
+      hourly(n) :- scan{at: t}, h = bucket(t, 1h), n = count : { scan(_, _, u, _, _, _, _), h <= u, u < h + 1h }.
+      """;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 2);
+  private final KnownSchema known = new KnownSchema(ScriptedFleet.SCHEMA);
+
+  @Test
+  void aRetryWithTheDefaultSpelledOutIsTheSameFact() {
+    fleet.scan("P1", "d000", 5, "arrive");
+    fleet.close(HOUR, "d000");
+    grow();
+
+    assertThat(append("d000-a", SCAN, scan("P1", "main"))).isInstanceOf(Depot.Acked.class);
+    assertThat(append("d000-a", SCAN, scan("P1", "side"))).isInstanceOf(Depot.Late.class);
+  }
+
+  @Test
+  void aDeployedProgramDoesNotCountWhatOnlyANewColumnTellsApart() {
+    Deployment before = deploy("before", COUNTED);
+    fleet.scan("P1", "d000", 5, "arrive");
+    grow();
+    Deployment after = deploy("after", COUNTED);
+
+    append("d000-a", SCAN, scan("P1", "side"));
+    fleet.close(2 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", before)).containsExactly(List.of(1L));
+    assertThat(fleet.answers("t0", after)).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void aDeployedProgramKeepsANameThatTheSchemaTakes() {
+    Deployment own = deploy("own", ".decl damage(p: symbol)\n.output damage\ndamage(p) :- scan{parcel: p}, route_stop(_, _).");
+    grow();
+    List.of("t0", "t1").forEach(fleet::wipeAndStart);
+    fleet.scan("P1", "d000", 5, "arrive");
+
+    assertThat(fleet.answers("t0", own)).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void aNewStreamBeginsClosedAsFarAsAllTheOthers() {
+    fleet.close(HOUR, "d000");
+    grow();
+
+    assertThat(append("d000-a", DAMAGE, List.of("P1", "d000", HOUR))).isInstanceOf(Depot.Late.class);
+    assertThat(append("d000-a", DAMAGE, List.of("P1", "d000", HOUR + 1))).isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
+  void nobodyWaitsForADepotThatLeftBeforeTheStreamCame() {
+    fleet.closeAhead(Time.FOR_EVER, "d001");
+    ScriptedFleet.site("d001").forEach(node -> fleet.catalog.setCutOff(node, true));
+    grow();
+    Deployment fine = deploy("fine", UNDAMAGED, StartPoint.hidingBefore(1_000_000 * HOUR));
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).powerCut());
+
+    fleet.scan("P1", "d000", 1_000_000 * HOUR, "arrive");
+    call("d000-a", (node, done) -> node.close(1_000_002 * HOUR, Depot.ALL_STREAMS, done));
+
+    assertThat(fleet.answers("t0", fine)).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void anOwnerThatIsCutOffHearsOfTheSchemaFromItsReplica() {
+    fleet.catalog.setCutOff("d000-a", true);
+    grow();
+
+    assertThat(append("d000-b", DAMAGE, List.of("P1", "d000", 5L))).isInstanceOf(Depot.Acked.class);
+  }
+
+  @Test
+  void aReplicaThatIsCutOffHasTheSchemaFromTheLogEvenAfterARestart() {
+    fleet.catalog.setCutOff("d000-b", true);
+    grow();
+    append("d000-a", DAMAGE, List.of("P1", "d000", 5L));
+
+    fleet.member("d000-b").powerCut();
+    fleet.member("d000-b").start();
+
+    assertThat(fleet.member("d000-b").node().schema().revision()).isOne();
+  }
+
+  @Test
+  void aCloseOfAllStreamsCoversOneThatTheMemberHasNotHeardOf() {
+    ScriptedFleet.site("d001").forEach(node -> fleet.catalog.setCutOff(node, true));
+    grow();
+    call("d001-b", (node, done) -> node.close(3 * HOUR, Depot.ALL_STREAMS, done));
+    ScriptedFleet.site("d001").forEach(node -> fleet.catalog.setCutOff(node, false));
+    Deployment fine = deploy("fine", UNDAMAGED);
+
+    fleet.scans(List.of("P1", "P2"), "d000", 5, "arrive");
+    append("d000-a", DAMAGE, List.of("P2", "d000", 6L));
+    call("d000-b", (node, done) -> node.close(3 * HOUR, Depot.ALL_STREAMS, done));
+
+    assertThat(fleet.answers("t1", fine)).containsExactly(List.of("P1"));
+  }
+
+  @Test
+  void aDepotThatIsBehindSendsNoColumnThatItLacks() {
+    fleet.scan("P1", "d000", 5, "arrive");
+    ScriptedFleet.site("d000").forEach(node -> fleet.catalog.setCutOff(node, true));
+    grow();
+    Deployment lanes =
+        deploy(
+            "lanes",
+            """
+            .decl last(parcel: symbol, lane: symbol)
+            .output last
+            last(p, l) :- scan{parcel: p, lane: l, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1h }.
+            """);
+    fleet.close(2 * HOUR, "d000", "d001");
+    ScriptedFleet.site("d000").forEach(node -> fleet.catalog.setCutOff(node, false));
+
+    assertThat(fleet.answers("t0", lanes)).containsExactly(List.of("P1", "main"));
+  }
+
+  @Test
+  void aChangeThatWasComparedWithAnOlderSchemaIsRefused() {
+    SchemaChanges rival = next(GROWN.replace("damage", "theft"));
+    grow();
+
+    assertThat(fleet.catalog.apply(new Change.ExtendSchema(rival))).isEqualTo(Catalog.Outcome.REFUSED);
+  }
+
+  private SchemaChanges next(String text) {
+    return known.changes().followedBy(new Source("schema.dl", text), known.newest()).orElseThrow();
+  }
+
+  private void grow() {
+    known.learn(next(GROWN));
+    fleet.catalog.apply(new Change.ExtendSchema(known.changes()));
+    fleet.settle();
+  }
+
+  private Deployment deploy(String name, String text) {
+    return deploy(name, text, StartPoint.BEGINNING);
+  }
+
+  private Deployment deploy(String name, String text, StartPoint start) {
+    CompiledProgram compiled = CompiledProgram.compile(known.newest(), 2, new Source(name, text), start).orElseThrow();
+    fleet.catalog.apply(new Change.AddProgram(name, text, 0, true).with(compiled));
+    fleet.settle();
+    return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  private static List<Object> scan(String parcel, String lane) {
+    return List.of(parcel, "d000", 5L, "r", "arrive", 0L, "a signer", lane);
+  }
+
+  private Depot.Reply append(String member, int stream, List<Object> values) {
+    return call(member, (node, done) -> node.append(stream, List.of(Values.encode(values)), false, done));
+  }
+
+  private Depot.Reply call(String member, BiConsumer<Depot, Consumer<Depot.Reply>> call) {
+    var replies = new ArrayList<Depot.Reply>();
+    fleet.member(member).call(node -> call.accept(node, replies::add));
+    fleet.settle();
+    return replies.getFirst();
+  }
+}
