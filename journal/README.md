@@ -111,6 +111,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The console asks only when somebody looks](the-console-asks-only-when-somebody-looks.md): who is to blame for a wait, and what it costs to say.
 - [Metrics are read when asked for](metrics-are-read-when-asked-for.md): what a scrape costs, and why it has a role of its own.
 - [The Kafka source closes its depot](the-source-closes-its-depot.md): a clock would overtake unread records.
+- [A schema grows without rewriting a fact](a-schema-grows-without-rewriting-a-fact.md): rows without their defaults, programs that keep their revision, and what a new stream has closed.
 
 ## Testing
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.

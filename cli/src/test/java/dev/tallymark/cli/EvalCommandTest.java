@@ -55,7 +55,11 @@ class EvalCommandTest {
 
   @Test
   void linesAndAtomsMayLeaveOutColumnsThatHaveDefaults() throws IOException {
-    String schema = write("schema.dl", ".stream s(w: number = 7, d: symbol owner, t: time clock)\n.static r(a: symbol, b: symbol = \"x\")").toString();
+    String schema =
+        write(
+                "schema.dl",
+                ".stream s(w: number = 7, d: symbol owner, t: time clock)\n.static r(a: symbol, b: symbol = \"x\")")
+            .toString();
     write("s.facts", "d\t1\n7\td\t1\n8\td\t2\n");
     write("r.facts", "d\n");
     String program =

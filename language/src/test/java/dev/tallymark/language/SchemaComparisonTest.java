@@ -1,16 +1,18 @@
 package dev.tallymark.language;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.declare.SchemaComparison;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.declare.SchemaComparison;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.language.core.Program;
-import dev.tallymark.language.core.Literal;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,15 +31,24 @@ class SchemaComparisonTest {
   private static Result<Schema> after(Schema current, String text) {
     var source = new Source("schema", text);
     return Language.schema(source)
-        .then(wanted -> SchemaComparison.addition(current, wanted, source).then(added -> Result.of(added.applyTo(current, wanted), List.of())));
+        .then(
+            wanted ->
+                SchemaComparison.addition(current, wanted, source)
+                    .then(added -> Result.of(added.applyTo(current, wanted), List.of())));
   }
 
   @Test
   void whatIsNewIsNumberedLastWhereverItIsWritten() {
     Schema grown =
-        after(schema(FIRST), ".stream n(d: symbol owner, t: time clock)\n" + FIRST.replace("s(", "s(w: float = -2, ")).orElseThrow();
+        after(
+                schema(FIRST),
+                ".stream n(d: symbol owner, t: time clock)\n"
+                    + FIRST.replace("s(", "s(w: float = -2, "))
+            .orElseThrow();
 
-    assertThat(grown.streams()).extracting(Relation::name).containsExactly("s", "s_late", "n", "n_late");
+    assertThat(grown.streams())
+        .extracting(Relation::name)
+        .containsExactly("s", "s_late", "n", "n_late");
     Relation late = grown.streams().get(1);
     assertThat(late.columnNames()).containsExactly("d", "t", "x", "y", "recorded", "w");
     assertThat(grown.layout(late).written()).containsExactly(5, 0, 1, 2, 3, 4);
@@ -46,20 +57,25 @@ class SchemaComparisonTest {
 
   @Test
   void anAtomFollowsTheWrittenOrderAndMayLeaveOutTheLastDefaults() {
-    Schema grown = after(schema(FIRST), FIRST.replace("x: number", "w: symbol = \"\", x: number")).orElseThrow();
+    Schema grown =
+        after(schema(FIRST), FIRST.replace("x: number", "w: symbol = \"\", x: number"))
+            .orElseThrow();
 
     assertThat(argumentsOf(grown, "s(d, t, w, x, y)")).containsExactly("d", "t", "x", "y", "w");
     assertThat(argumentsOf(grown, "s(d, t, w, x)")).containsExactly("d", "t", "x", "_", "w");
     assertThat(argumentsOf(grown, "s(d, t, x)")).containsExactly("d", "t", "x", "_", "_");
-    assertThat(Language.check(grown, new Source("p", ".decl o()\no() :- s(_, _).")).value()).isEmpty();
+    assertThat(Language.check(grown, new Source("p", ".decl o()\no() :- s(_, _).")).value())
+        .isEmpty();
   }
 
   private static List<String> argumentsOf(Schema schema, String atom) {
-    Program program = Language.check(schema, new Source("p", ".decl o()\no() :- " + atom + ".")).orElseThrow();
-    return ((Literal.Atom) program.rules().getFirst().body().getFirst()).arguments().stream()
-        .map(term -> ((Term.Variable) term).name())
-        .map(name -> name.matches("[a-z]") ? name : "_")
-        .toList();
+    Program program =
+        Language.check(schema, new Source("p", ".decl o()\no() :- " + atom + ".")).orElseThrow();
+    return ((Literal.Atom) program.rules().getFirst().body().getFirst())
+        .arguments().stream()
+            .map(term -> ((Term.Variable) term).name())
+            .map(name -> name.matches("[a-z]") ? name : "_")
+            .toList();
   }
 
   @ParameterizedTest
@@ -85,7 +101,8 @@ class SchemaComparisonTest {
           t: time clock         | t: time clock = 0              | cannot have defaults
           """)
   void anythingButAnAdditionIsRefused(String old, @Nullable String changed, String message) {
-    Result<Schema> result = after(schema(FIRST), FIRST.replace(old, changed == null ? "" : changed));
+    Result<Schema> result =
+        after(schema(FIRST), FIRST.replace(old, changed == null ? "" : changed));
 
     assertThat(result.value()).isEmpty();
     assertThat(result.diagnostics()).anyMatch(found -> found.message().contains(message));

@@ -1,22 +1,24 @@
 package dev.tallymark.simulator;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.depot.Depot;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
-import java.util.function.Consumer;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.depot.Depot;
 import dev.tallymark.node.fleet.KnownSchema;
-import java.util.List;
 import dev.tallymark.node.fleet.SchemaChanges;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import org.junit.jupiter.api.Test;
 import dev.tallymark.seal.Time;
-import dev.tallymark.engine.Values;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** What the random runs seldom reach, or do not ask, when the schema grows. */
 class SchemaGrowthTest {
@@ -79,7 +81,10 @@ class SchemaGrowthTest {
 
   @Test
   void aDeployedProgramKeepsANameThatTheSchemaTakes() {
-    Deployment own = deploy("own", ".decl damage(p: symbol)\n.output damage\ndamage(p) :- scan{parcel: p}, route_stop(_, _).");
+    Deployment own =
+        deploy(
+            "own",
+            ".decl damage(p: symbol)\n.output damage\ndamage(p) :- scan{parcel: p}, route_stop(_, _).");
     grow();
     List.of("t0", "t1").forEach(fleet::wipeAndStart);
     fleet.scan("P1", "d000", 5, "arrive");
@@ -92,8 +97,10 @@ class SchemaGrowthTest {
     fleet.close(HOUR, "d000");
     grow();
 
-    assertThat(append("d000-a", DAMAGE, List.of("P1", "d000", HOUR))).isInstanceOf(Depot.Late.class);
-    assertThat(append("d000-a", DAMAGE, List.of("P1", "d000", HOUR + 1))).isInstanceOf(Depot.Acked.class);
+    assertThat(append("d000-a", DAMAGE, List.of("P1", "d000", HOUR)))
+        .isInstanceOf(Depot.Late.class);
+    assertThat(append("d000-a", DAMAGE, List.of("P1", "d000", HOUR + 1)))
+        .isInstanceOf(Depot.Acked.class);
   }
 
   @Test
@@ -169,7 +176,8 @@ class SchemaGrowthTest {
     SchemaChanges rival = next(GROWN.replace("damage", "theft"));
     grow();
 
-    assertThat(fleet.catalog.apply(new Change.ExtendSchema(rival))).isEqualTo(Catalog.Outcome.REFUSED);
+    assertThat(fleet.catalog.apply(new Change.ExtendSchema(rival)))
+        .isEqualTo(Catalog.Outcome.REFUSED);
   }
 
   private SchemaChanges next(String text) {
@@ -187,7 +195,8 @@ class SchemaGrowthTest {
   }
 
   private Deployment deploy(String name, String text, StartPoint start) {
-    CompiledProgram compiled = CompiledProgram.compile(known.newest(), 2, new Source(name, text), start).orElseThrow();
+    CompiledProgram compiled =
+        CompiledProgram.compile(known.newest(), 2, new Source(name, text), start).orElseThrow();
     fleet.catalog.apply(new Change.AddProgram(name, text, 0, true).with(compiled));
     fleet.settle();
     return requireNonNull(fleet.catalog.fleet().programs().get(name));
@@ -198,7 +207,8 @@ class SchemaGrowthTest {
   }
 
   private Depot.Reply append(String member, int stream, List<Object> values) {
-    return call(member, (node, done) -> node.append(stream, List.of(Values.encode(values)), false, done));
+    return call(
+        member, (node, done) -> node.append(stream, List.of(Values.encode(values)), false, done));
   }
 
   private Depot.Reply call(String member, BiConsumer<Depot, Consumer<Depot.Reply>> call) {

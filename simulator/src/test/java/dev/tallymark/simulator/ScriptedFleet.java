@@ -160,7 +160,11 @@ final class ScriptedFleet {
                     world.start(
                         name,
                         host ->
-                            new DepotNode(host, genesis.atRevision(0), catalogAt(host), SmallFleet.cipher()))));
+                            new DepotNode(
+                                host,
+                                genesis.atRevision(0),
+                                catalogAt(host),
+                                SmallFleet.cipher()))));
   }
 
   Machine<TallyNode> tally(String name) {
@@ -273,7 +277,8 @@ final class ScriptedFleet {
 
   private TallyNode bootTally(Host host) {
     networks.put(host.name(), host.network());
-    return new TallyNode(host, genesis.atRevision(0), catalogAt(host), tallyHeapBytes.applyAsLong(host.name()));
+    return new TallyNode(
+        host, genesis.atRevision(0), catalogAt(host), tallyHeapBytes.applyAsLong(host.name()));
   }
 
   private void call(

@@ -80,7 +80,8 @@ final class FormReader {
   private Relation input(String name, int columns) {
     Relation input = declared(name);
     List<Column> all = input.columns();
-    return new Relation(name, columns == all.size() ? all : all.subList(0, columns), input.kind(), input.span());
+    return new Relation(
+        name, columns == all.size() ? all : all.subList(0, columns), input.kind(), input.span());
   }
 
   private Relation declared(String name) {

@@ -1,10 +1,12 @@
 package dev.tallymark.cli.cluster;
-import java.nio.file.Files;
-import dev.tallymark.server.Json;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.server.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A fleet that is changed while it runs. */
 class GrowthIT {
@@ -19,8 +21,10 @@ class GrowthIT {
       String founding = Files.readString(Cluster.SCHEMA);
       String grown =
           ".stream damage(parcel: symbol, depot: symbol owner, at: time clock)\n"
-              + founding.replace("signer: symbol private", "signer: symbol private, weight: number = 0");
-      String own = ".decl damage(p: symbol)\n.output damage\ndamage(p) :- scan(p, _, _, _, _, _, _).";
+              + founding.replace(
+                  "signer: symbol private", "signer: symbol private, weight: number = 0");
+      String own =
+          ".decl damage(p: symbol)\n.output damage\ndamage(p) :- scan(p, _, _, _, _, _, _).";
       String old = Cluster.scan("P1", "d000", 1000);
       tally.insist("PUT", "/v1/programs/own", own).is(201);
       tally.insist("PUT", "/v1/programs/missing", Cluster.program("missing")).is(201);
@@ -31,9 +35,19 @@ class GrowthIT {
         tally.call("PUT", "/v1/schema", grown).is(403);
         admin.insist("PUT", "/v1/schema", grown.replace(" = 0", "")).is(422);
         admin.insist("PUT", "/v1/schema", grown).is(200);
-        depot.insist("POST", "/v1/facts/scan", old + weighing(old, 0) + weighing(Cluster.scan("P2", "d000", 1000), 7)).is(200);
+        depot
+            .insist(
+                "POST",
+                "/v1/facts/scan",
+                old + weighing(old, 0) + weighing(Cluster.scan("P2", "d000", 1000), 7))
+            .is(200);
         depot.insist("POST", "/v1/facts/scan", old.replace("due", "height")).is(400);
-        depot.insist("POST", "/v1/facts/damage", "{\"parcel\": \"P2\", \"depot\": \"d000\", \"at\": 2000}").is(200);
+        depot
+            .insist(
+                "POST",
+                "/v1/facts/damage",
+                "{\"parcel\": \"P2\", \"depot\": \"d000\", \"at\": 2000}")
+            .is(200);
         admin.insist("PUT", "/v1/schema", founding).is(422);
         tally.insist("PUT", "/v1/programs/own", own).is(200);
         cluster.closeAll(2 * DAY);
@@ -43,16 +57,34 @@ class GrowthIT {
       Shell.succeed(Shell.tallymark("down", "--dir", cluster.dir()));
       Shell.succeed(Shell.tallymark("up", "--dir", cluster.dir()));
 
-      Shell.Outcome shown = Shell.tallymark("schema", Files.writeString(temp.resolve("grown.dl"), grown), "--cluster", cluster.dir());
+      Shell.Outcome shown =
+          Shell.tallymark(
+              "schema",
+              Files.writeString(temp.resolve("grown.dl"), grown),
+              "--cluster",
+              cluster.dir());
       assertThat(shown.output()).contains("Revision 1", "weight: number = 0");
-      assertThat(depot.insist("GET", "/v1/facts/scan", "").text().lines().map(line -> Json.MAPPER.readTree(line).get("weight").asInt()))
+      assertThat(
+              depot
+                  .insist("GET", "/v1/facts/scan", "")
+                  .text()
+                  .lines()
+                  .map(line -> Json.MAPPER.readTree(line).get("weight").asInt()))
           .containsExactly(0, 7);
-      String weights = ".decl w(p: symbol, n: number)\n.output w\nw(p, n) :- scan{parcel: p, weight: n, at: t}, !{ damage{parcel: p, at: u}, t < u, u <= t + 1h }.";
+      String weights =
+          ".decl w(p: symbol, n: number)\n.output w\nw(p, n) :- scan{parcel: p, weight: n, at: t}, !{ damage{parcel: p, at: u}, t < u, u <= t + 1h }.";
       tally.insist("PUT", "/v1/programs/weights", weights).is(201);
       try (Subscriber undamaged = tally.subscribe("weights")) {
         assertThat(undamaged.through(2 * DAY).column("n")).containsExactly("0");
         String seal = undamaged.answers().getFirst().at("/seal/id").asString();
-        assertThat(tally.insist("GET", "/v1/seals/" + seal, "").is(200).json().at("/marks/0/count").asInt()).isOne();
+        assertThat(
+                tally
+                    .insist("GET", "/v1/seals/" + seal, "")
+                    .is(200)
+                    .json()
+                    .at("/marks/0/count")
+                    .asInt())
+            .isOne();
       }
     }
   }

@@ -169,7 +169,12 @@ class OpenApiIT {
         "{\"nodes\": [\"d002-a\", \"d002-b\"], \"token_hash\": \"" + "0".repeat(64) + "\"}",
         201);
     api.call(tally, "PUT", "/v1/schema", "", 422);
-    api.call(tally, "PUT", "/v1/schema", Files.readString(Cluster.SCHEMA) + ".static more(n: number = 1)", 200);
+    api.call(
+        tally,
+        "PUT",
+        "/v1/schema",
+        Files.readString(Cluster.SCHEMA) + ".static more(n: number = 1)",
+        200);
     api.call(tally, "PUT", "/v1/tallies/t2", "", 201);
     api.call(tally, "PUT", "/v1/shards/0", "{\"twins\": [\"t0\", \"t2\"]}", 202);
     for (String what :

@@ -1,9 +1,8 @@
 package dev.tallymark.depot.feed;
-import dev.tallymark.analyzer.lookback.RunScope;
 
+import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -27,7 +26,12 @@ final class Statics {
   /** With every column that the schema has now. */
   Statics(Map<String, List<byte[]>> given, Schema schema) {
     this(new HashMap<>(given));
-    rows.replaceAll((name, all) -> schema.find(RunScope.relationOf(name)).map(one -> AddedColumns.fit(all, one, schema)).orElse(all));
+    rows.replaceAll(
+        (name, all) ->
+            schema
+                .find(RunScope.relationOf(name))
+                .map(one -> AddedColumns.fit(all, one, schema))
+                .orElse(all));
   }
 
   List<byte[]> all(String relation) {

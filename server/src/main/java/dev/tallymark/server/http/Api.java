@@ -83,7 +83,7 @@ public final class Api {
     routes.add("DELETE", PROGRAM, elsewhere);
     routes.add("POST", RESUME, elsewhere);
     routes.add("PUT", PRIORITY, elsewhere);
-    routes.add("PUT", "/v1/schema", elsewhere);
+    routes.add("PUT", "/v1/schema", gate.forAdmin(misdirected("a depot", "a tally node")));
     return routes;
   }
 

@@ -1,7 +1,4 @@
 package dev.tallymark.server.http;
-import dev.tallymark.language.Language;
-import dev.tallymark.language.core.Schema;
-import dev.tallymark.language.core.Source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;
 import java.util.Arrays;
@@ -75,9 +75,15 @@ class FactLinesTest {
 
   @Property(tries = 90)
   void aBodyGoesOnOnceTheSchemaHasItsColumn(@ForAll @IntRange(min = 1, max = 90) int pieceBytes) {
-    Schema grown = Language.schema(new Source("schema", ".stream s(depot: symbol owner, at: time clock, w: number = 3)")).orElseThrow();
+    Schema grown =
+        Language.schema(
+                new Source(
+                    "schema", ".stream s(depot: symbol owner, at: time clock, w: number = 3)"))
+            .orElseThrow();
     Relation stream = grown.streams().getFirst();
-    var lines = new FactLines(new Relation("s", stream.columns().subList(0, 2), stream.kind(), stream.span()), "d");
+    var lines =
+        new FactLines(
+            new Relation("s", stream.columns().subList(0, 2), stream.kind(), stream.span()), "d");
     String body =
         """
         {"depot":"d","at":1}
@@ -94,7 +100,12 @@ class FactLinesTest {
     lines.accept(lines.resume(stream, grown.layout(stream)));
 
     assertThat(lines.finish().stream().map(Values::decode))
-        .containsExactly(List.of("d", 1L), List.of("d", 2L, 4L), List.of("d", 3L, 3L), List.of("d", 4L, 5L), List.of("d", 5L, 3L));
+        .containsExactly(
+            List.of("d", 1L),
+            List.of("d", 2L, 4L),
+            List.of("d", 3L, 3L),
+            List.of("d", 4L, 5L),
+            List.of("d", 5L, 3L));
     assertThat(lines.linesOf(List.of(4))).containsExactly(4);
   }
 
