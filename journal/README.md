@@ -125,6 +125,11 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A seal is verified by counting again](a-seal-is-verified-by-counting-again.md): at the depot, from the entries, and what expiry leaves of that.
 - [An analyst's test says what is new](an-analysts-test-says-what-is-new.md): so that "not yet" can fail.
 
+## Everyday questions
+- [A plan carries the rules of its time zones](a-plan-carries-its-time-zones.md): and a local day is final at its last millisecond.
+- [A minimum with no bound becomes a negation](the-next-scan-is-a-negation.md): so the data shortens the need.
+- [A percentile is searched for](a-percentile-is-searched-for.md): exactly, in 32 KiB, and with steps that can pause.
+
 ## Deploying
 - [The look-back is derived from the outputs down, and guarded in the rules](look-back-is-derived-top-down-and-guarded-in-the-rules.md): `start` chooses answers, never facts.
 - [A twin withholds the streamed answers from before a start](answers-before-a-start-are-withheld.md): they cost more than all the others, and twins may differ in them.

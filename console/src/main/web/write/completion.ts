@@ -7,6 +7,8 @@ import {
 import type { Relation, Schema } from "../api/types";
 import { AGGREGATES, DIRECTIVES, FUNCTORS, TYPES } from "./language";
 
+const AGGREGATED: Record<string, string> = { count: "", percentile: "(${95}) ${x}" };
+
 /** Those that a text declares, whether or not it compiles. */
 function declaredIn(text: string): Relation[] {
   return [...text.matchAll(/\.(?:decl|state)\s+(\w+)\s*\(([^)]*)\)/g)].map(([, name, columns]) => ({
@@ -97,7 +99,7 @@ export const completionFrom =
         }),
       ),
       ...AGGREGATES.map((label) =>
-        snippetCompletion(`${label}${label === "count" ? "" : " ${x}"} : { \${} }`, {
+        snippetCompletion(`${label}${AGGREGATED[label] ?? " ${x}"} : { \${} }`, {
           label,
           type: "keyword",
         }),

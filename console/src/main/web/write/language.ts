@@ -3,13 +3,35 @@ import { tags } from "@lezer/highlight";
 
 export const DIRECTIVES = ["decl", "output", "state", "type"];
 export const TYPES = ["symbol", "number", "unsigned", "float", "time"];
-export const AGGREGATES = ["count", "sum", "min", "max", "mean"];
+export const AGGREGATES = ["count", "sum", "min", "max", "mean", "median", "percentile"];
 export const FUNCTORS: Record<string, string[]> = {
   bucket: ["time", "period"],
   tick: ["period", "w"],
   cat: ["a", "b"],
   strlen: ["text"],
   substr: ["text", "start", "length"],
+  upper: ["text"],
+  lower: ["text"],
+  trim: ["text"],
+  replace: ["text", "old", "new"],
+  index_of: ["text", "part"],
+  split_part: ["text", "separator", "n"],
+  if: ["condition", "then", "otherwise"],
+  abs: ["value"],
+  round: ["value", "digits"],
+  floor: ["value"],
+  ceil: ["value"],
+  sqrt: ["value"],
+  ln: ["value"],
+  exp: ["value"],
+  div_round: ["dividend", "divisor"],
+  to_fixed: ["text", "digits"],
+  format_fixed: ["value", "digits"],
+  start_of: ["time", "unit", "zone"],
+  end_of: ["time", "unit", "zone"],
+  part_of: ["time", "part", "zone"],
+  format_time: ["time", "pattern", "zone"],
+  hop: ["time", "length", "step"],
   range: ["from", "to"],
   match: ["pattern", "text"],
   contains: ["part", "text"],

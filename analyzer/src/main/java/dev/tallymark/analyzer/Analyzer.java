@@ -35,7 +35,14 @@ public final class Analyzer {
   }
 
   public static Result<Analysis> analyze(Program program) {
-    return new Analyzer(program).run();
+    var asWritten = new Analyzer(program);
+    Result<Analysis> result = asWritten.run();
+    if (result.value().isPresent()) {
+      return result;
+    }
+    Program rewritten = EarliestByNegation.rewrite(program, asWritten.verdicts);
+    Result<Analysis> retried = rewritten.equals(program) ? result : new Analyzer(rewritten).run();
+    return retried.value().isPresent() ? retried : result;
   }
 
   private Result<Analysis> run() {

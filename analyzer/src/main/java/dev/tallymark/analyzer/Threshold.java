@@ -44,7 +44,7 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
 
   private static Optional<Threshold> of(
       Literal.Aggregate aggregate, Rule rule, Optional<ValueRanges> ranges) {
-    if (aggregate.fold() == Literal.Fold.SUM || aggregate.fold() == Literal.Fold.MEAN) {
+    if (aggregate.fold() == Literal.Fold.SUM || !aggregate.fold().isDistributive()) {
       return Optional.empty();
     }
     var trends = new Monotonicity(aggregate, ranges);

@@ -129,8 +129,15 @@ final class UnboundedNeeds {
             .filter(v -> !(point instanceof Literal.Aggregate a && a.result().equals(v)))
             .findFirst();
     if (outside.isPresent()) {
-      String bound = "%s <= %s + 24h".formatted(clock, outside.get().name());
-      return "say how far ahead to look: `%s`"
+      // Only a point that already compares its clock shows that it wants to look ahead.
+      boolean ahead =
+          point.body().stream()
+              .anyMatch(
+                  literal ->
+                      literal instanceof Literal.Comparison
+                          && Variables.of(literal).contains(argument));
+      String bound = (ahead ? "%s <= %s + 24h" : "%s <= %s").formatted(clock, outside.get().name());
+      return (ahead ? "say how far ahead to look: `%s`" : "say up to when to look: `%s`")
           .formatted(rewritten(point, read, naming(read, column, clock) + ", " + bound));
     }
     String window = unused("w", taken);

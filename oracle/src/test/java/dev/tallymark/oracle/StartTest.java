@@ -70,6 +70,12 @@ class StartTest {
     assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 5);
   }
 
+  @Test
+  void programsWithCalendarsPercentilesAndSlidingWindows() {
+    int cases = run(300, seed -> RandomCases.around(EverydayProgramsTest.program(seed), seed));
+    assertThat(cutShort.get()).as("with answers, on part of the facts").isGreaterThan(cases / 10);
+  }
+
   private int run(int usually, LongFunction<Case> cases) {
     try (var pool = new ForkJoinPool(Math.min(4, Runtime.getRuntime().availableProcessors()))) {
       pool.submit(() -> Campaign.seeds(usually).parallel().forEach(s -> check(cases.apply(s), s)))

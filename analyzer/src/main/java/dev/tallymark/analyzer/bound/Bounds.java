@@ -137,6 +137,7 @@ public final class Bounds {
             && call.arguments().stream().allMatch(a -> Linear.isInteger(a.type()))) {
           introduce(unit, call, value.isPresent());
         }
+        PeriodEdge.of(unit).ifPresent(edge -> introduce(unit, edge, value.isPresent()));
       }
     }
   }
@@ -173,6 +174,40 @@ public final class Bounds {
     } else if (call.functor() == Functor.BUCKET) {
       assume(self, 0, arguments.getFirst());
       assume(arguments.getFirst().minus(self), 1, arguments.getLast());
+    }
+  }
+
+  /** An edge rises with its time, and the time lies between the two edges of its period. */
+  private void introduce(Unit unit, PeriodEdge edge, boolean known) {
+    Linear self = Linear.of(unit);
+    int source = sources++;
+    for (int sign : new int[] {1, -1}) {
+      if (!known) {
+        add(
+            new Inference(
+                source,
+                new Side(unit, sign),
+                List.of(edge.time().times(sign)),
+                time -> edge.at(time.getFirst().times(sign)).times(sign)));
+      }
+    }
+    assume(edge.lineBelow(), 0, self);
+    assume(self, 0, edge.lineAbove());
+    // An inference bounds one unit, so the exact rule is for a time that is one unit and a
+    // constant.
+    Linear time = edge.time();
+    if (time.parts().size() == 1 && time.parts().containsValue(1L)) {
+      Unit timeUnit = time.parts().keySet().iterator().next();
+      int sign = edge.isStart() ? 1 : -1;
+      add(
+          new Inference(
+              source,
+              new Side(timeUnit, sign),
+              List.of(self.times(sign)),
+              bound ->
+                  edge.oppositeAt(bound.getFirst().times(sign))
+                      .plus(-time.constant())
+                      .times(sign)));
     }
   }
 

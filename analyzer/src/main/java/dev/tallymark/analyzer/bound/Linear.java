@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.bound;
 
 import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.CompileBudget;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
@@ -219,6 +220,9 @@ public record Linear(Map<Unit, Long> parts, long constant) {
   }
 
   public static int size(Term term) {
+    if (term instanceof Term.Call edge && CalendarPeriods.areUsedBy(edge)) {
+      return 1 + size(edge.arguments().getFirst());
+    }
     return term instanceof Term.Call call
         ? 1 + call.arguments().stream().mapToInt(Linear::size).sum()
         : 1;

@@ -95,10 +95,20 @@ public final class Order {
     // The largest unit goes first: what is inside it may cancel against a smaller one.
     Optional<Linear.Unit> largest =
         term.parts().keySet().stream()
-            .filter(unit -> unit instanceof Linear.Floor || (splits > 0 && isExtreme(unit)))
+            .filter(
+                unit ->
+                    unit instanceof Linear.Floor
+                        || PeriodEdge.of(unit).isPresent()
+                        || (splits > 0 && isExtreme(unit)))
             .max(Comparator.comparingInt(unit -> Linear.of(unit).size()));
     return switch (largest.orElse(null)) {
       case Linear.Floor floor -> supremum(term.relaxed(floor), splits);
+      case Linear.Leaf leaf when PeriodEdge.of(leaf).isPresent() -> {
+        PeriodEdge edge = PeriodEdge.of(leaf).get();
+        long factor = requireNonNull(term.parts().get(leaf));
+        Linear line = factor > 0 ? edge.lineAbove() : edge.lineBelow();
+        yield supremum(term.without(leaf).plus(line.times(factor)), splits);
+      }
       case Linear.Leaf(Term.Call extreme) -> supremumOfCases(term, extreme, splits);
       case null, default -> UNBOUNDED;
     };

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.bound;
 
+import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Aggregate;
@@ -51,6 +52,11 @@ public final class ValueRanges {
    *     times}
    */
   public Interval unwrapped(Term.Call call, boolean inTimes) {
+    if (CalendarPeriods.areUsedBy(call)) {
+      long longest = CalendarPeriods.of(call).longest();
+      return of(call.arguments().getFirst(), true)
+          .combine(Interval.of(-longest, longest), BigInteger::add);
+    }
     if (!isInteger(call)) {
       return Interval.ALL;
     }
@@ -162,7 +168,7 @@ public final class ValueRanges {
       case COUNT -> COUNT;
       case MIN, MAX ->
           new ValueRanges(columns, aggregate.body(), this::of).of(aggregate.target().orElseThrow());
-      case SUM, MEAN -> Interval.ALL;
+      case SUM, MEAN, PERCENTILE -> Interval.ALL;
     };
   }
 

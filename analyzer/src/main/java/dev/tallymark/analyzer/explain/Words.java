@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 
 /** Puts waits into an analyst's words, without the names that the compiler made up. */
 final class Words {
+  private static final int LARGEST_PLAIN_TIME = 6;
+
   private Words() {}
 
   static String stream(Wait wait) {
@@ -34,8 +36,13 @@ final class Words {
     };
   }
 
+  /** Any of the times is enough, so the intricate ones are left out if there is a plain one. */
   static String through(List<Term> times) {
-    List<String> each = times.stream().map(time -> term(asTime(time))).distinct().toList();
+    List<Term> plain =
+        times.stream().filter(time -> Linear.size(time) <= LARGEST_PLAIN_TIME).toList();
+    List<String> each =
+        (plain.isEmpty() ? times : plain)
+            .stream().map(time -> term(asTime(time))).distinct().toList();
     return switch (each.size()) {
       case 0 -> "the end of time";
       case 1 -> each.getFirst();

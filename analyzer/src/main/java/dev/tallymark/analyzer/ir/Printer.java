@@ -2,9 +2,12 @@ package dev.tallymark.analyzer.ir;
 
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.PinnedZone;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -48,7 +51,7 @@ public final class Printer {
           "%s = %s%s : { %s }"
               .formatted(
                   print(aggregate.result()),
-                  aggregate.fold().name().toLowerCase(Locale.ROOT),
+                  wordOf(aggregate),
                   aggregate.target().map(target -> " " + print(target)).orElse(""),
                   print(aggregate.body()));
     };
@@ -106,10 +109,38 @@ public final class Printer {
             case UNSIGNED -> Long.toUnsignedString(bits) + "u";
             case NUMBER, TIME, SYMBOL -> Long.toString(bits);
           };
-      case Term.Call call when call.functor() == Functor.WRAPPING ->
+      case Term.Call call
+          when call.functor() == Functor.WRAPPING || call.functor() == Functor.AT_PERCENTILE ->
           print(call.arguments().getFirst(), context);
+      case Term.Call(var functor, var parts, _) when functor == Functor.IF ->
+          "if(%s, %s, %s)"
+              .formatted(condition(parts.get(0)), print(parts.get(1)), print(parts.get(2)));
+      case Term.Call call when call.functor().comparison().isPresent() ->
+          "if(" + condition(call) + ", 1, 0)";
+      case Term.Call(var functor, var parts, _)
+          when functor.readsCalendar() && parts.getLast() instanceof Term.Symbol(var zone) ->
+          call(
+              infix(functor).symbol(),
+              List.of(parts.get(0), parts.get(1), new Term.Symbol(PinnedZone.nameOf(zone))));
       case Term.Call call -> operation(call, context);
     };
+  }
+
+  private static String wordOf(Literal.Aggregate aggregate) {
+    return aggregate.target().orElse(null) instanceof Term.Call(var functor, var parts, _)
+            && functor == Functor.AT_PERCENTILE
+            && parts.getLast() instanceof Term.Numeric(long rank, _)
+        ? "percentile(" + BigDecimal.valueOf(rank, 3).stripTrailingZeros().toPlainString() + ")"
+        : aggregate.fold().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String condition(Term number) {
+    return number instanceof Term.Call(var functor, var sides, _)
+            && functor.comparison().isPresent()
+        ? comparison(
+            new Literal.Comparison(
+                functor.comparison().get(), sides.getFirst(), sides.getLast(), Span.NOWHERE))
+        : print(number) + " != 0";
   }
 
   private static String operation(Term.Call call, int context) {
@@ -168,19 +199,7 @@ public final class Printer {
       case BIT_NOT -> new Infix("bnot ", UNARY);
       case LOGICAL_NOT -> new Infix("lnot ", UNARY);
       case POWER -> new Infix("^", 11);
-      case MIN,
-          MAX,
-          CAT,
-          STRLEN,
-          SUBSTR,
-          TO_NUMBER,
-          TO_UNSIGNED,
-          TO_FLOAT,
-          TO_STRING,
-          BUCKET,
-          WRAPPING,
-          SHARD_OF ->
-          new Infix(functor.name().toLowerCase(Locale.ROOT), ATOMIC);
+      default -> new Infix(functor.name().toLowerCase(Locale.ROOT), ATOMIC);
     };
   }
 

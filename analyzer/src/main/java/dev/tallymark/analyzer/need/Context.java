@@ -163,7 +163,7 @@ final class Context {
         witness.body(aggregate.body()).forEach(this::assume);
         assume(Literals.equal(aggregate.result(), witness.apply(aggregate.target().orElseThrow())));
       }
-      case SUM, MEAN -> {}
+      case SUM, MEAN, PERCENTILE -> {}
     }
   }
 

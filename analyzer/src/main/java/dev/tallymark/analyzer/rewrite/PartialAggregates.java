@@ -59,7 +59,7 @@ public final class PartialAggregates {
     for (Literal literal : clause.rule().body()) {
       if (!local
           && literal instanceof Aggregate aggregate
-          && aggregate.fold() != Literal.Fold.MEAN
+          && aggregate.fold().isDistributive()
           && !StreamThresholds.streams(aggregate, clause, analysis)
           && !(isExtreme(aggregate) && savesNothing(aggregate, clause))) {
         body.add(split(clause, aggregate).orElse(aggregate));

@@ -79,6 +79,8 @@ public final class Accumulator {
           OptionalLong.of(
               resultType == Type.SYMBOL ? partialSum() : exact ? Values.bits(sum()) : value);
       case MIN, MAX -> count == 0 ? OptionalLong.empty() : OptionalLong.of(value);
+      case PERCENTILE ->
+          throw new IllegalStateException("a percentile is searched for, not folded");
       case MEAN ->
           count == 0
               ? OptionalLong.empty()

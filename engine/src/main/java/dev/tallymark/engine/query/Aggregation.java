@@ -19,6 +19,7 @@ final class Aggregation extends Level {
   private final Machine machine;
   private final Query body;
   private final Accumulator accumulator;
+  private final @Nullable PercentileSearch percentile;
   private final Type resultType;
   private final int[] outer;
   private final int result;
@@ -38,6 +39,14 @@ final class Aggregation extends Level {
     resultType = aggregate.result().type();
     Type termType = aggregate.target().map(Term::type).orElse(Type.NUMBER);
     accumulator = new Accumulator(machine, aggregate.fold(), termType);
+    if (aggregate.fold() == Literal.Fold.PERCENTILE) {
+      var marked = (Term.Call) aggregate.target().orElseThrow();
+      percentile =
+          new PercentileSearch(((Term.Numeric) marked.arguments().getLast()).bits(), termType);
+      machine.countCode(PercentileSearch.BYTES);
+    } else {
+      percentile = null;
+    }
     memo = machine.memo(outer.length);
     group = new WordsKey(outer.length);
     firstIsGreatest =
@@ -64,6 +73,9 @@ final class Aggregation extends Level {
     remembered = memo.get(group);
     if (remembered == null) {
       accumulator.reset();
+      if (percentile != null) {
+        percentile.reset();
+      }
       work = 0;
       body.start();
     }
@@ -76,7 +88,13 @@ final class Aggregation extends Level {
       if (!fold()) {
         return Outcome.PAUSED;
       }
-      value = accumulator.result(resultType);
+      while (percentile != null && percentile.wantsAnotherReading()) {
+        body.start();
+        if (!fold()) {
+          return Outcome.PAUSED;
+        }
+      }
+      value = percentile == null ? accumulator.result(resultType) : percentile.result();
       remember(value);
     }
     finished = true;
@@ -90,7 +108,7 @@ final class Aggregation extends Level {
     while ((outcome = body.next()) == Outcome.FOUND) {
       long[] binding = body.results();
       if (seen == null || seen.add(binding, Time.NEVER, Need.NOTHING) != Rows.NONE) {
-        accumulator.add(binding[binding.length - 1]);
+        add(binding[binding.length - 1]);
       }
       if (firstIsGreatest) {
         outcome = Outcome.DONE;
@@ -102,6 +120,14 @@ final class Aggregation extends Level {
       seen.clear();
     }
     return outcome == Outcome.DONE;
+  }
+
+  private void add(long term) {
+    if (percentile == null) {
+      accumulator.add(term);
+    } else {
+      percentile.add(term);
+    }
   }
 
   private void remember(OptionalLong value) {

@@ -10,7 +10,6 @@ import java.util.function.LongBinaryOperator;
 
 /** Compiles comparisons. Equality is that of tuples, so the one NaN equals itself. */
 final class Comparisons {
-  private static final int SEARCHED_BYTES_PER_FUEL = 8;
 
   /** A match visits each instruction of its pattern once for each character, at worst. */
   private static final int MATCH_VISITS_PER_FUEL = 8;
@@ -65,33 +64,13 @@ final class Comparisons {
     return Double.longBitsToDouble(bits);
   }
 
-  /** Knuth, Morris and Pratt's search, on bytes as in C++. The JDK's own is quadratic. */
   private static boolean contains(Machine machine, long part, long whole) {
     Symbols symbols = machine.symbols();
     if (symbols.length(part) > symbols.length(whole)) {
       return false;
     }
-    machine.charge((symbols.length(part) + symbols.length(whole)) / SEARCHED_BYTES_PER_FUEL);
-    byte[] wanted = symbols.utf8(part);
-    int[] borders = new int[wanted.length];
-    for (int i = 1; i < wanted.length; i++) {
-      borders[i] = extend(wanted, borders, borders[i - 1], wanted[i]);
-    }
-    byte[] text = symbols.utf8(whole);
-    int matched = 0;
-    for (int i = 0; i < text.length && matched < wanted.length; i++) {
-      matched = extend(wanted, borders, matched, text[i]);
-    }
-    return matched == wanted.length;
-  }
-
-  /** How much of what is wanted has been matched after one more byte. */
-  private static int extend(byte[] wanted, int[] borders, int matched, byte next) {
-    int length = matched;
-    while (length > 0 && wanted[length] != next) {
-      length = borders[length - 1];
-    }
-    return wanted[length] == next ? length + 1 : 0;
+    machine.charge((symbols.length(part) + symbols.length(whole)) / TextSearch.BYTES_PER_FUEL);
+    return new TextSearch(symbols.utf8(part)).find(symbols.utf8(whole), 0) >= 0;
   }
 
   // A pattern that is malformed neither matches nor fails to.

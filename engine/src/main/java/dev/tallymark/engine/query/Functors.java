@@ -1,8 +1,12 @@
 package dev.tallymark.engine.query;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.CalendarPeriods;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.NumberText;
+import dev.tallymark.language.core.PinnedZone;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.TimeFields;
 import dev.tallymark.language.core.Type;
 import java.util.OptionalLong;
 import java.util.function.DoubleBinaryOperator;
@@ -12,6 +16,9 @@ import java.util.function.LongUnaryOperator;
 /** Compiles one call of a functor, with Soufflé's meaning. */
 final class Functors {
   private static final int PARSING_FUEL_PER_BYTE = 4;
+
+  /** The rules of a zone, with the years that they cache. */
+  private static final int ZONE_BYTES = 32 << 10;
 
   private final Machine machine;
   private final Term.Call call;
@@ -58,7 +65,44 @@ final class Functors {
               (x, y) ->
                   Numbers.fromDouble(
                       StrictMath.pow(Numbers.toDouble(x, type), Numbers.toDouble(y, type)), type));
-      case WRAPPING -> unary(x -> x);
+      case WRAPPING, AT_PERCENTILE -> unary(x -> x);
+      case IF -> throw new IllegalArgumentException("a conditional is compiled with its branches");
+      case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> comparison();
+      case ABS ->
+          real
+              ? floats((x, _) -> Math.abs(x))
+              : r -> r[a] == Long.MIN_VALUE ? machine.noValue() : put(r, Math.abs(r[a]));
+      case FLOOR -> floats((x, _) -> Math.floor(x));
+      case CEIL -> floats((x, _) -> Math.ceil(x));
+      case SQRT -> floats((x, _) -> StrictMath.sqrt(x));
+      case LN -> floats((x, _) -> StrictMath.log(x));
+      case EXP -> floats((x, _) -> StrictMath.exp(x));
+      case ROUND ->
+          costly(
+              r ->
+                  Decimals.allows(r[b])
+                      ? put(r, Values.bits(Decimals.round(Double.longBitsToDouble(r[a]), r[b])))
+                      : machine.noValue());
+      case DIV_ROUND -> costly(r -> put(r, Decimals.divide(r[a], r[b])));
+      case TO_FIXED ->
+          costly(
+              r -> {
+                machine.charge(machine.symbols().length(r[a]) / Texts.BYTES_PER_FUEL);
+                return put(r, Decimals.parse(machine.symbols().text(r[a]), r[b]));
+              });
+      case FORMAT_FIXED ->
+          costly(
+              r ->
+                  Decimals.allows(r[b])
+                      ? put(r, texts.of(Decimals.format(r[a], r[b])))
+                      : machine.noValue());
+      case UPPER -> unary(x -> texts.mapCharacters(x, Character::toUpperCase));
+      case LOWER -> unary(x -> texts.mapCharacters(x, Character::toLowerCase));
+      case TRIM -> unary(texts::trim);
+      case REPLACE -> r -> put(r, texts.replace(r[a], r[b], r[arguments[2]]));
+      case INDEX_OF -> binary(texts::indexOf);
+      case SPLIT_PART -> r -> put(r, texts.splitPart(r[a], r[b], r[arguments[2]]));
+      case START_OF, END_OF, PART_OF, FORMAT_TIME -> costly(unary(calendar(texts)));
       case SHARD_OF -> binary((symbol, shards) -> texts.shardOf(symbol, (int) shards));
       case BIT_NOT -> unary(x -> ~x);
       case BIT_AND -> binary((x, y) -> x & y);
@@ -113,6 +157,37 @@ final class Functors {
     };
   }
 
+  private Check comparison() {
+    Check test = Comparisons.of(machine, call.functor().comparison().orElseThrow(), type, a, b);
+    return r -> {
+      // A malformed pattern neither matches nor fails to, and shows itself only in the count.
+      long undefined = machine.undefined();
+      return put(r, test.holds(r) ? 1 : 0) && machine.undefined() == undefined;
+    };
+  }
+
+  private LongUnaryOperator calendar(Texts texts) {
+    machine.countCode(ZONE_BYTES);
+    if (CalendarPeriods.areUsedBy(call)) {
+      return CalendarPeriods.function(call);
+    }
+    PinnedZone zone = PinnedZone.of(call);
+    String wanted = ((Term.Symbol) call.arguments().get(1)).value();
+    if (call.functor() == Functor.PART_OF) {
+      var part = TimeFields.part(wanted);
+      return time -> TimeFields.local(time, zone).getLong(part);
+    }
+    var formatter = TimeFields.formatter(wanted).orElseThrow();
+    return time -> texts.of(formatter.format(TimeFields.local(time, zone)));
+  }
+
+  private Check costly(Check check) {
+    return r -> {
+      machine.spend(Decimals.FUEL);
+      return check.holds(r);
+    };
+  }
+
   private boolean unlessWrapped(long[] registers, long wrapped, long saturated) {
     return wrapped == saturated ? put(registers, wrapped) : machine.noValue();
   }
@@ -121,8 +196,7 @@ final class Functors {
     if (type == Type.SYMBOL) {
       return r -> {
         machine.charge(PARSING_FUEL_PER_BYTE * (1L + machine.symbols().length(r[a])));
-        OptionalLong value = NumberText.parsePrefix(machine.symbols().text(r[a]), to);
-        return value.isPresent() ? put(r, value.getAsLong()) : machine.noValue();
+        return put(r, NumberText.parsePrefix(machine.symbols().text(r[a]), to));
       };
     }
     boolean sameBits = (type == Type.FLOAT) == (to == Type.FLOAT);
@@ -158,6 +232,10 @@ final class Functors {
       }
       return put(r, value);
     };
+  }
+
+  private boolean put(long[] registers, OptionalLong value) {
+    return value.isPresent() ? put(registers, value.getAsLong()) : machine.noValue();
   }
 
   private boolean put(long[] registers, long value) {

@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -126,6 +127,8 @@ public final class Scope {
       case Term.Symbol(var text) -> constant(machine.symbols().constant(text));
       case Term.Numeric(long bits, Type type) ->
           constant(type == Type.FLOAT ? Values.bits(Double.longBitsToDouble(bits)) : bits);
+      case Term.Call call when call.functor() == Functor.IF ->
+          conditional(call.arguments(), checks, overflowOf(call, around));
       case Term.Call call -> {
         Overflow overflow = overflowOf(call, around);
         int[] arguments =
@@ -135,6 +138,31 @@ public final class Scope {
         checks.add(overflow == Overflow.HAS_NO_VALUE ? functors.exact() : functors.wrapping());
         yield result;
       }
+    };
+  }
+
+  /** Only the chosen branch is evaluated, so the other need not have a value. */
+  private int conditional(List<Term> parts, List<Check> checks, Overflow overflow) {
+    int condition = compile(parts.getFirst(), checks, overflow);
+    int result = fresh();
+    Check then = branch(parts.get(1), result, overflow);
+    Check otherwise = branch(parts.get(2), result, overflow);
+    checks.add(registers -> (registers[condition] != 0 ? then : otherwise).holds(registers));
+    return result;
+  }
+
+  private Check branch(Term term, int result, Overflow overflow) {
+    var checks = new ArrayList<Check>();
+    int value = compile(term, checks, overflow);
+    return registers -> {
+      machine.spend(checks.size() / Machine.WORDS_PER_FUEL);
+      for (Check check : checks) {
+        if (!check.holds(registers)) {
+          return false;
+        }
+      }
+      registers[result] = registers[value];
+      return true;
     };
   }
 

@@ -6,7 +6,9 @@ import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.store.Symbols;
 import dev.tallymark.seal.Out;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** The functors that make symbols. They burn fuel by the length of what they make. */
 final class Texts {
@@ -64,6 +66,71 @@ final class Texts {
       at++;
     }
     return at;
+  }
+
+  /** Changes each character by itself, so that no locale and no neighbour has a say. */
+  long mapCharacters(long symbol, IntUnaryOperator change) {
+    machine.charge(1L + symbols.length(symbol));
+    int[] characters = symbols.text(symbol).codePoints().map(change).toArray();
+    return of(new String(characters, 0, characters.length));
+  }
+
+  long trim(long symbol) {
+    machine.charge(symbols.length(symbol) / 2);
+    return of(symbols.text(symbol).strip());
+  }
+
+  long indexOf(long symbol, long part) {
+    return search(symbol, part).find(symbols.utf8(symbol), 0);
+  }
+
+  /** The empty symbol is never found, so replacing it changes nothing. */
+  long replace(long symbol, long old, long replacement) {
+    if (symbols.length(old) == 0) {
+      return symbol;
+    }
+    TextSearch search = search(symbol, old);
+    byte[] text = symbols.utf8(symbol);
+    machine.charge(symbols.length(replacement) / BYTES_PER_FUEL);
+    byte[] inserted = symbols.utf8(replacement);
+    var result = new ByteArrayOutputStream();
+    int from = 0;
+    for (int at = search.find(text, 0); at >= 0; at = search.find(text, from)) {
+      machine.charge(1 + inserted.length / BYTES_PER_FUEL);
+      if ((long) result.size() + inserted.length + text.length - from > LONGEST) {
+        throw new Runaway("replace made a symbol of more than 16 MiB");
+      }
+      result.write(text, from, at - from);
+      result.writeBytes(inserted);
+      from = at + symbols.length(old);
+    }
+    result.write(text, from, text.length - from);
+    return symbols.intern(result.toByteArray());
+  }
+
+  /** Fields count from 1, and one that is not there is empty. */
+  long splitPart(long symbol, long separator, long field) {
+    if (symbols.length(separator) == 0 || field < 1) {
+      return field == 1 ? symbol : of("");
+    }
+    TextSearch search = search(symbol, separator);
+    byte[] text = symbols.utf8(symbol);
+    int from = 0;
+    for (long skipped = 1; skipped < field; skipped++) {
+      int at = search.find(text, from);
+      if (at < 0) {
+        return of("");
+      }
+      from = at + symbols.length(separator);
+    }
+    int end = search.find(text, from);
+    return symbols.intern(text, from, (end < 0 ? text.length : end) - from);
+  }
+
+  private TextSearch search(long symbol, long part) {
+    machine.charge(
+        1 + ((long) symbols.length(symbol) + symbols.length(part)) / TextSearch.BYTES_PER_FUEL);
+    return new TextSearch(symbols.utf8(part));
   }
 
   long of(String text) {

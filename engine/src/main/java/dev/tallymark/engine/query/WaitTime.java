@@ -1,10 +1,12 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.Time;
 import java.math.BigInteger;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +24,19 @@ final class WaitTime {
   private final int register;
   private final WaitTime[] arguments;
 
+  /**
+   * Finds the start or the end of a period of the calendar, and for other functors does nothing.
+   */
+  private LongUnaryOperator periodEdge = LongUnaryOperator.identity();
+
   /** {@code leaves} gives a register for each part of the term that is not arithmetic. */
   WaitTime(Term term, ToIntFunction<Term> leaves) {
-    if (term instanceof Term.Call call && isArithmetic(call)) {
+    if (term instanceof Term.Call call && CalendarPeriods.areUsedBy(call)) {
+      functor = call.functor();
+      register = -1;
+      arguments = new WaitTime[] {new WaitTime(call.arguments().getFirst(), leaves)};
+      periodEdge = CalendarPeriods.function(call);
+    } else if (term instanceof Term.Call call && isArithmetic(call)) {
       functor = call.functor();
       register = -1;
       arguments =
@@ -37,6 +49,9 @@ final class WaitTime {
   }
 
   static boolean isArithmetic(Term term) {
+    if (CalendarPeriods.areUsedBy(term)) {
+      return true;
+    }
     return term instanceof Term.Call call
         && call.arguments().stream().allMatch(a -> a.type() == Type.NUMBER || a.type() == Type.TIME)
         && switch (call.functor()) {
@@ -78,7 +93,7 @@ final class WaitTime {
             default -> Math.max(value, next);
           };
     }
-    return functor == Functor.NEGATE ? Math.negateExact(value) : value;
+    return functor == Functor.NEGATE ? Math.negateExact(value) : periodEdge.applyAsLong(value);
   }
 
   private BigInteger wide(long[] registers) {
@@ -99,6 +114,11 @@ final class WaitTime {
             default -> value.max(next);
           };
     }
-    return functor == Functor.NEGATE ? value.negate() : value;
+    if (functor == Functor.NEGATE) {
+      return value.negate();
+    }
+    return value.bitLength() < Long.SIZE
+        ? BigInteger.valueOf(periodEdge.applyAsLong(value.longValue()))
+        : value;
   }
 }

@@ -82,7 +82,7 @@ final class RunningAggregate implements Holder {
     var distinguishing = new HashSet<>(aggregate.over());
     distinguishing.addAll(aggregate.outer());
     boolean fits =
-        aggregate.fold() != Literal.Fold.MEAN
+        aggregate.fold().isDistributive()
             && term(aggregate).type() != Type.SYMBOL
             && columns.containsAll(aggregate.outer())
             && (ignoresRepeats(aggregate) || distinguishing.containsAll(columns));

@@ -4,7 +4,8 @@
 grammar Rules;
 
 // `min` or `max` as a function of several arguments; see Extrema.
-tokens { EXTREMUM }
+// The others are names that mean something only in some places; see ContextualKeywords.
+tokens { EXTREMUM, CONDITIONAL, DISTINCT, MEDIAN, PERCENTILE }
 
 @lexer::members {
 /** Tells `.state held` from the end of a rule that is followed by `state(...)` or `stateful`. */
@@ -70,7 +71,9 @@ expr
   | expr op='lor' expr                                                          # binary
   | '(' body ')'                                                                # group
   | op=EXTREMUM '(' expr (',' expr)+ ')'                                        # extremum
-  | op=(COUNT | SUM | MIN | MAX | MEAN) expr? ':' ('{' body '}' | atom)         # aggregate
+  | CONDITIONAL '(' goal ',' expr ',' expr ')'                                  # conditional
+  | (op=(COUNT | SUM | MIN | MAX | MEAN | MEDIAN) DISTINCT?
+    | op=PERCENTILE '(' rank=(INTEGER | FLOAT) ')') expr? ':' ('{' body '}' | atom) # aggregate
   | atom                                                                        # application
   | token=(IDENT | '_' | STRING | INTEGER | UNSIGNED | FLOAT | DURATION | ADDRESS) # leaf
   ;

@@ -1,6 +1,11 @@
 package dev.tallymark.language.core;
 
-/** The built-in functions, with Soufflé's meaning. The arguments' types choose the overload. */
+import java.util.Optional;
+
+/**
+ * The built-in functions, with Soufflé's meaning where it has them. The arguments' types choose the
+ * overload. Positions in this list are stored, so new ones go at its end.
+ */
 public enum Functor {
   NEGATE,
   ADD,
@@ -40,5 +45,58 @@ public enum Functor {
    */
   WRAPPING,
   /** The shard that a symbol is sent to, among so many. No program can spell it. */
-  SHARD_OF
+  SHARD_OF,
+  /** The second argument unless the first is 0, and then the third. The other is not evaluated. */
+  IF,
+  /** This and the next four are the comparisons of a condition, as 1 or 0. */
+  IS_EQUAL,
+  IS_LESS,
+  IS_AT_MOST,
+  IS_MATCH,
+  IS_CONTAINED,
+  /**
+   * The value of its first argument. It is the whole target of a percentile, and its second
+   * argument is the constant percentile, in parts of {@link Literal.Fold#WHOLE}.
+   */
+  AT_PERCENTILE,
+  ABS,
+  // The others each have one FunctionType.
+  ROUND,
+  FLOOR,
+  CEIL,
+  SQRT,
+  LN,
+  EXP,
+  DIV_ROUND,
+  TO_FIXED,
+  FORMAT_FIXED,
+  UPPER,
+  LOWER,
+  TRIM,
+  REPLACE,
+  INDEX_OF,
+  SPLIT_PART,
+  /** The last argument of this and the next three is the text of a {@link PinnedZone}. */
+  START_OF,
+  END_OF,
+  PART_OF,
+  FORMAT_TIME;
+
+  /** The comparison that this makes into a number, if it is one of those. */
+  public Optional<Literal.Operator> comparison() {
+    return Optional.ofNullable(
+        switch (this) {
+          case IS_EQUAL -> Literal.Operator.EQUAL;
+          case IS_LESS -> Literal.Operator.LESS;
+          case IS_AT_MOST -> Literal.Operator.LESS_OR_EQUAL;
+          case IS_MATCH -> Literal.Operator.MATCH;
+          case IS_CONTAINED -> Literal.Operator.CONTAINS;
+          default -> null;
+        });
+  }
+
+  /** Whether its arguments are a time, a constant that says what is wanted of it, and a zone. */
+  public boolean readsCalendar() {
+    return this == START_OF || this == END_OF || this == PART_OF || this == FORMAT_TIME;
+  }
 }

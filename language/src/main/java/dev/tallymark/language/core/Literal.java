@@ -121,7 +121,17 @@ public sealed interface Literal {
     SUM,
     MIN,
     MAX,
-    MEAN
+    MEAN,
+    /** By nearest rank. Its target is a call of {@link Functor#AT_PERCENTILE}. */
+    PERCENTILE;
+
+    /** The hundredth percentile. Percentiles have three decimals. */
+    public static final long WHOLE = 100_000;
+
+    /** Whether the results for the parts of a set give the result for all of it. */
+    public boolean isDistributive() {
+      return this != MEAN && this != PERCENTILE;
+    }
   }
 
   /** {@code MATCH} and {@code CONTAINS} have the pattern on the left, as they are written. */

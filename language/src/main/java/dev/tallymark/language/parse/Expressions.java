@@ -11,6 +11,7 @@ import dev.tallymark.language.syntax.Goal;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.text.Limits;
 import dev.tallymark.language.text.Refusal;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -130,6 +131,11 @@ final class Expressions {
           case RulesParser.ExtremumContext c ->
               new Expr.Call(
                   c.op.getText().equals("min") ? Functor.MIN : Functor.MAX, exprs(c.expr()), span);
+          case RulesParser.ConditionalContext c ->
+              new Expr.Call(
+                  Functor.IF,
+                  List.of(Conditions.asNumber(goal(c.goal())), expr(c.expr(0)), expr(c.expr(1))),
+                  span);
           case RulesParser.UnaryContext c -> unary(c.op.getText(), expr(c.expr()), span);
           case RulesParser.GroupContext c -> grouped(c.body());
           case RulesParser.AggregateContext c -> aggregate(c, span);
@@ -168,21 +174,48 @@ final class Expressions {
 
   private Expr aggregate(RulesParser.AggregateContext node, Span span) {
     String word = node.op.getText();
-    var fold = Literal.Fold.valueOf(word.toUpperCase(Locale.ROOT));
-    if (fold == Literal.Fold.COUNT && node.expr() != null) {
+    var fold =
+        word.equals("median")
+            ? Literal.Fold.PERCENTILE
+            : Literal.Fold.valueOf(word.toUpperCase(Locale.ROOT));
+    boolean plainCount = fold == Literal.Fold.COUNT && node.DISTINCT() == null;
+    if (plainCount && node.expr() != null) {
       throw new Refusal(
           SyntaxErrors.error("`count` takes no expression", places.of(node.expr()), "remove this")
-              .help("write `count : { ... }`, which counts the distinct bindings of its body"));
+              .help(
+                  "write `count : { ... }`, which counts the distinct bindings of its body, or `count distinct x : { ... }`"));
     }
-    if (fold != Literal.Fold.COUNT && node.expr() == null) {
+    if (!plainCount && node.expr() == null) {
       throw new Refusal(
           SyntaxErrors.error("`" + word + "` needs an expression", places.of(node.op), "of what?")
-              .help("write `" + word + " x : { ... }`"));
+              .help(
+                  "write `"
+                      + (fold == Literal.Fold.COUNT ? "count distinct" : word)
+                      + " x : { ... }`"));
     }
     Optional<Expr> target = node.expr() == null ? Optional.empty() : Optional.of(expr(node.expr()));
+    if (fold == Literal.Fold.PERCENTILE) {
+      var rank = new Expr.Duration(percentile(node), span);
+      target =
+          target.map(
+              value -> new Expr.Call(Functor.AT_PERCENTILE, List.of(value, rank), value.span()));
+    }
     Goal body =
         node.body() != null ? body(node.body()) : atom(node.atom(), null, places.of(node.atom()));
     return new Expr.Aggregate(fold, target, body, span);
+  }
+
+  /** In parts of {@link Literal.Fold#WHOLE}. */
+  private long percentile(RulesParser.AggregateContext node) {
+    String text = node.rank == null ? "50" : node.rank.getText();
+    if (!text.matches("100(\\.0{1,3})?|\\d{1,2}(\\.\\d{1,3})?")) {
+      throw new Refusal(
+          SyntaxErrors.error(
+              "a percentile is from 0 to 100, with at most three decimals",
+              places.of(node.rank),
+              "here"));
+    }
+    return new BigDecimal(text).movePointRight(3).longValueExact();
   }
 
   private static Operator operator(String text) {

@@ -1,6 +1,7 @@
 package dev.tallymark.language.parse;
 
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.FunctionType;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.syntax.Expr;
@@ -8,24 +9,33 @@ import dev.tallymark.language.syntax.Goal;
 import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.text.Refusal;
 import dev.tallymark.language.text.Spelling;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The spellings of the operators and built-in functions. */
 final class Functions {
   private static final List<String> NAMES =
-      List.of(
-          "bucket",
-          "cat",
-          "strlen",
-          "substr",
-          "range",
-          "min",
-          "max",
-          "as",
-          "to_number",
-          "to_unsigned",
-          "to_float",
-          "to_string");
+      Stream.concat(
+              Stream.of(
+                  "bucket",
+                  "hop",
+                  "cat",
+                  "range",
+                  "min",
+                  "max",
+                  "abs",
+                  "as",
+                  "to_number",
+                  "to_unsigned",
+                  "to_float",
+                  "to_string"),
+              Stream.of(Functor.values())
+                  .filter(f -> FunctionType.of(f).isPresent())
+                  .map(Functions::nameOf))
+          .toList();
 
   private Functions() {}
 
@@ -56,8 +66,8 @@ final class Functions {
     Span at = call.relation().span();
     return switch (name) {
       case "cat" -> apply(Functor.CAT, call, 1, Integer.MAX_VALUE);
-      case "strlen" -> apply(Functor.STRLEN, call, 1, 1);
-      case "substr" -> apply(Functor.SUBSTR, call, 3, 3);
+      case "abs" -> apply(Functor.ABS, call, 1, 1);
+      case "hop" -> hop(arguments(call, 3, 3), call.span());
       case "bucket" -> apply(Functor.BUCKET, call, 2, 2);
       case "to_number" -> apply(Functor.TO_NUMBER, call, 1, 1);
       case "to_unsigned" -> apply(Functor.TO_UNSIGNED, call, 1, 1);
@@ -73,17 +83,63 @@ final class Functions {
       case "recursive_iteration_cnt" ->
           throw new Refusal(Unsupported.orderDependent(at, name, "count the steps in a column"));
       default ->
-          throw new Refusal(
-              Spelling.suggest(
-                  Diagnostic.error(
-                      "unknown-function",
-                      "unknown function `" + name + "`",
-                      at,
-                      "not a built-in function"),
-                  name,
-                  NAMES,
-                  "a relation has no value: make it a subgoal, and use one of its variables here"));
+          Stream.of(Functor.values())
+              .filter(
+                  functor -> FunctionType.of(functor).isPresent() && nameOf(functor).equals(name))
+              .findFirst()
+              .map(functor -> withDefaults(functor, call))
+              .orElseThrow(() -> unknown(name, at));
     };
+  }
+
+  private static String nameOf(Functor functor) {
+    return functor.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Refusal unknown(String name, Span at) {
+    var error =
+        Diagnostic.error(
+            "unknown-function", "unknown function `" + name + "`", at, "not a built-in function");
+    return new Refusal(
+        SqlHints.forFunction(name)
+            .map(error::help)
+            .orElseGet(
+                () ->
+                    Spelling.suggest(
+                        error,
+                        name,
+                        NAMES,
+                        "a relation has no value: make it a subgoal, and use one of its variables here")));
+  }
+
+  /** A zone that is left out is UTC, and a number of digits that is left out is 0. */
+  private static Expr withDefaults(Functor functor, Goal.Atom call) {
+    int count = FunctionType.of(functor).orElseThrow().parameters().size();
+    boolean hasDefault = functor.readsCalendar() || functor == Functor.ROUND;
+    var arguments = new ArrayList<>(arguments(call, hasDefault ? count - 1 : count, count));
+    if (arguments.size() < count) {
+      arguments.add(
+          functor == Functor.ROUND
+              ? new Expr.Duration(0, call.span())
+              : new Expr.Text("UTC", call.span()));
+    }
+    return new Expr.Call(functor, List.copyOf(arguments), call.span());
+  }
+
+  /** The start of each sliding window that holds a time, in a form that shows it to be aligned. */
+  private static Expr hop(List<Expr> arguments, Span span) {
+    if (arguments.get(1) instanceof Expr.Duration size
+        && arguments.get(2) instanceof Expr.Duration slide
+        && size.millis() > 0
+        && slide.millis() > 0
+        && size.millis() % slide.millis() == 0) {
+      var back = new Expr.Range(new Expr.Duration(0, span), size, Optional.of(slide), span);
+      var earlier = new Expr.Call(Functor.SUBTRACT, List.of(arguments.getFirst(), back), span);
+      return new Expr.Call(Functor.BUCKET, List.of(earlier, slide), span);
+    }
+    throw new Refusal(
+        SyntaxErrors.error("`hop` takes a time and two durations", span, "here")
+            .help("write `hop(t, 1h, 10m)`: the window's length, and a step that divides it"));
   }
 
   private static Expr apply(Functor functor, Goal.Atom call, int least, int most) {

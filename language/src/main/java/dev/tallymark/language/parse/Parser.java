@@ -34,6 +34,7 @@ public final class Parser {
     tokens = new CommonTokenStream(new ListTokenSource(FieldColons.split(lexer)));
     tokens.fill();
     Extrema.mark(tokens.getTokens());
+    ContextualKeywords.mark(tokens.getTokens());
   }
 
   /**
@@ -68,6 +69,11 @@ public final class Parser {
 
   private Optional<Tree> tree() {
     var places = new Places(source);
+    Optional<Diagnostic> sql = SqlHints.pasted(tokens.getTokens(), places);
+    if (sql.isPresent()) {
+      findings.add(sql.get());
+      return Optional.empty();
+    }
     var unsupported = Unsupported.scan(tokens.getTokens(), places);
     if (!unsupported.isEmpty()) {
       // We have no grammar for these features, so errors in and around them would only be noise.

@@ -1,6 +1,7 @@
 package dev.tallymark.language.rules;
 
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.declare.Declarations;
@@ -232,7 +233,8 @@ final class Expansion {
         new Expr.Variable(
             names.like(aggregate.fold().name().toLowerCase(Locale.ROOT)), aggregate.span());
     var fold = new Item.Fold(result, aggregate.fold(), target, body, oneAtom, aggregate.span());
-    if (!oneAtom && !fold.hasWitnesses()) {
+    boolean distinct = aggregate.fold() == Literal.Fold.COUNT && target.isPresent();
+    if (!oneAtom && !fold.hasWitnesses() && !distinct) {
       warnOfWildcards(fold);
     }
     beside.add(fold);

@@ -107,6 +107,9 @@ record Lowering(
             .filter(v -> !taken.containsKey(v.name()) && !Names.isCopy(v.name()))
             .filter(v -> fold.wildcardsCount() || !Names.isWildcard(v.name()));
     Optional<Term> target = fold.target().map(terms::of);
+    if (fold.fold() == Literal.Fold.COUNT && target.isPresent()) {
+      return distinctCount(fold, target.get(), taken);
+    }
     if (fold.fold() == Literal.Fold.MEAN) {
       target =
           target.map(
@@ -122,6 +125,26 @@ record Lowering(
         typed(over),
         typed(taken.values().stream()),
         body(fold.body(), taken),
+        fold.span());
+  }
+
+  /** It ranges over the values of its expression alone. The other variables only have to exist. */
+  private Literal distinctCount(Item.Fold fold, Term counted, Map<String, Expr.Variable> taken) {
+    var body = new ArrayList<>(body(fold.body(), taken));
+    Term.Variable value;
+    if (counted instanceof Term.Variable local && !taken.containsKey(local.name())) {
+      value = local;
+    } else {
+      value = new Term.Variable(names.like("value"), counted.type());
+      body.add(new Literal.Comparison(Literal.Operator.EQUAL, value, counted, fold.span()));
+    }
+    return new Literal.Aggregate(
+        terms.of(fold.result()),
+        Literal.Fold.COUNT,
+        Optional.empty(),
+        List.of(value),
+        typed(taken.values().stream()),
+        List.copyOf(body),
         fold.span());
   }
 

@@ -1,5 +1,6 @@
 package dev.tallymark.language.rules;
 
+import dev.tallymark.language.core.FunctionType;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -63,7 +64,13 @@ record Terms(Typing typing, Findings findings) {
     Type type = result(call.functor(), arguments);
     Functor functor =
         call.functor() == Functor.ADD && type == Type.SYMBOL ? Functor.CAT : call.functor();
-    var term = new Term.Call(functor, List.copyOf(arguments), type);
+    var term =
+        new Term.Call(
+            functor,
+            functor.readsCalendar()
+                ? CalendarCalls.pinned(call, arguments, findings)
+                : List.copyOf(arguments),
+            type);
     UndefinedConstants.check(term, call.span()).ifPresent(findings::add);
     if ((type == Type.NUMBER || type == Type.TIME)
         && arguments.getFirst() instanceof Term.Numeric a
@@ -79,15 +86,16 @@ record Terms(Typing typing, Findings findings) {
     Type first = arguments.getFirst().type();
     Type plain = first == Type.TIME ? Type.NUMBER : first;
     return switch (functor) {
-      case STRLEN, TO_NUMBER -> Type.NUMBER;
+      case TO_NUMBER, IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> Type.NUMBER;
+      case IF -> arguments.getLast().type() == Type.TIME ? Type.TIME : arguments.get(1).type();
       case TO_UNSIGNED -> Type.UNSIGNED;
       case TO_FLOAT -> Type.FLOAT;
       case TO_STRING -> Type.SYMBOL;
-      case BUCKET -> first;
+      case BUCKET, AT_PERCENTILE -> first;
       case SUBTRACT -> arguments.getLast().type() == Type.TIME ? Type.NUMBER : first;
       case ADD, MIN, MAX ->
           arguments.stream().anyMatch(a -> a.type() == Type.TIME) ? Type.TIME : first;
-      default -> plain;
+      default -> FunctionType.of(functor).map(FunctionType::result).orElse(plain);
     };
   }
 }

@@ -2,7 +2,9 @@ package dev.tallymark.language.rules;
 
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.FunctionType;
 import dev.tallymark.language.core.IsoTime;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.language.declare.Sort;
@@ -104,13 +106,13 @@ final class Typing {
 
   private void fold(Item.Fold fold) {
     body(fold.body());
-    var target = new Slot(Slot.NUMERIC, fold.span());
+    var target = new Slot(fold.fold() == Literal.Fold.COUNT ? Slot.ANY : Slot.NUMERIC, fold.span());
     fold.target().ifPresent(t -> expect(t, target, "`" + fold.word() + "` needs"));
     Slot result =
         switch (fold.fold()) {
           case COUNT -> new Slot(Type.NUMBER, fold.span());
           case MEAN -> new Slot(Type.FLOAT, fold.span());
-          case SUM, MIN, MAX -> target;
+          case SUM, MIN, MAX, PERCENTILE -> target;
         };
     Slot wanted = slot(fold.result());
     if (!wanted.unify(result)) {
@@ -152,7 +154,7 @@ final class Typing {
     return switch (call.functor()) {
       case ADD, MIN, MAX -> uniform(call, Slot.ANY);
       case SUBTRACT, MULTIPLY, DIVIDE, POWER -> uniform(call, Slot.NUMERIC);
-      case NEGATE -> uniform(call, Slot.SIGNED);
+      case NEGATE, ABS -> uniform(call, Slot.SIGNED);
       case MODULO,
           BIT_NOT,
           BIT_AND,
@@ -168,12 +170,21 @@ final class Typing {
           uniform(call, Slot.INTEGRAL);
       case BUCKET, WRAPPING, SHARD_OF -> uniform(call, Set.of(Type.NUMBER));
       case CAT -> uniform(call, Set.of(Type.SYMBOL));
-      case STRLEN -> fixed(call, Type.NUMBER, Type.SYMBOL);
-      case SUBSTR -> fixed(call, Type.SYMBOL, Type.SYMBOL, Type.NUMBER, Type.NUMBER);
+      case IS_EQUAL, IS_LESS, IS_AT_MOST -> condition(call, Slot.ANY);
+      case IS_MATCH, IS_CONTAINED -> condition(call, Set.of(Type.SYMBOL));
+      case IF -> {
+        slot(call.arguments().getFirst());
+        Slot branch = slot(call.arguments().get(1));
+        expect(call.arguments().getLast(), branch, "the other branch is");
+        yield branch;
+      }
+      case AT_PERCENTILE -> slot(call.arguments().getFirst());
+
       case TO_NUMBER -> conversion(call, Type.NUMBER);
       case TO_UNSIGNED -> conversion(call, Type.UNSIGNED);
       case TO_FLOAT -> conversion(call, Type.FLOAT);
       case TO_STRING -> conversion(call, Type.SYMBOL);
+      default -> fixed(call, FunctionType.of(call.functor()).orElseThrow());
     };
   }
 
@@ -185,12 +196,17 @@ final class Typing {
     return slot;
   }
 
-  private Slot fixed(Expr.Call call, Type result, Type... parameters) {
-    for (int i = 0; i < parameters.length; i++) {
+  private Slot condition(Expr.Call call, Set<Type> operands) {
+    uniform(call, operands);
+    return new Slot(Type.NUMBER, call.span());
+  }
+
+  private Slot fixed(Expr.Call call, FunctionType type) {
+    for (int i = 0; i < type.parameters().size(); i++) {
       Expr argument = call.arguments().get(i);
-      expect(argument, new Slot(parameters[i], argument.span()), "this function needs");
+      expect(argument, new Slot(type.parameters().get(i), argument.span()), "this function needs");
     }
-    return new Slot(result, call.span());
+    return new Slot(type.result(), call.span());
   }
 
   private Slot conversion(Expr.Call call, Type result) {

@@ -24,7 +24,7 @@ final class UndefinedConstants {
   static Optional<Diagnostic> check(Term.Call call, Span span) {
     List<Term> arguments = call.arguments();
     return switch (call.functor()) {
-      case DIVIDE, MODULO ->
+      case DIVIDE, MODULO, DIV_ROUND ->
           ConstantValues.bits(arguments.getLast())
               .filter(divisor -> divisor == 0)
               .map(_ -> report(call, span, "this divides by zero", "divide by something else"));

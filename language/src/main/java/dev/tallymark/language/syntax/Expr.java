@@ -39,7 +39,7 @@ public sealed interface Expr {
   /** {@code as(value, type)} */
   record Cast(Expr value, Name type, Span span) implements Expr {}
 
-  /** Only {@code count} has no target. */
+  /** Only a plain {@code count} has no target. A count with one is of its distinct values. */
   record Aggregate(Literal.Fold fold, Optional<Expr> target, Goal body, Span span)
       implements Expr {}
 }

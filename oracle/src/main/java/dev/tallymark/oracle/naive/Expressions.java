@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of expressions, comparisons and folds. */
 final class Expressions {
+  /** The target of a plain count. No program has this symbol. */
+  static final String EACH = "\0each binding";
+
   private Expressions() {}
 
   /** Those outside any aggregate. */
@@ -53,6 +56,12 @@ final class Expressions {
       case Expr.Duration duration -> duration.millis();
       case Expr.Call call -> {
         boolean exact = sumsTimes(call) || (withinTimes && !variables(call).isEmpty());
+        if (call.functor() == Functor.IF) {
+          Object condition = value(call.arguments().getFirst(), bindings, exact);
+          yield condition == null
+              ? null
+              : value(call.arguments().get(condition.equals(0L) ? 2 : 1), bindings, exact);
+        }
         var arguments = new ArrayList<Object>();
         for (Expr argument : call.arguments()) {
           Object value = value(argument, bindings, exact);
@@ -90,7 +99,9 @@ final class Expressions {
     return switch (functor) {
       case ADD, MIN, MAX -> arguments.stream().anyMatch(Expressions::isTime);
       case SUBTRACT -> isTime(arguments.getFirst()) && !isTime(arguments.getLast());
-      case BUCKET -> isTime(arguments.getFirst());
+      case BUCKET, AT_PERCENTILE -> isTime(arguments.getFirst());
+      case IF -> isTime(arguments.get(1)) || isTime(arguments.get(2));
+      case START_OF, END_OF -> true;
       default -> false;
     };
   }
@@ -139,11 +150,31 @@ final class Expressions {
 
   static @Nullable Object fold(Literal.Fold fold, List<Object> values) {
     return switch (fold) {
-      case COUNT, SUM -> sum(values);
+      case COUNT ->
+          values.stream().allMatch(EACH::equals)
+              ? values.size()
+              : values.stream().distinct().count();
+      case SUM -> sum(values);
+      case PERCENTILE -> percentile(values);
       case MIN -> ordered(values).min(Expressions::compare).orElse(null);
       case MAX -> ordered(values).max(Expressions::compare).orElse(null);
       case MEAN -> values.isEmpty() ? null : (Object) real(realSum(values) / values.size());
     };
+  }
+
+  /** Each value comes in a list with the percentile. */
+  private static @Nullable Object percentile(List<Object> pairs) {
+    List<Object> sorted =
+        pairs.stream()
+            .<Object>map(pair -> ((List<?>) pair).getFirst())
+            .sorted(Expressions::compare)
+            .toList();
+    for (int i = 0; i < sorted.size(); i++) {
+      if ((i + 1) * 100_000L >= (Long) ((List<?>) pairs.getFirst()).getLast() * sorted.size()) {
+        return sorted.get(i);
+      }
+    }
+    return null;
   }
 
   /** NaN is the extreme only if there is nothing else. */
@@ -191,6 +222,15 @@ final class Expressions {
       case CAT -> arguments.stream().map(String.class::cast).collect(Collectors.joining());
       case STRLEN -> (long) ((String) first).getBytes(UTF_8).length;
       case SUBSTR -> substr((String) first, (Long) arguments.get(1), (Long) arguments.get(2));
+      case AT_PERCENTILE -> List.copyOf(arguments);
+      case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED ->
+          holds(functor.comparison().orElseThrow(), first, arguments.getLast(), true) ? 1L : 0L;
+      case ABS, ROUND, FLOOR, CEIL, SQRT, LN, EXP, DIV_ROUND, TO_FIXED, FORMAT_FIXED ->
+          Functions.numeric(functor, first, arguments.getLast());
+      case UPPER, LOWER, TRIM, REPLACE, INDEX_OF, SPLIT_PART -> Functions.text(functor, arguments);
+      case START_OF, END_OF, PART_OF, FORMAT_TIME ->
+          Functions.calendar(
+              functor, (Long) first, (String) arguments.get(1), (String) arguments.get(2));
       case TO_FLOAT -> real(first);
       case TO_NUMBER ->
           first instanceof String text
@@ -236,6 +276,9 @@ final class Expressions {
       case DIVIDE -> b == 0 ? null : (Object) (a / b);
       case MODULO -> b == 0 ? null : (Object) (a % b);
       case BUCKET -> b <= 0 ? null : (Object) (a - Math.floorMod(a, b));
+      case LOGICAL_NOT -> a == 0 ? 1L : 0L;
+      case LOGICAL_AND -> a != 0 && b != 0 ? 1L : 0L;
+      case LOGICAL_OR -> a != 0 || b != 0 ? 1L : 0L;
       case BIT_NOT -> ~a;
       case BIT_AND -> a & b;
       case BIT_OR -> a | b;

@@ -163,7 +163,7 @@ final class Flattener {
   private String fold(Expr.Aggregate aggregate, List<Subgoal> body) {
     Map<String, String> outside = shadowed;
     shadowed = new HashMap<>(outside);
-    Expr target = aggregate.target().orElse(new Expr.Duration(1, Span.NOWHERE));
+    Expr target = aggregate.target().orElse(new Expr.Text(Expressions.EACH, Span.NOWHERE));
     Expressions.variables(target).forEach(name -> shadowed.put(name, fresh()));
     var binding = new ArrayList<Subgoal>();
     String value = name(target, binding);

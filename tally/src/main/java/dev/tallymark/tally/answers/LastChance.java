@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.CalendarPeriods;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The latest stamp that any derivation of an answer can have, from the analysis that lets the
@@ -23,6 +25,8 @@ import java.util.Optional;
 final class LastChance {
   /** For each output, the waits after which it is complete, in each stage that sends it. */
   private final Map<Integer, List<Optional<Table>>> tables = new HashMap<>();
+
+  private final Map<Term.Call, LongUnaryOperator> edges = new HashMap<>();
 
   LastChance(Plan plan) {
     for (Stage stage : plan.stages()) {
@@ -58,7 +62,7 @@ final class LastChance {
   }
 
   /** Empty for all but plain arithmetic, which errs on the side of remembering. */
-  private static Optional<Long> valueOf(Term term, Table table, byte[] row) {
+  private Optional<Long> valueOf(Term term, Table table, byte[] row) {
     if (term.type() != Type.TIME && term.type() != Type.NUMBER) {
       return Optional.empty();
     }
@@ -66,6 +70,9 @@ final class LastChance {
       case Term.Numeric number -> Optional.of(number.bits());
       case Term.Variable variable when table.row().contains(variable) ->
           Optional.of(Values.number(row, table.row().indexOf(variable)));
+      case Term.Call call when CalendarPeriods.areUsedBy(call) ->
+          valueOf(call.arguments().getFirst(), table, row)
+              .map(edges.computeIfAbsent(call, CalendarPeriods::function)::applyAsLong);
       case Term.Call call when call.arguments().size() == 2 ->
           valueOf(call.arguments().getFirst(), table, row)
               .flatMap(

@@ -1,0 +1,81 @@
+package dev.tallymark.analyzer;
+
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Lets the data say how long a minimum waits. "The next scan", {@code m = min u : { scan{at: u}, u
+ * > t }}, has no bound on its clock, so no close would ever settle it as it is written. But it is
+ * the same as a scan at {@code m} before which there is none, and that is final once the depots
+ * have closed up to the scan that was found.
+ */
+final class EarliestByNegation {
+  private EarliestByNegation() {}
+
+  /** The program with each minimum that no close can settle written in that way. */
+  static Program rewrite(Program program, List<Analysis.Verdict> verdicts) {
+    var unsettled = new HashSet<Literal>();
+    for (Analysis.Verdict verdict : verdicts) {
+      if (verdict instanceof Analysis.Waits(_, Literal.Aggregate least, var need)
+          && least.fold() == Literal.Fold.MIN
+          && Linear.isInteger(least.result().type())
+          && need.stream().anyMatch(wait -> wait.through().isEmpty())) {
+        unsettled.add(least);
+      }
+    }
+    return unsettled.isEmpty()
+        ? program
+        : new Program(
+            program.schema(),
+            program.relations(),
+            program.rules().stream().map(rule -> rewrite(rule, unsettled)).toList(),
+            program.outputs(),
+            program.directives());
+  }
+
+  private static Rule rewrite(Rule rule, Set<Literal> unsettled) {
+    var body = new ArrayList<Literal>();
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Aggregate least && unsettled.contains(least)) {
+        body.addAll(oneMember(least));
+        body.add(noneLess(least));
+      } else {
+        body.add(literal);
+      }
+    }
+    return new Rule(rule.head(), List.copyOf(body), rule.span());
+  }
+
+  private static List<Literal> oneMember(Literal.Aggregate least) {
+    Term target = least.target().orElseThrow();
+    Substitution copy =
+        Substitution.by(
+            variable ->
+                least.outer().contains(variable)
+                    ? variable
+                    : new Variable(variable.name() + "#found", variable.type()));
+    var member = new ArrayList<>(copy.body(least.body()));
+    member.add(Literals.equal(least.result(), copy.apply(target)));
+    return member;
+  }
+
+  private static Literal noneLess(Literal.Aggregate least) {
+    var outer = new ArrayList<>(least.outer());
+    outer.add(least.result());
+    var body = new ArrayList<>(least.body());
+    body.add(
+        new Literal.Comparison(
+            Literal.Operator.LESS, least.target().orElseThrow(), least.result(), least.span()));
+    return new Literal.Negation(List.copyOf(outer), List.copyOf(body), least.span());
+  }
+}
