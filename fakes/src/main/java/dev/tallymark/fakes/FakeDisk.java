@@ -43,6 +43,7 @@ public final class FakeDisk {
   private boolean corrupt;
   private @Nullable Predicate<byte[]> corruptKeys;
   private long scratchCapacity = 1L << 30;
+  private long freeBytes = Long.MAX_VALUE;
   private @Nullable FakeScratch scratch;
 
   FakeDisk(World world, RandomGenerator random) {
@@ -63,6 +64,11 @@ public final class FakeDisk {
   /** How much state there is room for. Pages that have been taken stay. */
   public void setScratchCapacity(long bytes) {
     scratchCapacity = bytes;
+  }
+
+  /** What it says is free. That does not make a write fail. */
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
   }
 
   /** How much state the node has on this disk, or had when it ended. */
@@ -193,7 +199,7 @@ public final class FakeDisk {
   }
 
   Disk open(Clock clock) {
-    var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity);
+    var fresh = new FakeScratch(() -> full ? 0 : scratchCapacity, () -> freeBytes);
     scratch = fresh;
     return new Disk() {
       @Override

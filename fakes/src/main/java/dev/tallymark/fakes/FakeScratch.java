@@ -14,8 +14,10 @@ import java.util.function.LongSupplier;
 final class FakeScratch implements Scratch {
   private final Set<MemorySegment> out = Collections.newSetFromMap(new IdentityHashMap<>());
   private final LongSupplier capacity;
+  private final LongSupplier freeBytes;
 
-  FakeScratch(LongSupplier capacity) {
+  FakeScratch(LongSupplier capacity, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.capacity = capacity;
   }
 
@@ -39,6 +41,11 @@ final class FakeScratch implements Scratch {
   @Override
   public long roomBytes() {
     return Math.max(0, capacity.getAsLong() - bytes());
+  }
+
+  @Override
+  public long freeDiskBytes() {
+    return freeBytes.getAsLong();
   }
 
   long bytes() {

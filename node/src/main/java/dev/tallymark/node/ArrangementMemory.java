@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 public final class ArrangementMemory {
   private static final int CROWDED_PERCENT = 80;
 
+  /** Of the disk, for the answers and checkpoints. The highest lane may use most of it. */
+  private static final long DISK_RESERVE_BYTES = 1_536 << 20;
+
+  private static final long HIGHEST_DISK_RESERVE_BYTES = 256 << 20;
+
+  /** Rows that take less than this many times what is free are not why the disk is full. */
+  private static final int LEAST_STORED_RATIO = 4;
+
   private final long budgetBytes;
   private final long limitBytes;
   private final LongSupplier displacedBytes;
@@ -68,6 +76,13 @@ public final class ArrangementMemory {
 
   public boolean isExhausted() {
     return usedWithHigher() > limitBytes();
+  }
+
+  /** Whether a twin that has so many bytes of rows in the store must stop adding to them. */
+  public boolean isDiskShort(LongSupplier storedBytes) {
+    long free = scratch.freeDiskBytes();
+    return free < (higher == null ? HIGHEST_DISK_RESERVE_BYTES : DISK_RESERVE_BYTES)
+        && free < storedBytes.getAsLong() / LEAST_STORED_RATIO;
   }
 
   long usedWithHigher() {

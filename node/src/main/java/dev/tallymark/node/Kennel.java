@@ -46,7 +46,7 @@ public final class Kennel {
   /** Of the heap, for the arrangements of all lanes. Their rows spill beyond it. */
   private static final int ARRANGEMENT_PERCENT = 50;
 
-  /** With what cannot spill. Beyond it the program with the longest window is stopped. */
+  /** With what cannot spill. Beyond it the programs with the longest windows are stopped. */
   private static final int MAX_ARRANGEMENT_PERCENT = 58;
 
   /**
@@ -61,6 +61,12 @@ public final class Kennel {
   private static final long RESERVE_BYTES = 80 << 20;
 
   private static final int MAX_RESERVE_PERCENT = 16;
+
+  /** Queues and the collector need no more in a heap beyond this, so more of that part is used. */
+  private static final long LARGE_HEAP_BYTES = 10L << 30;
+
+  private static final int LARGE_ARRANGEMENT_PERCENT = 20;
+  private static final int LARGE_JOINT_PERCENT = 12;
 
   private final Quotas quotas;
   private final Watchdog watchdog;
@@ -117,15 +123,17 @@ public final class Kennel {
     maxBytes = heapBytes / 100 * quotas.heapPercent();
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
     long reserve = Math.min(RESERVE_BYTES, heapBytes / 100 * MAX_RESERVE_PERCENT);
+    long large = Math.max(0, heapBytes - LARGE_HEAP_BYTES);
     jointBytes =
         Math.max(
-            heapBytes / 100 * JOINT_PERCENT - reserve,
+            heapBytes / 100 * JOINT_PERCENT + large / 100 * LARGE_JOINT_PERCENT - reserve,
             maxBytes + heapBytes / 100 * JOINT_PERCENT_OVER_QUOTA);
-    long arrangementLimit = heapBytes / 100 * MAX_ARRANGEMENT_PERCENT;
+    long bonus = large / 100 * LARGE_ARRANGEMENT_PERCENT;
+    long arrangementLimit = heapBytes / 100 * MAX_ARRANGEMENT_PERCENT + bonus;
     long leftForPrograms = jointBytes - arrangementLimit;
     arrangementMemory =
         new ArrangementMemory(
-            heapBytes / 100 * ARRANGEMENT_PERCENT,
+            heapBytes / 100 * ARRANGEMENT_PERCENT + bonus,
             arrangementLimit,
             () -> Math.max(0, bytesWithHigher() - leftForPrograms),
             scratch,

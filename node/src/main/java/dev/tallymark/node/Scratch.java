@@ -31,4 +31,9 @@ public interface Scratch extends SpillPages {
 
   /** About how much more can be taken. */
   long roomBytes();
+
+  /** About how much of the disk is free, for these pages and for the store beside them. */
+  default long freeDiskBytes() {
+    return Long.MAX_VALUE;
+  }
 }

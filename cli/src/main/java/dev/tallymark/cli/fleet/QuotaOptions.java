@@ -34,7 +34,7 @@ final class QuotaOptions {
       names = "--disk-quota",
       paramLabel = "MIB",
       description =
-          "State that a tally node may keep on its disk (default: 1 TiB, or half of what is free).")
+          "State that a tally node may keep on its disk (default: 1 TiB, or most of what is free).")
   private @Nullable Integer disk;
 
   /** One that is left out stays as it was. */

@@ -9,6 +9,7 @@ import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class Arrangement {
   private static final int COUNT_BITS = 8;
   private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
 
+  /** So many dropped rows are forgotten at a time. Each may read a key that is on the disk. */
+  static final int ROWS_PER_SLICE = 256;
+
   private final ArrangementSpec spec;
   private final ValueDictionary values;
   private final int segmentBits;
@@ -48,6 +52,11 @@ public final class Arrangement {
   private @Nullable Segment[] segments = new Segment[1];
   private long tail;
   private long head;
+
+  /** It lies below the tail, and its rows from {@code nextToForget} on still hold their symbols. */
+  private @Nullable Segment dropped;
+
+  private long nextToForget;
   private long nextToSpill;
   private long rows;
   private long segmentBytes;
@@ -117,10 +126,15 @@ public final class Arrangement {
   }
 
   /**
-   * Drops the oldest segment if all its clocks are earlier than the floor, and says whether it did.
-   * A lone open segment that the floor has entered is packed, so that it can be dropped in time.
+   * Does a little to drop the segments whose clocks are all earlier than the floor, and says
+   * whether there was any. A lone open segment that the floor has entered is packed, so that it can
+   * be dropped in time.
    */
   public boolean dropOldestBelow(long floor) {
+    if (dropped != null) {
+      forgetSlice(dropped);
+      return true;
+    }
     if (tail == head) {
       return false;
     }
@@ -132,30 +146,54 @@ public final class Arrangement {
   }
 
   /** Drops the oldest segment whatever it holds, and says whether there was one. */
-  public boolean dropOldest() {
-    if (tail < head && !segmentAt(tail).isPacked()) {
-      endSegment(segmentAt(tail));
+  boolean dropOldest() {
+    boolean any = dropOldestBelow(Long.MAX_VALUE);
+    while (dropped != null) {
+      forgetSlice(dropped);
     }
-    return tail < head && drop(segmentAt(tail));
+    return any;
   }
 
-  /** Gives back its pages. It may not be used again, and its symbols stay in the dictionary. */
-  public void abandon() {
-    keys.abandon();
+  /** Gives up its keys at once, and hands over its rows. It may not be used again. */
+  public DiscardedRows discard() {
+    int[] symbolFields =
+        IntStream.range(0, spec.columns().size())
+            .filter(decoder::isInDictionary)
+            .map(Arrangement::fieldOf)
+            .toArray();
+    var rest = new DiscardedRows(values, symbolFields, dropped == null ? 0 : rowOf(nextToForget));
+    if (dropped != null) {
+      rest.add(dropped);
+    }
     for (; tail < head; tail = segmentEnd(tail)) {
-      segmentAt(tail).release(values.disk());
+      rest.add(segmentAt(tail));
     }
+    keys.abandon();
+    return rest;
   }
 
+  /** No reader sees its rows from now on. A key whose last row is below the tail has none. */
   private boolean drop(Segment oldest) {
-    forgetRows(oldest);
-    oldest.release(values.disk());
+    dropped = oldest;
+    nextToForget = tail;
     rows -= oldest.size();
-    segmentBytes -= oldest.heapBytes();
-    diskBytes -= oldest.diskBytes();
     segments[slotOf(tail)] = null;
     tail = segmentEnd(tail);
+    forgetSlice(oldest);
     return true;
+  }
+
+  private void forgetSlice(Segment oldest) {
+    int from = rowOf(nextToForget);
+    int end = Math.min(oldest.size(), from + ROWS_PER_SLICE);
+    forgetRows(oldest, nextToForget - from, from, end);
+    nextToForget += end - from;
+    if (end == oldest.size()) {
+      oldest.release(values.disk());
+      segmentBytes -= oldest.heapBytes();
+      diskBytes -= oldest.diskBytes();
+      dropped = null;
+    }
   }
 
   public void spillLongStrings() {
@@ -331,6 +369,7 @@ public final class Arrangement {
     }
     segments[slotOf(head)] =
         new Segment(row.length, Math.clamp(rows / 4, 8, 1 << Math.max(3, segmentBits)));
+    segmentBytes += segmentAt(head).heapBytes();
   }
 
   private void endSegment(Segment open) {
@@ -349,12 +388,12 @@ public final class Arrangement {
     indexedRows += index.size();
   }
 
-  /** Releases the symbols of the oldest segment, and the keys whose last row is in it. */
-  private void forgetRows(Segment oldest) {
-    for (int i = 0; i < oldest.size(); i++) {
+  /** Releases the symbols of some rows of a segment, and the keys whose last rows they are. */
+  private void forgetRows(Segment oldest, long start, int from, int end) {
+    for (int i = from; i < end; i++) {
       if (i % RowDecoder.BATCH_ROWS == 0) {
         long sum = 0;
-        for (int ahead = i; ahead < Math.min(oldest.size(), i + RowDecoder.BATCH_ROWS); ahead++) {
+        for (int ahead = i; ahead < Math.min(end, i + RowDecoder.BATCH_ROWS); ahead++) {
           sum += keys.word((int) oldest.get(ahead, fieldOf(keyColumn)));
         }
         prefetched = sum;
@@ -365,13 +404,13 @@ public final class Arrangement {
         }
       }
       int key = (int) oldest.get(i, fieldOf(keyColumn));
-      boolean isLast = lastRowOf(key) == tail + i;
+      boolean isLast = lastRowOf(key) == start + i;
       if (indexOf(key) instanceof TimeIndex index) {
         indexedRows -= index.size();
         if (isLast) {
           hotKeys.remove(key);
         } else {
-          index.remove(oldest.get(i, fieldOf(clockColumn)), tail + i);
+          index.remove(oldest.get(i, fieldOf(clockColumn)), start + i);
           indexedRows += index.size();
         }
       }

@@ -93,12 +93,15 @@ final class TimeIndex {
     }
   }
 
-  /** The entry must be in the index. */
+  /** An index that was built after the row was dropped does not have it. */
   void remove(long clock, long position) {
     var entry = new Entry(clock, position);
     Map.Entry<Entry, Leaf> filed = leaves.floorEntry(entry);
     Leaf leaf = filed.getValue();
     int after = leaf.rank(entry);
+    if (after == 0 || !leaf.get(after - 1).equals(entry)) {
+      return;
+    }
     System.arraycopy(leaf.clocks, after, leaf.clocks, after - 1, leaf.size - after);
     System.arraycopy(leaf.positions, after, leaf.positions, after - 1, leaf.size - after);
     leaf.size--;

@@ -143,9 +143,45 @@ class ArrangementTest {
       search.start(Values.encode(row.subList(0, 1)), 0, keys);
       assertThat(drain(search)).containsExactly(row);
     }
-    rows.abandon();
+    rows.discard().abandon();
     values.abandon();
     assertThat(pagesTaken).isZero();
+  }
+
+  @Test
+  void aKeyMayComeAgainAndTurnHotWhileItsDroppedRowsAreBeingForgotten() {
+    var rows = new Arrangement(SCHEMA, SPEC, values, new ArrangementLimits(10, 3, 8, 8, 8, 8, 8));
+    for (long at = 0; at < 1024; at++) {
+      rows.append(Values.encode(List.of(at < 1022 ? "p" + at : "again", "d" + at, at, 1L)));
+    }
+    assertThat(rows.dropOldestBelow(2000)).isTrue();
+    assertThat(values.size()).isEqualTo(1024 - Arrangement.ROWS_PER_SLICE);
+    RowSource.Search search = new ArrangedTable(SCHEMA, SPEC, Time.NEVER, rows).newSearch();
+    search.start(Values.encode(List.of("again")), 0, 3000);
+    assertThat(drain(search)).isEmpty();
+
+    List<Object> later = List.of("again", "d0", 2000L, 1L);
+    rows.append(Values.encode(later));
+    while (rows.dropOldestBelow(2000)) {}
+
+    search.start(Values.encode(List.of("again")), 0, 3000);
+    assertThat(drain(search)).containsExactly(later);
+    assertThat(values.size()).isEqualTo(1);
+  }
+
+  @Test
+  void aDiscardedArrangementGivesBackItsKeysAtOnceAndItsSymbolsInSlices() {
+    var rows = new Arrangement(SCHEMA, SPEC, values, ArrangementLimits.DEFAULT);
+    for (long i = 0; i < 100_000; i++) {
+      rows.append(Values.encode(List.of("NG" + i, "item " + i % 50_000, i, 1L)));
+    }
+    rows.dropOldestBelow(40_000);
+    long before = rows.heapBytes();
+
+    DiscardedRows rest = rows.discard();
+    assertThat(before - rest.heapBytes()).isGreaterThan(20L * 100_000);
+    while (rest.releaseSome()) {}
+    assertThat(List.of(rest.heapBytes(), (long) values.size())).containsOnly(0L);
   }
 
   /** A hot key, ordinary ones that come and go, and long ones. */

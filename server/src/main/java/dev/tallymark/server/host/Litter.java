@@ -13,12 +13,18 @@ import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 
 /**
- * Ranges that a depot has deleted. RocksDB frees them only when later writes push it to, and a
- * quiet depot would hold on to its expired facts for days.
+ * Ranges that a depot or a twin has deleted. RocksDB frees them only when later writes push it to,
+ * and a quiet depot would hold on to its expired facts for days.
  */
 final class Litter {
   /** Ranges whose keys share this many first bytes are of one kind, and are taken together. */
   private static final int KIND_BYTES = 4;
+
+  /** A twin's keys name its shard and then one of its arrangements, between which rows are kept. */
+  private static final int TWIN_KIND_BYTES = 2 * (1 + Long.BYTES);
+
+  /** Beyond so many kinds, those that are not worth clearing are forgotten. */
+  private static final int MOST_KINDS = 256;
 
   private static final long MIN_BYTES = 64 << 10;
 
@@ -38,8 +44,13 @@ final class Litter {
   private volatile boolean grown;
 
   void add(byte[] from, byte[] to) {
-    if (from.length > 0 && (from[0] == Space.LOG.ordinal() || from[0] == Space.FACTS.ordinal())) {
-      ranges.merge(Arrays.copyOf(from, KIND_BYTES), new Deleted(from, to), Deleted::and);
+    if (from.length == 0) {
+      return;
+    }
+    boolean ofTwin = Space.SHARD.has(from);
+    if (ofTwin || from[0] == Space.LOG.ordinal() || from[0] == Space.FACTS.ordinal()) {
+      byte[] kind = Arrays.copyOf(from, ofTwin ? TWIN_KIND_BYTES : KIND_BYTES);
+      ranges.merge(kind, new Deleted(from, to), Deleted::and);
       grown = true;
     }
   }
@@ -56,13 +67,15 @@ final class Litter {
     long worthwhile = Math.max(MIN_BYTES, storeBytes.getAsLong() / LEAST_PART);
     for (var kind : ranges.entrySet()) {
       Deleted range = kind.getValue();
-      if (busy && range.from[0] != Space.LOG.ordinal()) {
+      if (busy && range.from[0] == Space.FACTS.ordinal()) {
         grown = true;
       } else if (bytesIn(db, range.from, range.to) >= worthwhile) {
         ranges.remove(kind.getKey(), range);
         try (var options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
           db.compactRange(db.getDefaultColumnFamily(), range.from, range.to, options);
         }
+      } else if (ranges.size() > MOST_KINDS) {
+        ranges.remove(kind.getKey(), range);
       }
     }
   }

@@ -29,6 +29,11 @@ public final class MappedScratch implements Scratch, AutoCloseable {
   /** The store, which cannot be recomputed, keeps this and as much again as the scratch takes. */
   private static final long RESERVE_BYTES = 256 << 20;
 
+  /** On a large disk it needs no more than this, or a tenth of what is free. */
+  private static final long LARGE_RESERVE_BYTES = 3L << 30;
+
+  private static final int LARGE_RESERVE_PART = 10;
+
   private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Path directory;
@@ -41,6 +46,7 @@ public final class MappedScratch implements Scratch, AutoCloseable {
   private @Nullable ByteBuffer zeros;
   private long takenBytes;
   private long limitBytes;
+  private long freeDiskBytes;
   private long lookAt = System.nanoTime();
   private boolean closed;
 
@@ -96,12 +102,26 @@ public final class MappedScratch implements Scratch, AutoCloseable {
 
   @Override
   public synchronized long roomBytes() {
+    lookIfDue();
+    return closed ? 0 : Math.max(0, limitBytes - takenBytes);
+  }
+
+  @Override
+  public synchronized long freeDiskBytes() {
+    lookIfDue();
+    return freeDiskBytes;
+  }
+
+  private void lookIfDue() {
     if (System.nanoTime() - lookAt >= 0) {
       lookAt = System.nanoTime() + LOOK_NANOS;
-      long written = extents.stream().mapToLong(Extent::writtenBytes).sum();
-      limitBytes = (freeBytes.getAsLong() + written - RESERVE_BYTES) / 2;
+      freeDiskBytes = freeBytes.getAsLong();
+      long usable = freeDiskBytes + extents.stream().mapToLong(Extent::writtenBytes).sum();
+      limitBytes =
+          Math.max(
+              (usable - RESERVE_BYTES) / 2,
+              usable - Math.max(LARGE_RESERVE_BYTES, usable / LARGE_RESERVE_PART));
     }
-    return closed ? 0 : Math.max(0, limitBytes - takenBytes);
   }
 
   /** A thread that touches a page afterwards gets an exception. */

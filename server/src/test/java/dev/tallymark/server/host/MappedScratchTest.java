@@ -47,6 +47,16 @@ class MappedScratchTest {
   }
 
   @Test
+  void ofALargeDiskItLeavesThreeGibibytesOrATenth() {
+    try (var scratch = new MappedScratch(directory, () -> 12_288 * MIB)) {
+      assertThat(scratch.roomBytes()).isEqualTo(9_216 * MIB);
+    }
+    try (var scratch = new MappedScratch(directory, () -> 100_000 * MIB)) {
+      assertThat(scratch.roomBytes()).isEqualTo(90_000 * MIB);
+    }
+  }
+
+  @Test
   void aDiskThatRefusesGivesNoPageAndNoException() {
     try (var scratch = new MappedScratch(directory.resolve("gone"), () -> 1L << 40)) {
       assertThat(scratch.take()).isEmpty();

@@ -3,14 +3,11 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 
 /**
  * The rules by which tables share arrangements. They affect time and memory, and never an answer.
@@ -116,24 +113,5 @@ final class ArrangementChoice {
     return longer >= wanted
         || Saturating.subtract(present, longer) / LONGEST_DETOUR
             <= Saturating.subtract(present, wanted);
-  }
-
-  /**
-   * Who has to go when memory runs out. Each arrangement is charged to the reader that holds it
-   * furthest back. The author who is charged most loses their largest, so that nobody can push
-   * another's program out with many small arrangements.
-   */
-  static Optional<ArrangementReader> readerToSuspend(Collection<SharedArrangement> all) {
-    var byAuthor = new TreeMap<String, List<ArrangementReader>>();
-    for (SharedArrangement one : all) {
-      one.readers.stream()
-          .min(Comparator.comparingLong(reader -> reader.input.floor()))
-          .ifPresent(
-              last -> byAuthor.computeIfAbsent(last.author, _ -> new ArrayList<>()).add(last));
-    }
-    ToLongFunction<ArrangementReader> charge = reader -> reader.current.rows.heapBytes();
-    return byAuthor.values().stream()
-        .max(Comparator.comparingLong(readers -> readers.stream().mapToLong(charge).sum()))
-        .flatMap(readers -> readers.stream().max(Comparator.comparingLong(charge)));
   }
 }

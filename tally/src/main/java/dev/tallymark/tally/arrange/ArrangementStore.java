@@ -3,6 +3,7 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.arrange.Arrangement;
 import dev.tallymark.engine.arrange.ArrangementLimits;
+import dev.tallymark.engine.arrange.DiscardedRows;
 import dev.tallymark.engine.arrange.KeyFilter;
 import dev.tallymark.engine.arrange.ValueDictionary;
 import dev.tallymark.language.core.Schema;
@@ -31,8 +32,8 @@ import org.slf4j.LoggerFactory;
 final class ArrangementStore {
   private static final Logger LOG = LoggerFactory.getLogger(ArrangementStore.class);
 
-  /** Dropping or spilling a segment takes about a millisecond. */
-  private static final int SEGMENTS_PER_STEP = 2;
+  /** Each takes some ten microseconds, unless it has to read the disk. */
+  private static final int SLICES_PER_STEP = 8;
 
   private final Supplier<Schema> schema;
   private final Disk disk;
@@ -43,7 +44,7 @@ final class ArrangementStore {
   private final TreeMap<Long, SharedArrangement> live = new TreeMap<>();
 
   /** These have no readers. Their memory is freed a step at a time. */
-  private final Deque<Arrangement> dismantling = new ArrayDeque<>();
+  private final Deque<DiscardedRows> dismantling = new ArrayDeque<>();
 
   /** The last checkpoint may still name the pieces of these. */
   private final List<RowLog> retiredLogs = new ArrayList<>();
@@ -112,20 +113,18 @@ final class ArrangementStore {
   void retire(SharedArrangement arrangement) {
     LOG.info("Retiring arrangement {} with {} rows", arrangement.id, arrangement.rows.rows());
     live.remove(arrangement.id);
-    dismantling.add(arrangement.rows);
+    dismantling.add(arrangement.rows.discard());
     retiredLogs.add(arrangement.log);
   }
 
-  /**
-   * Drops a few of the segments that are below their floors, and says whether there may be more.
-   */
+  /** Drops a few of the rows that are below their floors, and says whether there may be more. */
   boolean dropSome() {
-    int left = SEGMENTS_PER_STEP;
-    while (left > 0 && dismantling.peek() instanceof Arrangement rows) {
-      if (rows.dropOldest()) {
+    int left = SLICES_PER_STEP;
+    while (left > 0 && dismantling.peek() instanceof DiscardedRows rows) {
+      if (rows.releaseSome()) {
         left--;
       } else {
-        dismantling.remove().abandon();
+        dismantling.remove();
       }
     }
     for (SharedArrangement one : live.values()) {
@@ -167,8 +166,14 @@ final class ArrangementStore {
         values.diskBytes() + live.values().stream().mapToLong(one -> one.rows.diskBytes()).sum());
   }
 
-  boolean isExhausted() {
-    return memory.isExhausted() && dismantling.isEmpty();
+  /** Whether the heap has more than it may, because the disk takes no more of it. */
+  boolean isOutOfMemory() {
+    return memory.isExhausted();
+  }
+
+  /** Whether the logs of its rows are about to fill the disk, which would end the node. */
+  boolean isOutOfDisk() {
+    return memory.isDiskShort(() -> live.values().stream().mapToLong(one -> one.log.bytes()).sum());
   }
 
   long limitBytes() {
@@ -250,9 +255,9 @@ final class ArrangementStore {
 
   /** Gives the memory back at once, and leaves the disk as it is. */
   void close() {
-    live.values().forEach(one -> dismantling.add(one.rows));
+    live.values().forEach(one -> dismantling.add(one.rows.discard()));
     live.clear();
-    dismantling.forEach(rows -> rows.abandon());
+    dismantling.forEach(DiscardedRows::abandon);
     dismantling.clear();
     values.abandon();
     memory.add(-accountedBytes);
@@ -275,7 +280,7 @@ final class ArrangementStore {
     for (SharedArrangement one : live.values()) {
       bytes += one.rows.heapBytes();
     }
-    for (Arrangement rows : dismantling) {
+    for (DiscardedRows rows : dismantling) {
       bytes += rows.heapBytes();
     }
     memory.add(bytes - accountedBytes);

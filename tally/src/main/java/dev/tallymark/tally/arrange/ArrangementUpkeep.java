@@ -8,7 +8,14 @@ public final class ArrangementUpkeep {
   /** Rows that come within this time are sifted together. A cut has them sifted at once. */
   private static final long POLL_MILLIS = 5;
 
-  private static final long DROP_MILLIS = 1;
+  /** Rows are dropped for about this long at a time, and in no more steps than so many. */
+  private static final long DROP_MILLIS = 2;
+
+  private static final int DROP_STEPS = 32;
+
+  /** A step that had to wait for the disk is followed by a rest of this many times its length. */
+  private static final int DROP_REST = 3;
+
   private static final long REVIEW_MILLIS = 200;
 
   /** Polls and reviews visit every reader, so among many programs they are further apart. */
@@ -24,6 +31,7 @@ public final class ArrangementUpkeep {
   private final Alarm turn;
   private long pollDue;
   private long reviewDue;
+  private long dropDue = Long.MIN_VALUE;
   private boolean dropping;
 
   /** {@code turn} leads to a call of {@link #step}. */
@@ -47,9 +55,21 @@ public final class ArrangementUpkeep {
       reviewDue = now + Math.max(REVIEW_MILLIS, programs / PROGRAMS_PER_REVIEW_MILLI);
       dropping = true;
     }
-    dropping = dropping && arrangements.dropSome();
-    if (dropping) {
-      turn.within(DROP_MILLIS);
+    if (dropping && now >= dropDue) {
+      drop();
     }
+    if (dropping) {
+      turn.by(dropDue);
+    }
+  }
+
+  private void drop() {
+    long start = clock.steadyMillis();
+    long spent = 0;
+    for (int step = 0; dropping && step < DROP_STEPS && spent < DROP_MILLIS; step++) {
+      dropping = arrangements.dropSome();
+      spent = clock.steadyMillis() - start;
+    }
+    dropDue = start + spent + 1 + DROP_REST * Math.max(0, spent - DROP_MILLIS);
   }
 }

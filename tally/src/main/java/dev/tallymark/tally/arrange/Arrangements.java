@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ public final class Arrangements {
   /** A resting program may sift about a thousand new rows without being woken. */
   private static final long POLL_FUEL = 1_000;
 
+  /** Rows leave the disk only after a checkpoint, and once the store has compacted them away. */
+  private static final long DISK_SETTLING_MILLIS = 120_000;
+
   private static final Comparator<ArrangedRead> BROADEST_FIRST =
       Comparator.comparingInt((ArrangedRead read) -> read.spec().guards().size())
           .thenComparingLong(read -> -read.windowMillis());
@@ -60,6 +64,10 @@ public final class Arrangements {
   /** What each table read when the checkpoint began that is being written, or was restored. */
   private Map<ArrangementReader.Name, Long> savedChoices = Map.of();
 
+  /** These have been told to stop for want of room, and have yet to be removed. */
+  private final Set<Long> stopping = new HashSet<>();
+
+  private long diskSettlesAt = Long.MIN_VALUE;
   private long earliestKept = Time.NEVER;
   private boolean readersChanged;
 
@@ -145,6 +153,7 @@ public final class Arrangements {
   }
 
   public void remove(long program) {
+    stopping.remove(program);
     for (ArrangementReader reader : byProgram.getOrDefault(program, List.of())) {
       reader.current.readers.remove(reader);
       reader.engine.close();
@@ -171,8 +180,14 @@ public final class Arrangements {
       }
     }
     store.makeRoom();
-    if (store.isExhausted()) {
-      suspendLongestWindow();
+    if (store.isOutOfMemory()) {
+      suspendSome(
+          "the rows of its window do not fit in the %d MiB that its lane has for arrangements on this node, nor on disk"
+              .formatted(store.limitBytes() >> 20));
+    } else if (host.clock().steadyMillis() >= diskSettlesAt
+        && store.isOutOfDisk()
+        && suspendSome("the rows of its window would fill the disk of a tally node")) {
+      diskSettlesAt = host.clock().steadyMillis() + DISK_SETTLING_MILLIS;
     }
   }
 
@@ -333,17 +348,19 @@ public final class Arrangements {
     }
   }
 
-  private void suspendLongestWindow() {
-    boolean mayShrink = store.all().stream().anyMatch(one -> one.readers.isEmpty());
-    if (mayShrink || store.dropSome()) {
-      return;
+  /** Says whether it did. Nobody goes while room is still coming free. */
+  private boolean suspendSome(String reason) {
+    if (!stopping.isEmpty()
+        || store.all().stream().anyMatch(one -> one.readers.isEmpty())
+        || store.dropSome()) {
+      return false;
     }
-    ArrangementChoice.readerToSuspend(store.all())
-        .ifPresent(
-            reader ->
-                reader.owner.stop(
-                    "the rows of its window do not fit in the %d MiB that its lane has for arrangements on this node, nor on disk; shorten its window, or add tally nodes"
-                        .formatted(store.limitBytes() >> 20)));
+    for (ArrangementReader reader :
+        SuspensionChoice.readersToSuspend(store.all(), intake.backfilling(), intake.present())) {
+      stopping.add(reader.name.program());
+      reader.owner.stop(reason + "; shorten its window, or add tally nodes");
+    }
+    return !stopping.isEmpty();
   }
 
   private Stream<ArrangementReader> readers() {

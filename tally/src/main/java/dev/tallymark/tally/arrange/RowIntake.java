@@ -252,6 +252,9 @@ public final class RowIntake {
     var stops = new TreeMap<Long, Long>();
     if (isCrowded()) {
       for (SharedArrangement one : store.all()) {
+        if (one.keepsForEver()) {
+          continue; // No close lets its rows go.
+        }
         depots.stream()
             .map(depot -> coverage(depot).of(one.id))
             .filter(reach -> reach.mark(one.spec().stream()).through() != Time.FOR_EVER)
@@ -306,7 +309,7 @@ public final class RowIntake {
         frontier.backfilling().stream().sorted().map(store::get).filter(Objects::nonNull).toList();
     var moving = new ArrayList<BackfillPacing.Backfill>();
     Long2LongMap slowest =
-        history.bytes() > LOW_HISTORY_BYTES
+        history.bytes() > LOW_HISTORY_BYTES || store.isOutOfMemory() || store.isOutOfDisk()
             ? Long2LongMaps.EMPTY_MAP
             : frontier.slowestBackfills(isHeard);
     for (SharedArrangement one : behind) {

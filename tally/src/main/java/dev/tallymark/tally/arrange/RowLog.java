@@ -36,6 +36,9 @@ final class RowLog {
   /** Of each piece on the disk, from the first on. */
   private final Deque<Extent> extents = new ArrayDeque<>();
 
+  private final Deque<Integer> sizes = new ArrayDeque<>();
+  private long bytes;
+
   private final Out unwritten = new Out();
   private Extent unwrittenExtent = NO_ROWS;
   private long first;
@@ -48,6 +51,11 @@ final class RowLog {
     this.disk = disk;
     this.prefix = prefix;
     this.pieceBytes = pieceBytes;
+  }
+
+  /** Of the pieces on the disk, before the store has compressed them. */
+  long bytes() {
+    return bytes;
   }
 
   void append(byte[] rows, Extent extent) {
@@ -84,6 +92,7 @@ final class RowLog {
         batch.delete(keyOf(first));
       }
       extents.remove();
+      bytes -= sizes.remove();
     }
     if (!batch.edits().isEmpty()) {
       disk.write(batch);
@@ -104,7 +113,7 @@ final class RowLog {
       if (rows == null) {
         throw new In.Malformed("an arrangement lacks a piece");
       }
-      extents.add(load.apply(rows));
+      add(load.apply(rows), rows.length);
     }
     deleteIfAny(disk, keyOf(0), keyOf(first));
     deleteIfAny(disk, keyOf(end), keyOf(Long.MAX_VALUE));
@@ -123,6 +132,12 @@ final class RowLog {
     }
   }
 
+  private void add(Extent extent, int size) {
+    extents.add(extent);
+    sizes.add(size);
+    bytes += size;
+  }
+
   private long end() {
     return first + extents.size();
   }
@@ -130,7 +145,7 @@ final class RowLog {
   private void flush() {
     if (unwritten.size() > 0) {
       disk.write(new Batch().put(keyOf(end()), unwritten.toBytes()));
-      extents.add(unwrittenExtent);
+      add(unwrittenExtent, unwritten.size());
       unwritten.clear();
       unwrittenExtent = NO_ROWS;
     }
