@@ -68,6 +68,7 @@ final class Help {
             .filter(name -> GROUPS.stream().noneMatch(any -> any.commands().contains(name)))
             .forEach(names::add);
       }
+      names.retainAll(all.keySet());
       text.append(help.createHeading("%n@|bold " + group.heading() + "|@%n"));
       var rows = new LinkedHashMap<String, String>();
       for (String name : names) {

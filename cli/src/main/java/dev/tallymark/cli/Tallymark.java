@@ -2,10 +2,6 @@ package dev.tallymark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallymark.cli.bench.BenchCommand;
-import dev.tallymark.cli.bench.ChaosCommand;
-import dev.tallymark.cli.bench.ContrastCommand;
-import dev.tallymark.cli.demo.DemoCommand;
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.AddTallyCommand;
 import dev.tallymark.cli.fleet.BackupCommand;
@@ -33,6 +29,7 @@ import dev.tallymark.cli.remote.VerifyCommand;
 import dev.tallymark.cli.remote.WaitingCommand;
 import dev.tallymark.cli.trial.TestCommand;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -44,10 +41,9 @@ import picocli.CommandLine.Model.CommandSpec;
     name = "tallymark",
     description = "Distributed Datalog whose answers are final.",
     mixinStandardHelpOptions = true,
-    version = "tallymark 0.1.0",
+    version = "tallymark ${sys:tallymark.version:-(built from source)}",
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
-      DemoCommand.class,
       CompletionCommand.class,
       TestCommand.class,
       LspCommand.class,
@@ -77,13 +73,18 @@ import picocli.CommandLine.Model.CommandSpec;
       SalvageCommand.class,
       NodeCommand.class,
       ConnectCommand.class,
-      SimulateCommand.class,
-      ProxyCommand.class,
-      BenchCommand.class,
-      ContrastCommand.class,
-      ChaosCommand.class
+      ProxyCommand.class
     })
 public final class Tallymark {
+  /** The commands that need the benchmark or the simulator. A release leaves their classes out. */
+  private static final List<String> LABORATORY =
+      List.of(
+          "demo.DemoCommand",
+          "SimulateCommand",
+          "bench.BenchCommand",
+          "bench.ContrastCommand",
+          "bench.ChaosCommand");
+
   private Tallymark() {}
 
   public static void main(String[] arguments) {
@@ -95,8 +96,7 @@ public final class Tallymark {
   /** Ready to execute these arguments. */
   public static CommandLine commandLine(String... arguments) {
     CommandLine root =
-        withOnly(arguments.length == 0 ? "" : arguments[0])
-            .orElseGet(() -> new CommandLine(new Tallymark()));
+        withOnly(arguments.length == 0 ? "" : arguments[0]).orElseGet(Tallymark::withAll);
     root.getSubcommands()
         .forEach(
             (name, command) -> {
@@ -118,10 +118,29 @@ public final class Tallymark {
     return root;
   }
 
+  private static CommandLine withAll() {
+    var root = new CommandLine(new Tallymark());
+    laboratory().forEach(root::addSubcommand);
+    return root;
+  }
+
+  private static Stream<Class<?>> laboratory() {
+    return LABORATORY.stream()
+        .flatMap(name -> load(Tallymark.class.getPackageName() + "." + name).stream());
+  }
+
+  private static Optional<Class<?>> load(String name) {
+    try {
+      return Optional.of(Class.forName(name, false, Tallymark.class.getClassLoader()));
+    } catch (ClassNotFoundException _) {
+      return Optional.empty();
+    }
+  }
+
   /** To read the options of every command takes longer than most commands do. */
   private static Optional<CommandLine> withOnly(String name) {
     Command whole = Tallymark.class.getAnnotation(Command.class);
-    return Stream.of(whole.subcommands())
+    return Stream.concat(Stream.of(whole.subcommands()), laboratory())
         .filter(
             type ->
                 type != CompletionCommand.class

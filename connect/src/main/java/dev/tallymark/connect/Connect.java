@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
     description =
         "Connects a fleet to Kafka and to webhooks. Each runs until it is killed, which is always safe.",
     mixinStandardHelpOptions = true,
-    version = "tallymark 0.1.0",
+    version = "tallymark ${sys:tallymark.version:-(built from source)}",
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {KafkaSourceCommand.class, KafkaSinkCommand.class, WebhookCommand.class})
 public final class Connect {

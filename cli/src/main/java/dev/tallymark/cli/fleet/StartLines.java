@@ -44,6 +44,17 @@ record StartLines(FleetDir dir, Share share) {
     return line;
   }
 
+  /** For each process a script that becomes it, so a supervisor need know only its name. */
+  void writeScripts(List<Endpoint> processes) throws IOException {
+    for (Endpoint process : processes) {
+      String script =
+          of(process).stream()
+              .map(word -> "'" + word.replace("'", "'\\''") + "'")
+              .collect(Collectors.joining(" ", "exec ", "\n"));
+      FleetDir.write(dir.run(process.name() + ".sh"), script.getBytes(UTF_8));
+    }
+  }
+
   static String role(Endpoint process) {
     return process.depot().isPresent()
         ? "depot"

@@ -86,12 +86,24 @@ public final class UpCommand extends FleetCommand {
       description = "Starts nothing, and writes a systemd unit for each process there instead.")
   private @Nullable Path units;
 
+  @Option(
+      names = "--no-start",
+      description =
+          "Starts nothing. It installs this build, and writes run/NODE.sh for a supervisor to run.")
+  private boolean noStart;
+
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {
     var launch = start(dir);
     if (units != null) {
       System.out.printf(
           "Wrote %s services and tallymark.target to %s%n", launch.processes().size(), units);
+      return;
+    }
+    if (noStart) {
+      System.out.println(
+          "Ready to start: "
+              + String.join(" ", launch.processes().stream().map(Endpoint::name).toList()));
       return;
     }
     if (!noWait) {
@@ -125,6 +137,10 @@ public final class UpCommand extends FleetCommand {
       var launcher = new Launcher(lines, Duration.ofSeconds(patienceSeconds));
       if (units != null) {
         Units.write(units, lines, processes);
+        return new Launch(launcher, processes, 0);
+      }
+      if (noStart) {
+        lines.writeScripts(processes);
         return new Launch(launcher, processes, 0);
       }
       return new Launch(launcher, processes, launcher.start(processes));

@@ -20,7 +20,7 @@ class ConsoleIT {
   void theConsoleWorksInABrowser(@TempDir Path temp) throws Exception {
     Path chromium = chromium().orElseGet(() -> lacking("Chromium, on the PATH or in $CHROMIUM"));
     if (!Files.exists(CONSOLE.resolve("node_modules/playwright-core"))) {
-      lacking("Node.js 20.19 or later, and npm");
+      lacking("npm");
     }
     try (var cluster =
         Cluster.up(temp, "--depots", 3, "--tallies", 2, "--clock", "manual", "--proxy")) {
@@ -30,9 +30,8 @@ class ConsoleIT {
               "CLUSTER=" + cluster.dir().resolve("cluster.json"),
               "CHROMIUM=" + chromium,
               "NO_COLOR=1",
+              CONSOLE.resolve("build.sh"),
               "npm",
-              "--prefix",
-              CONSOLE,
               "run",
               "browser"));
       assertThat(cluster.node("d000-a").entry().get("start").toString())
