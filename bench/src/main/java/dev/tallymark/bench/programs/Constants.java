@@ -3,6 +3,7 @@ package dev.tallymark.bench.programs;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.bench.traffic.Geography;
+import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import java.time.Duration;
 import java.util.Collections;
@@ -28,9 +29,13 @@ final class Constants {
   private final List<String> regions;
   private final List<String> routes;
 
-  Constants(Traffic traffic) {
+  Constants(Traffic traffic, int depotsNamed) {
     this.traffic = traffic;
-    Geography geography = traffic.geography();
+    Profile own = traffic.profile();
+    Geography geography =
+        depotsNamed > own.depots()
+            ? new Traffic(Profile.of(own.seed(), depotsNamed, own.factsPerHour())).geography()
+            : traffic.geography();
     depots = geography.depots();
     regions = depots.stream().map(geography::regionOf).distinct().toList();
     routes = geography.routes();

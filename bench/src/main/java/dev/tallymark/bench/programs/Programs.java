@@ -38,6 +38,14 @@ public final class Programs {
 
   /** Of only the shapes with these names, unless none is named. */
   public Programs(Profile profile, List<String> shapes) {
+    this(profile, shapes, 0);
+  }
+
+  /**
+   * Names the depots, regions and routes of a fleet of at least this many depots. A fact of a small
+   * fleet then matches about as few narrow programs as one of the large fleet would.
+   */
+  public Programs(Profile profile, List<String> shapes, int depotsNamed) {
     deck =
         Shape.all().stream()
             .filter(shape -> shapes.isEmpty() || shapes.contains(shape.name()))
@@ -46,7 +54,7 @@ public final class Programs {
     if (!deck.stream().map(Shape::name).toList().containsAll(shapes)) {
       throw new IllegalArgumentException("one of " + shapes + " is not a shape");
     }
-    constants = new Constants(new Traffic(profile));
+    constants = new Constants(new Traffic(profile), depotsNamed);
     random = new SplittableRandom(profile.seed());
     position = random.nextDouble();
   }

@@ -54,7 +54,7 @@ final class Analysts {
     crowd = settings.crowd().orElse(new Crowd(0, List.of(), 0, Optional.empty()));
     cluster = run.cluster();
     timetable = run.timetable();
-    programs = new Programs(settings.profile(), crowd.shapes());
+    programs = new Programs(settings.profile(), crowd.shapes(), crowd.depotsNamed());
     control = threads.apply(PUTS_AT_ONCE);
     deployer = new Deployer(control, run);
     listening =

@@ -10,9 +10,20 @@ import java.util.regex.Pattern;
  * The analysts of a run: how many programs they have, and what they do meanwhile.
  *
  * @param shapes the only ones that they use, or empty for all
+ * @param depotsNamed the size of the fleet whose depots, regions and routes they name, if that is
+ *     larger than the one that runs
  */
 public record Crowd(
-    int programs, List<String> shapes, int replacedAMinute, Optional<Intruder> intruder) {
+    int programs,
+    List<String> shapes,
+    int replacedAMinute,
+    Optional<Intruder> intruder,
+    int depotsNamed) {
+  public Crowd(
+      int programs, List<String> shapes, int replacedAMinute, Optional<Intruder> intruder) {
+    this(programs, shapes, replacedAMinute, intruder, 0);
+  }
+
   /**
    * A program that is a burden, added at one of the measured seconds. Written like {@code
    * runaway@30}.

@@ -25,6 +25,13 @@ final class CrowdOptions {
   @Option(names = "--shapes", split = ",", description = "Their programs have only these shapes.")
   private List<String> shapes = List.of();
 
+  @Option(
+      names = "--depots-named",
+      paramLabel = "N",
+      description =
+          "Their programs name the depots, regions and routes of a fleet of N depots, so that a small fleet's facts match as few of them as that one's would.")
+  private int depotsNamed;
+
   @Option(names = "--replace", description = "How many of those are replaced each minute.")
   private int replace = 10;
 
@@ -52,7 +59,8 @@ final class CrowdOptions {
                 analysts,
                 shapes,
                 replace,
-                Optional.ofNullable(intruder).map(text -> Crowd.Intruder.parse(text, seconds))));
+                Optional.ofNullable(intruder).map(text -> Crowd.Intruder.parse(text, seconds)),
+ depotsNamed));
   }
 
   private int count(int depots) {
@@ -65,7 +73,7 @@ final class CrowdOptions {
       return false;
     }
     Files.createDirectories(written);
-    for (Program program : new Programs(profile, shapes).take(count(profile.depots()))) {
+    for (Program program : new Programs(profile, shapes, depotsNamed).take(count(profile.depots()))) {
       Files.writeString(written.resolve(program.name() + ".dl"), program.source());
     }
     return true;
