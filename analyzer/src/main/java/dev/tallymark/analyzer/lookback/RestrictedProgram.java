@@ -71,7 +71,7 @@ public record RestrictedProgram(Program program, LookBack lookBack) {
         cutOff.put(relation.name(), from);
       }
     }
-    Program guarded = cutOff.isEmpty() ? program : withGuards(analysis, needed, cutOff);
+    Program guarded = withGuards(analysis, needed, cutOff);
     return new RestrictedProgram(
         withFirstTicks(
             ClockFilters.apply(guarded, filtered),

@@ -17,7 +17,8 @@ import java.util.Optional;
  * is read in part. With them, every row that is derived is a row of the whole model.
  *
  * <p>Most rules need none, since a candidate that is read at all has its window within what is
- * read. That matters, because programs whose rules differ in a constant share less work.
+ * read. That matters, because programs whose rules differ in a constant share less work. But a rule
+ * that would judge all of history keeps its guard, which spares it that work.
  */
 final class WindowGuards {
   private static final Literal NEVER_HOLDS =
@@ -63,7 +64,9 @@ final class WindowGuards {
     }
     for (int i = 0; i < guard.size(); i++) {
       LowerBounds unguarded = passing.with(i, possible.get(i));
-      if (guard.get(i) != Time.NEVER && windows.reads(unguarded).stream().allMatch(this::isWhole)) {
+      if (guard.get(i) != Time.NEVER
+          && possible.get(i) != Time.NEVER
+          && windows.reads(unguarded).stream().allMatch(this::isWhole)) {
         passing = unguarded;
         guard = guard.with(i, Time.NEVER);
       }

@@ -116,6 +116,17 @@ class LookBackTest {
   }
 
   @Test
+  void aProgramThatReadsEverythingStillJudgesOnlyTheCandidatesAfterItsStart() {
+    String firstEver =
+        OUT + "out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, u < t }.";
+    assertThat(readsFrom(firstEver)).containsEntry("scan", Time.NEVER);
+    assertThat(compile(firstEver).analysis().program().rules().getFirst().body())
+        .last()
+        .extracting(guard -> ((Literal.Comparison) guard).right())
+        .isEqualTo(new Term.Numeric(START + 1, Type.TIME));
+  }
+
+  @Test
   void windowsMadeByDivisionAreBoundedToo() {
     String hourly =
         """
