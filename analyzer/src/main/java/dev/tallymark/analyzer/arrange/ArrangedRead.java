@@ -26,6 +26,7 @@ import java.util.Set;
  * @param onlyAnswers whether the triggers without a key source lead straight to streamed answers
  * @param keyed present if steps are recomputed from its rows, and then it needs no triggers
  * @param count present if its rows are only counted, and then it needs no triggers
+ * @param leastClock no step has a use for a row with an earlier clock
  */
 public record ArrangedRead(
     String relation,
@@ -37,15 +38,21 @@ public record ArrangedRead(
     boolean cancels,
     boolean onlyAnswers,
     Optional<KeyedSteps> keyed,
-    Optional<WindowedCount> count) {
+    Optional<WindowedCount> count,
+    long leastClock) {
 
   /**
    * A row passes if it matches the atom, and satisfies the filters and every lookup.
    *
    * @param keySource present if a row matters only if that table has its key
+   * @param leastClock no row with an earlier clock passes
    */
   public record Trigger(
-      Atom atom, List<Comparison> filters, List<Lookup> lookups, Optional<KeySource> keySource) {}
+      Atom atom,
+      List<Comparison> filters,
+      List<Lookup> lookups,
+      Optional<KeySource> keySource,
+      long leastClock) {}
 
   /** A column of tuples or candidates that the engine keeps, and matches with the table's key. */
   public record KeySource(String relation, int column) {}
@@ -68,6 +75,15 @@ public record ArrangedRead(
    */
   public record Delay(
       String candidates, String stream, long millis, Depots owners, OptionalInt depotColumn) {}
+
+  /**
+   * From when the table needs rows, in a program that reads from this time on. Tables that lead
+   * straight to answers all keep the program's time: a join skips its history only if both of its
+   * sides are backfilled together.
+   */
+  public long since(long programSince) {
+    return onlyAnswers ? programSince : Math.max(programSince, leastClock);
+  }
 
   /** The longest time for which a row is kept after its clock. */
   public long windowMillis() {

@@ -23,6 +23,7 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -131,13 +133,16 @@ public final class ArrangedReads {
         watched.stream().filter(one -> one.waiting.row().relation().equals(name)).findFirst();
     Optional<Trigger> cancelling =
         witnessesIn(table)
-            .map(one -> new Trigger(everyRow, List.of(), List.of(), Optional.of(one.pending)));
+            .map(
+                one ->
+                    new Trigger(
+                        everyRow, List.of(), List.of(), Optional.of(one.pending), Time.NEVER));
     return new ArrangedRead(
         name,
         table.arranged().orElseThrow(),
         retention(table),
         uses.size() > MAX_TRIGGERS
-            ? List.of(new Trigger(everyRow, List.of(), List.of(), Optional.empty()))
+            ? List.of(new Trigger(everyRow, List.of(), List.of(), Optional.empty(), Time.NEVER))
             : Stream.concat(
                     uses.stream().map(use -> trigger(use.join, use.atom)), cancelling.stream())
                 .toList(),
@@ -154,7 +159,30 @@ public final class ArrangedReads {
                 .allMatch(
                     use -> keySource(use).isPresent() || givesOnlyAnswers(use.join, use.atom)),
         KeyedSteps.of(table, stage, schema),
-        WindowedCount.of(table, stage, schema));
+        WindowedCount.of(table, stage, schema),
+        leastClock(name, uses));
+  }
+
+  /** Only a table that nothing but joins reads has a bound. */
+  private long leastClock(String table, List<Use> uses) {
+    boolean onlyJoins =
+        uses.size() <= MAX_TRIGGERS
+            && readersOf.getOrDefault(table, List.of()).stream()
+                .allMatch(Step.Join.class::isInstance)
+            && stage.sends().stream().noneMatch(send -> send.relation().equals(table));
+    return onlyJoins
+        ? uses.stream().mapToLong(this::leastClock).min().orElse(Time.NEVER)
+        : Time.NEVER;
+  }
+
+  private long leastClock(Use use) {
+    Set<Term> clocks =
+        atomsOf(use.join.body()).stream()
+            .filter(this::isArranged)
+            .map(this::clockOf)
+            .filter(Variable.class::isInstance)
+            .collect(Collectors.toSet());
+    return new LeastClocks(clocks, comparisonsOf(use.join.body())).of(clockOf(use.atom));
   }
 
   /** With a second arranged atom, a derivation might be completed by a row and not by a search. */
@@ -196,7 +224,8 @@ public final class ArrangedReads {
         atom,
         comparisons.stream().filter(one -> own.containsAll(Variables.of(one))).toList(),
         lookups,
-        keySource(new Use(join, atom)));
+        keySource(new Use(join, atom)),
+        leastClock(new Use(join, atom)));
   }
 
   /**

@@ -45,6 +45,17 @@ class ArrangedReadsTest {
   }
 
   @Test
+  void aBoundOnOneClockOfAJoinBoundsTheOther() {
+    String join = "out(p, u) :- scan{parcel: p, at: u}, dispatch{parcel: p, at: t}, u >= 500, ";
+    assertThat(reads(join + "t < u, u <= t + 100."))
+        .extracting(ArrangedRead::leastClock)
+        .containsExactlyInAnyOrder(500L, 400L);
+    assertThat(reads(join + "u <= t - 100, t <= u + 200."))
+        .extracting(ArrangedRead::leastClock)
+        .containsExactlyInAnyOrder(500L, 600L);
+  }
+
+  @Test
   void aJoinOnTwoColumnsIsArrangedByTheParcelAlone() {
     List<ArrangedRead> reads = reads(Plans.example("not_received", FOUR_SHARDS));
 

@@ -60,7 +60,7 @@ final class CrowdOptions {
                 shapes,
                 replace,
                 Optional.ofNullable(intruder).map(text -> Crowd.Intruder.parse(text, seconds)),
- depotsNamed));
+                depotsNamed));
   }
 
   private int count(int depots) {
@@ -73,7 +73,8 @@ final class CrowdOptions {
       return false;
     }
     Files.createDirectories(written);
-    for (Program program : new Programs(profile, shapes, depotsNamed).take(count(profile.depots()))) {
+    for (Program program :
+        new Programs(profile, shapes, depotsNamed).take(count(profile.depots()))) {
       Files.writeString(written.resolve(program.name() + ".dl"), program.source());
     }
     return true;

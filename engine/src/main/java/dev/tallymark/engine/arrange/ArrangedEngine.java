@@ -50,7 +50,8 @@ public final class ArrangedEngine implements Engine {
       this.reads = reads;
       for (ArrangedRead read : reads) {
         var table =
-            new ArrangedTable(plain.schema(), read.spec(), plain.since(), choice.apply(read));
+            new ArrangedTable(
+                plain.schema(), read.spec(), read.since(plain.since()), choice.apply(read));
         tables.put(read.relation(), table);
       }
       Stage stage = plain.stage();

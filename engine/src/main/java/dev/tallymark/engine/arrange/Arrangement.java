@@ -7,8 +7,6 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,7 @@ public final class Arrangement {
   private final long[] appended = new long[RowDecoder.BATCH_ROWS];
   private final long[] clocks = new long[RowDecoder.BATCH_ROWS];
   private final ArrivalOrder arrivals;
-  private final List<KeyWatch> watches = new ArrayList<>();
+  private final KeyWatches watches = new KeyWatches();
 
   // A ring, indexed by the number of a segment.
   private @Nullable Segment[] segments = new Segment[1];
@@ -118,9 +116,7 @@ public final class Arrangement {
         latest = Math.max(latest, clocks[i]);
       }
       arrivals.appended(appended, clocks, decoder.hashes, count);
-      for (KeyWatch watch : watches) {
-        watch.hear(decoder.hashes, appended, count);
-      }
+      watches.hear(decoder.hashes, appended, count);
     }
     return latest;
   }
@@ -282,12 +278,16 @@ public final class Arrangement {
   }
 
   /** Those that are told of each row that is appended. */
-  List<KeyWatch> watches() {
+  KeyWatches watches() {
     return watches;
   }
 
   long hashOf(byte[] key) {
     return keys.hash(key, 0, key.length);
+  }
+
+  long hashOfKey(int id) {
+    return keys.hashOf(id);
   }
 
   int findKey(byte[] encoded) {

@@ -4,6 +4,7 @@ import dev.tallymark.engine.arrange.RowBatch.Selection;
 import dev.tallymark.language.core.Literal.Operator;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Removes slots from a selection. It removes one only when it is certain that the row fails. */
 sealed interface BatchOperator {
@@ -49,6 +50,23 @@ sealed interface BatchOperator {
       for (int i = 0; i < selection.size; i++) {
         slots[kept] = slots[i];
         kept += members.contains((int) ids[i]) ? 1 : 0;
+      }
+      selection.size = kept;
+    }
+  }
+
+  /** Keeps the rows whose keys' hashes pass a test. */
+  record KeyTest(Arrangement own, LongPredicate test) implements BatchOperator {
+    @Override
+    public void apply(RowBatch batch, Selection selection) {
+      long[] ids =
+          new BatchExpression.OwnColumn(own, own.keyColumn()).evaluate(batch, selection, 0);
+      batch.work += selection.size;
+      int[] slots = selection.slots;
+      int kept = 0;
+      for (int i = 0; i < selection.size; i++) {
+        slots[kept] = slots[i];
+        kept += test.test(own.hashOfKey((int) ids[i])) ? 1 : 0;
       }
       selection.size = kept;
     }

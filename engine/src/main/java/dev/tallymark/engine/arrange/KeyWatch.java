@@ -8,19 +8,32 @@ import java.util.function.LongConsumer;
  * hashes, so it hears of a few other rows too.
  */
 final class KeyWatch {
+  private final KeyWatches.Group group;
   private final KeyFilter keys;
+  private final int mostKeys;
   private final int mostRows;
   private final LongArrayList positions = new LongArrayList(0);
   private boolean lostRows;
 
   /** It can note so many rows between two calls of {@link #takeRows}. */
-  KeyWatch(int mostKeys, int mostRows) {
+  KeyWatch(KeyWatches.Group group, int mostKeys, int mostRows) {
+    this.group = group;
+    this.mostKeys = mostKeys;
     this.mostRows = mostRows;
     keys = new KeyFilter(mostKeys);
   }
 
+  KeyWatches.Group group() {
+    return group;
+  }
+
+  int capacity() {
+    return mostKeys;
+  }
+
   void add(long hash) {
     keys.add(hash);
+    group.keys.add(hash);
   }
 
   /** Some rows have been appended at these positions, with these hashes of their keys. */
@@ -36,6 +49,10 @@ final class KeyWatch {
         }
       }
     }
+  }
+
+  boolean has(long hash) {
+    return keys.contains(hash);
   }
 
   boolean isEmpty() {
@@ -66,7 +83,10 @@ final class KeyWatch {
     lostRows = false;
   }
 
+  /** With its share of the group's filter. */
   long bytes() {
-    return keys.bytes() + (long) Long.BYTES * positions.elements().length;
+    return keys.bytes()
+        + group.keys.bytes() / group.members.size()
+        + (long) Long.BYTES * positions.elements().length;
   }
 }

@@ -151,7 +151,7 @@ final class SymbolTable {
     }
   }
 
-  private long hashOf(int id) {
+  long hashOf(int id) {
     if (isApart(id)) {
       byte[] text = readApart(id);
       return hash(text, 0, text.length);

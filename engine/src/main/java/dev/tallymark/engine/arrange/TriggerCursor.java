@@ -91,8 +91,9 @@ final class TriggerCursor {
     return queued < arrangement.head();
   }
 
-  /** Takes note of the rows that have come. Those with a clock before {@code from} are repeats. */
-  void queueNewRows(long from) {
+  /** Takes note of the rows that have come. Those with an earlier clock than this are repeats. */
+  void queueNewRows(long repeatsBefore) {
+    long from = order == null ? Math.max(repeatsBefore, filter.leastClock()) : repeatsBefore;
     queued = Math.max(queued, arrangement.tail());
     while (hasNewRows()) {
       Segment segment = arrangement.segmentAt(queued);

@@ -14,6 +14,7 @@ import dev.tallymark.engine.arrange.BatchExpression.OwnColumn;
 import dev.tallymark.engine.arrange.BatchExpression.PartnerColumn;
 import dev.tallymark.engine.arrange.BatchOperator.Filter;
 import dev.tallymark.engine.arrange.BatchOperator.KeyLookup;
+import dev.tallymark.engine.arrange.BatchOperator.KeyTest;
 import dev.tallymark.engine.arrange.BatchOperator.Membership;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Literal.Comparison;
@@ -21,6 +22,7 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Time;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -59,6 +62,7 @@ final class TriggerFilter {
   private int guardColumn = -1;
 
   private long guardValue;
+  private final long leastClock;
 
   private final Optional<VariableWait> variableWait;
   private final List<StaticValues> unreadStatics = new ArrayList<>();
@@ -72,6 +76,12 @@ final class TriggerFilter {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
     }
     findGuard();
+    leastClock = triggers.stream().mapToLong(Trigger::leastClock).min().orElse(Time.NEVER);
+  }
+
+  /** No row with an earlier clock passes. */
+  long leastClock() {
+    return leastClock;
   }
 
   /** For a table with a variable wait. */
@@ -114,6 +124,12 @@ final class TriggerFilter {
     var test =
         new Membership(new OwnColumn(own.arrangement(), own.arrangedColumn(column)), members);
     pipelines.forEach(pipeline -> pipeline.addFirst(test));
+  }
+
+  /** Lets only the rows pass whose keys have such a hash. */
+  void restrictKeys(LongPredicate hashes) {
+    var test = new KeyTest(own.arrangement(), hashes);
+    pipelines.forEach(pipeline -> pipeline.add(test));
   }
 
   /** Leaves in the batch's {@code rows} those that pass some trigger. */
@@ -222,6 +238,7 @@ final class TriggerFilter {
     return switch (operator) {
       case Filter filter -> nodesOf(filter.left()) + nodesOf(filter.right());
       case Membership membership -> nodesOf(membership.symbol());
+      case KeyTest _ -> 1;
       case KeyLookup lookup ->
           ArrangementLimits.DEFAULT.probeSteps()
               * (1

@@ -289,7 +289,7 @@ public final class Arrangements {
   }
 
   private SharedArrangement choose(Planned planned, ArrangedRead read) {
-    long since = planned.program().since();
+    long since = read.since(planned.program().since());
     Set<Long> backfilling = intake.backfilling();
     return ArrangementChoice.existing(store.all(), read, since, backfilling, intake.present())
         .orElseGet(

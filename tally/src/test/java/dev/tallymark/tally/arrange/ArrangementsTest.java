@@ -115,6 +115,21 @@ class ArrangementsTest {
   }
 
   @Test
+  void joinsThatPassOverTheRowsBelowABoundOnTheirClocks() {
+    List<String> shapes =
+        List.of(
+            "out(p, u) :- move{parcel: p, at: t}, scan{parcel: p, at: u}, u >= #, t < u, u <= t + 9.",
+            """
+            out(p, u) :- move{parcel: p, at: t}, scan{parcel: p, at: u}, # < u, u - 9 <= t, t < u + 2,
+                         !{ pack{item: p, at: v}, t < v, v < u }.""",
+            """
+            out(p, t) :- scan{parcel: p, at: t}, t >= #, !{ move{parcel: p, at: u}, u < t }.
+            out(p, 0) :- scan{parcel: p, at: t}, move{parcel: p, at: u}, t > 2, t < u, u < t + 5.""");
+    List<SharedTwinTrial.Use> uses = trials(40, random -> written(shapes, random));
+    assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);
+  }
+
+  @Test
   void recursionsThatSearchTheirLinksInPlace() {
     List<SharedTwinTrial.Use> uses = trials(120, random -> written(Variants.LINEAGES, random));
     assertThat(uses).filteredOn(SharedTwinTrial.Use::arranged).hasSizeGreaterThan(uses.size() / 2);

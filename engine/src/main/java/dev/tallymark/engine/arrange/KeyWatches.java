@@ -1,0 +1,87 @@
+package dev.tallymark.engine.arrange;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All the watches on one arrangement. Those of about one size form a group, with one more filter of
+ * all their keys. Most rows fail that, and so cost one test for a group and none for its members.
+ *
+ * <p>A Bloom filter cannot forget. So a group takes new members only until they could fill it, and
+ * ends with the last of them. A watch that is made anew joins a younger group.
+ */
+final class KeyWatches {
+  /** The members of a group differ in capacity by less than two to this power. */
+  private static final int SIZE_CLASS_BITS = 5;
+
+  /** A new group has room for this many times the keys of its class, so that there are few. */
+  private static final int GROWTH = 4;
+
+  private static final int MOST_KEYS = 1 << 26;
+
+  /** Some watches, and a filter that has every key that any of them has. */
+  static final class Group {
+    final KeyFilter keys;
+    final List<KeyWatch> members = new ArrayList<>();
+    private final int sizeClass;
+    private long room;
+
+    private Group(int sizeClass, int capacity) {
+      this.sizeClass = sizeClass;
+      keys = new KeyFilter(capacity);
+      room = capacity;
+    }
+  }
+
+  private final List<Group> groups = new ArrayList<>();
+  private final long[] passedHashes = new long[RowDecoder.BATCH_ROWS];
+  private final long[] passedPositions = new long[RowDecoder.BATCH_ROWS];
+
+  /** A new watch for about so many keys, which can note so many rows. It must be closed. */
+  KeyWatch open(int mostKeys, int mostRows) {
+    Group group = groupWithRoomFor(mostKeys);
+    group.room -= mostKeys;
+    var watch = new KeyWatch(group, mostKeys, mostRows);
+    group.members.add(watch);
+    return watch;
+  }
+
+  void close(KeyWatch watch) {
+    watch.group().members.remove(watch);
+    groups.removeIf(group -> group.members.isEmpty());
+  }
+
+  /** A batch of rows has been appended at these positions, with these hashes of their keys. */
+  void hear(long[] hashes, long[] positions, int count) {
+    for (Group group : groups) {
+      int passed = 0;
+      for (int i = 0; i < count; i++) {
+        passedHashes[passed] = hashes[i];
+        passedPositions[passed] = positions[i];
+        passed += group.keys.contains(hashes[i]) ? 1 : 0;
+      }
+      for (int i = 0; passed > 0 && i < group.members.size(); i++) {
+        group.members.get(i).hear(passedHashes, passedPositions, passed);
+      }
+    }
+  }
+
+  int groups() {
+    return groups.size();
+  }
+
+  private Group groupWithRoomFor(int keys) {
+    int sizeClass = (Integer.SIZE - Integer.numberOfLeadingZeros(keys)) / SIZE_CLASS_BITS;
+    long watched = keys;
+    for (Group group : groups) {
+      if (group.sizeClass == sizeClass) {
+        if (group.room >= keys) {
+          return group;
+        }
+        watched += group.members.stream().mapToLong(KeyWatch::capacity).sum();
+      }
+    }
+    groups.add(new Group(sizeClass, (int) Math.max(keys, Math.min(GROWTH * watched, MOST_KEYS))));
+    return groups.getLast();
+  }
+}
