@@ -148,6 +148,17 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Closed'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'It is malformed, or in the future of a wall clock.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/disclosures:
+    get:
+      operationId: disclosures
+      tags: [depot]
+      summary: 'What has left the depot, by program and by author'
+      description: Takes the admin's token.
+      responses:
+        '200':
+          description: 'The ledger of the whole site.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Ledger'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/clock:
     get:
       operationId: getClock
@@ -323,6 +334,7 @@ paths:
         '200':
           description: '`incomplete` says that there may be more.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Held'}}}
+        '403': {$ref: '#/components/responses/Problem', description: 'Its rows would pass a cap on disclosures.'}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/seals/{id}:
@@ -555,6 +567,46 @@ paths:
           description: 'As it now is.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'The fleet has one tally node.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/blinding:
+    get:
+      operationId: getBlinding
+      tags: [fleet]
+      summary: 'The fingerprint of the blinding key, and the caps on disclosures'
+      description: Takes an analyst's token.
+      responses:
+        '200':
+          description: 'As the catalog has them.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Blinding'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/blinding/caps:
+    put:
+      operationId: capDisclosures
+      tags: [fleet]
+      summary: 'Set, change or remove one cap'
+      description: Takes the admin's token. With neither `program` nor `author`, it caps all programs together.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [values], properties: {program: {type: string}, author: {type: string}, values: {type: [integer, 'null'], minimum: 0}}}}}
+      responses:
+        '200':
+          description: 'As they now are.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Blinding'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/blinding/key:
+    put:
+      operationId: recordBlindingKey
+      tags: [fleet]
+      summary: 'Record the fingerprint of a key, for a fleet that was founded without one'
+      description: Takes the admin's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [fingerprint], properties: {fingerprint: {type: string}}}}}
+      responses:
+        '200':
+          description: 'It is recorded.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Blinding'}}}
+        '409': {$ref: '#/components/responses/Problem', description: 'The fleet has another key.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:
@@ -850,7 +902,7 @@ components:
         required: [depot, cause, detail]
         properties:
           depot: {type: string}
-          cause: {type: string, enum: [old_copy, wrong_clock, writing_off]}
+          cause: {type: string, enum: [old_copy, wrong_clock, wrong_key, writing_off]}
           detail: {type: string}
     Shard:
       type: object
@@ -865,6 +917,31 @@ components:
       properties:
         tallies: {type: array, items: {type: string}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+    LedgerTotals:
+      type: object
+      required: [values, tuples, bytes]
+      properties:
+        program: {type: string}
+        author: {type: string}
+        values: {type: integer, description: 'Blinded values that the depot has disclosed.'}
+        tuples: {type: integer}
+        bytes: {type: integer}
+    Ledger:
+      type: object
+      required: [depot, programs, authors, accounts]
+      properties:
+        depot: {type: string}
+        programs: {type: object, additionalProperties: {$ref: '#/components/schemas/LedgerTotals'}}
+        authors: {type: object, additionalProperties: {$ref: '#/components/schemas/LedgerTotals'}}
+        accounts: {type: array, items: {$ref: '#/components/schemas/LedgerTotals'}}
+    Blinding:
+      type: object
+      required: [fingerprint, caps]
+      properties:
+        fingerprint: {type: [string, 'null']}
+        caps:
+          type: array
+          items: {type: object, required: [values, drawn], properties: {program: {type: string}, author: {type: string}, values: {type: integer}, drawn: {type: integer}}}
     Retention:
       description: 'Null is for ever.'
       type: object

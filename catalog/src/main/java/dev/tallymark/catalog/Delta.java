@@ -1,7 +1,9 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Retention;
@@ -13,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -33,6 +36,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char SITE = 's';
   private static final char PROGRAM = 'p';
   private static final char TOKEN = 't';
+  private static final char CAP = 'c';
+  private static final String KEY = "b";
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
@@ -82,6 +87,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   }
 
   Fleet over(Fleet base) {
+    byte[] key = items.get(KEY);
     byte[] shards = items.get(SHARDS);
     byte[] retention = items.get(RETENTION);
     byte[] tallies = items.get(TALLIES);
@@ -94,7 +100,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         patch(base.programs(), PROGRAM, Deployment::read),
         patch(base.tokens(), TOKEN, Bearer::read),
         retention == null ? base.retention() : Retention.read(new In(retention)),
-        schema == null ? base.schema() : SchemaChanges.read(new In(schema)));
+        schema == null ? base.schema() : SchemaChanges.read(new In(schema)),
+        new Blinding(
+            key == null ? base.blinding().fingerprint() : OptionalLong.of(new In(key).fixed()),
+            patch(base.blinding().caps(), CAP, DisclosureCap::read)));
   }
 
   /** The removal of such an item has to be kept, or the genesis would bring it back. */
@@ -153,6 +162,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     compare(before.sites(), after.sites(), SITE, Forms::writeSite, items);
     compare(before.programs(), after.programs(), PROGRAM, Deployment::write, items);
     compare(before.tokens(), after.tokens(), TOKEN, Bearer::write, items);
+    compare(before.blinding().caps(), after.blinding().caps(), CAP, DisclosureCap::write, items);
+    if (!before.blinding().fingerprint().equals(after.blinding().fingerprint())) {
+      items.put(KEY, new Out().fixed(after.blinding().fingerprint().orElseThrow()).toBytes());
+    }
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
     }

@@ -94,6 +94,10 @@ final class Forms {
               .text(c.depot())
               .list(c.nodes(), (node, o) -> o.text(node))
               .text(c.tokenHash());
+      case Change.RecordBlindingKey c -> out.octet(80).fixed(c.fingerprint());
+      case Change.CapDisclosures c -> writeOptional(c.values(), out.octet(81).text(c.scope()));
+      case Change.DrawDisclosures c ->
+          out.octet(82).text(c.scope()).natural(c.cap()).signed(c.values()).fixed(c.nonce());
       case Change.AddTally c -> out.octet(40).text(c.node());
       case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
       case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
@@ -167,6 +171,9 @@ final class Forms {
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));
       case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));
       case 51 -> new Change.EndPreviousRun(in.natural());
+      case 80 -> new Change.RecordBlindingKey(in.fixed());
+      case 81 -> new Change.CapDisclosures(in.text(), readOptional(in));
+      case 82 -> new Change.DrawDisclosures(in.text(), in.natural(), in.signed(), in.fixed());
       case 40 -> new Change.AddTally(in.text());
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));

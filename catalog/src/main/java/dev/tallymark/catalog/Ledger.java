@@ -64,7 +64,8 @@ final class Ledger {
               found.programs(),
               found.tokens(),
               found.retention(),
-              found.schema());
+              found.schema(),
+              found.blinding());
     }
   }
 

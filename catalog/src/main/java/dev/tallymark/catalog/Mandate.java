@@ -14,7 +14,7 @@ public final class Mandate {
     return fleet.tallies().contains(message.from())
         || switch (message.topic()) {
           // Their receivers look the sender up in the roster.
-          case PAIR, FLOW, SITE -> true;
+          case PAIR, FLOW, SITE, DISCLOSURE, LEDGER, WRONG_KEY -> true;
           case CATALOG -> coversInCatalog(fleet, message.from(), message.body());
           default -> false;
         };
@@ -40,7 +40,7 @@ public final class Mandate {
       case Change.CloseAhead close -> isAt(fleet, node, close.depot());
       // Any depot may be the one whose log carries a newcomer's news, or whose closes are furthest.
       case Change.Admit admit -> isAt(fleet, node, admit.sponsor());
-      case Change.Expire _ -> true;
+      case Change.Expire _, Change.DrawDisclosures _ -> true;
       default -> false;
     };
   }

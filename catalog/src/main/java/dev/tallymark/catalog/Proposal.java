@@ -21,7 +21,10 @@ record Proposal(long id, long basis, Change change) {
       case Change.PlaceShard place -> Optional.of("shard " + place.shard());
       case Change.SettleShard settle -> Optional.of("shard " + settle.shard());
       case Change.Retain _ -> Optional.of("retention");
+      case Change.CapDisclosures cap -> Optional.of("cap on " + cap.scope());
       case Change.RemoveProgram _,
+          Change.RecordBlindingKey _,
+          Change.DrawDisclosures _,
           Change.RevokeToken _,
           Change.Expire _,
           Change.ExtendSchema _,

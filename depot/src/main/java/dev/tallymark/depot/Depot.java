@@ -1,9 +1,12 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.disclose.Account;
+import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.node.Health;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /** What a depot's clients can ask of any of its members. Each call is answered once, and soon. */
@@ -89,6 +92,11 @@ public interface Depot {
    * be sure, or the log no longer has that place.
    */
   void recount(int stream, long through, Optional<Recount> from, Consumer<Optional<Recount>> done);
+
+  /** What has left the whole site, by account. Empty if this node's copy may be old. */
+  default void ledger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {
+    done.accept(Optional.empty());
+  }
 
   Health health();
 

@@ -2,6 +2,9 @@ package dev.tallymark.depot;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.depot.disclose.Account;
+import dev.tallymark.depot.disclose.DisclosureThread;
+import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
@@ -21,6 +24,7 @@ import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +164,19 @@ public final class DepotNode implements Depot {
 
   @Override
   public Optional<String> warning() {
+    if (site != null && site.disclosure.hasWrongKey()) {
+      return Optional.of("it lacks the fleet's blinding key, so it sends no rows");
+    }
     return site == null ? Optional.empty() : site.member.clockWarning();
+  }
+
+  @Override
+  public void ledger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {
+    if (site == null) {
+      done.accept(Optional.empty());
+    } else {
+      site.disclosure.readLedger(done);
+    }
   }
 
   private Optional<String> trouble() {
@@ -231,13 +247,17 @@ public final class DepotNode implements Depot {
     final String depot;
     final Member member;
     final Forwarded forwarded;
+    final DisclosureThread disclosure;
     final LaneFeeds feeds;
 
     AtSite(Site listed) {
       depot = listed.depot();
       member = new Member(host, catalog, listed, log, this);
       forwarded = new Forwarded(member);
-      feeds = new LaneFeeds(host, genesis, catalog, depot, log, committed, cipher);
+      disclosure = new DisclosureThread(host, genesis, catalog, depot, cipher);
+      feeds =
+          new LaneFeeds(
+              host, genesis, catalog, depot, log, committed, cipher, disclosure::trafficOf);
     }
 
     Optional<String> trouble() {

@@ -2,6 +2,7 @@ package dev.tallymark.fakes;
 
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Retention;
@@ -65,7 +66,8 @@ public final class SmallFleet {
                         .distinct()
                         .toList())
             .toList();
-    return new Fleet(0, sites, names, twins, new TreeMap<>(), new TreeMap<>(), Retention.FOR_EVER);
+    return new Fleet(0, sites, names, twins, new TreeMap<>(), new TreeMap<>(), Retention.FOR_EVER)
+        .with(0, Blinding.of(OptionalLong.of(cipher().orElseThrow().fingerprint())));
   }
 
   public static String depot(int number) {

@@ -33,7 +33,10 @@ public enum Space {
   FURTHEST,
 
   /** A copy of a twin that is being fetched, while the node keeps its own checkpoint. */
-  STAGED;
+  STAGED,
+
+  /** What has left a depot, by program and author. */
+  LEDGER;
 
   /** The first byte of a key has the space in its low bits, and the lane above them. */
   private static final int LANE_SHIFT = 6;

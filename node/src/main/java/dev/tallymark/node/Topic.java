@@ -24,5 +24,14 @@ public enum Topic {
   SITE,
 
   /** Between tally nodes: how far each has saved a program's answers. */
-  PROGRESS
+  PROGRESS,
+
+  /** Between tally nodes and depots: the values behind the tokens in answers. */
+  DISCLOSURE,
+
+  /** Between the nodes of one depot: its ledger. It never leaves the site. */
+  LEDGER,
+
+  /** From a depot's node that lacks the fleet's blinding key, to the tally nodes. */
+  WRONG_KEY
 }

@@ -3,6 +3,8 @@ package dev.tallymark.tally;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.tally.disclose.DisclosureResult;
+import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.twin.Preview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,11 +30,20 @@ final class HeldAnswers {
 
   private final Inquiries inquiries;
   private final Planned planned;
+  private final Disclosures disclosures;
+  private final String asker;
   private final Consumer<Optional<Tally.Held>> done;
   private final List<List<Item.Derived>> inputs = new ArrayList<>();
   private final Map<Identity, Tally.HeldRow> rows = new LinkedHashMap<>();
 
-  HeldAnswers(Inquiries inquiries, Planned planned, Consumer<Optional<Tally.Held>> done) {
+  HeldAnswers(
+      Inquiries inquiries,
+      Planned planned,
+      Disclosures disclosures,
+      String asker,
+      Consumer<Optional<Tally.Held>> done) {
+    this.disclosures = disclosures;
+    this.asker = asker;
     this.inquiries = inquiries;
     this.planned = planned;
     this.done = done;
@@ -67,7 +78,7 @@ final class HeldAnswers {
             && inputs.stream().allMatch(HeldAnswers::fits);
     // With only a part of its inputs, a later stage would count too few and negate too much.
     if (!complete || stage == planned.plan().stages().size() - 1) {
-      done.accept(Optional.of(new Tally.Held(List.copyOf(rows.values()), complete)));
+      disclose(List.copyOf(rows.values()), complete);
       return;
     }
     ask(
@@ -81,6 +92,29 @@ final class HeldAnswers {
                         .min()
                         .orElseThrow())
             .toList());
+  }
+
+  private void disclose(List<Tally.HeldRow> held, boolean complete) {
+    disclosures.discloseRows(
+        planned.program(),
+        asker,
+        held.stream().map(Tally.HeldRow::values).toList(),
+        result ->
+            done.accept(
+                switch (result) {
+                  case DisclosureResult.Disclosed(List<byte[]> values) ->
+                      Optional.of(new Tally.Held(withValues(held, values), complete));
+                  case DisclosureResult.Capped(String reason) ->
+                      Optional.of(Tally.Held.capped(reason));
+                  case DisclosureResult.Unavailable _ -> Optional.empty();
+                }));
+  }
+
+  private static List<Tally.HeldRow> withValues(List<Tally.HeldRow> held, List<byte[]> values) {
+    return IntStream.range(0, held.size())
+        .mapToObj(
+            i -> new Tally.HeldRow(held.get(i).relation(), values.get(i), held.get(i).awaits()))
+        .toList();
   }
 
   private void file(Preview.Sent sent) {

@@ -68,7 +68,16 @@ public interface Tally {
   record HeldRow(Relation relation, byte[] values, List<String> awaits) {}
 
   /** {@code complete} is false if there may be more than could be worked out. */
-  record Held(List<HeldRow> rows, boolean complete) {}
+  record Held(List<HeldRow> rows, boolean complete, Optional<String> capped) {
+    public Held(List<HeldRow> rows, boolean complete) {
+      this(rows, complete, Optional.empty());
+    }
+
+    /** For when a cap on disclosures does not allow the rows to be shown. */
+    static Held capped(String reason) {
+      return new Held(List.of(), false, Optional.of(reason));
+    }
+  }
 
   record Witness(String depot, String stream, Mark mark) {}
 
@@ -104,6 +113,11 @@ public interface Tally {
   /** Calls back once, with nothing if some shard could not be asked. */
   default void held(Deployment program, Consumer<Optional<Held>> done) {
     done.accept(Optional.empty());
+  }
+
+  /** The same, with what it discloses charged to the person who asks. */
+  default void held(Deployment program, String asker, Consumer<Optional<Held>> done) {
+    held(program, done);
   }
 
   Evidence evidence(String seal);

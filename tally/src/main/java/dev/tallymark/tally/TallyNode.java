@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.Suspended;
@@ -24,6 +25,7 @@ import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
+import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Trail;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.upgrade.Version1Programs;
@@ -60,6 +62,7 @@ public final class TallyNode implements Tally {
   private final Map<LaneShard, ShardThread> shards = new LinkedHashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
+  private final Disclosures disclosures;
   private final ProgressPoll progressPoll;
   private final ProgramRestarts restarts;
   private final Replanner replanner;
@@ -97,6 +100,7 @@ public final class TallyNode implements Tally {
       }
     }
     inquiries = new Inquiries(host, catalog, this::askTwin);
+    disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll);
     replanner = new Replanner(host.clock(), catalog, restarts);
@@ -113,6 +117,7 @@ public final class TallyNode implements Tally {
     host.network().listen(Topic.FLOW, this::receiveForward);
     host.network().listen(Topic.FLOW_REPLY, this::receiveReply);
     host.network().listen(Topic.SAVED, this::receiveSaved);
+    host.network().listen(Topic.DISCLOSURE, this::receiveDisclosed);
     host.network().listen(Topic.COPY, this::receiveNote);
   }
 
@@ -128,10 +133,15 @@ public final class TallyNode implements Tally {
 
   @Override
   public void held(Deployment program, Consumer<Optional<Held>> done) {
+    held(program, program.author(), done);
+  }
+
+  @Override
+  public void held(Deployment program, String asker, Consumer<Optional<Held>> done) {
     if (suspended(program).isPresent()) {
       done.accept(Optional.of(new Held(List.of(), false)));
     } else {
-      new HeldAnswers(inquiries, planOf(program), done).gather();
+      new HeldAnswers(inquiries, planOf(program), disclosures, asker, done).gather();
     }
   }
 
@@ -299,6 +309,15 @@ public final class TallyNode implements Tally {
       answers.in(route.lane()).receive(route.from(), from, Forward.read(in));
     } else {
       threadOf(route.receiver()).hand(twin -> twin.receive(route, from, Forward.read(in)));
+    }
+  }
+
+  private void receiveDisclosed(String from, byte[] body) {
+    DisclosureReplies replies = DisclosureReplies.decode(body);
+    if (replies.asker().isAnswers()) {
+      disclosures.receive(from, replies);
+    } else {
+      threadOf(replies.asker()).hand(twin -> twin.receive(from, replies));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.TrafficFiles;
 import dev.tallymark.cli.bench.UnsyncedDisk;
 import dev.tallymark.depot.CommittedLog;
+import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.feed.LaneFeeds;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.token.TokenCipher;
@@ -150,7 +151,8 @@ public final class FeedCost {
                   depot,
                   log.log(),
                   log,
-                  Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES])));
+                  Optional.of(new TokenCipher(new byte[TokenCipher.KEY_BYTES])),
+                  _ -> FlowTraffic.uncollected());
           log.tellWatcher();
         });
     // A flow with no programs is sealed once they have all been started.

@@ -145,7 +145,9 @@ final class FleetOptions {
     quotas.write(dir);
     oidc.write(dir);
     var tokens = Tokens.create(blueprint.depotNames());
-    FleetConfig config = blueprint.place(tokens, nextPort).with(retention());
+    var blinding = new BlindingKeys(dir);
+    FleetConfig config =
+        blueprint.place(tokens, nextPort).with(retention()).withBlindingKey(blinding.create());
     boolean exposed = !config.nodes().stream().map(Endpoint::host).allMatch(Address::isLoopback);
     if (Objects.requireNonNullElse(tls, exposed)) {
       Authority authority = Authority.found(new Keys(dir));
@@ -153,8 +155,6 @@ final class FleetOptions {
         authority.certify(process.host(), process.name());
       }
     }
-    var blinding = new BlindingKeys(dir);
-    var _ = blinding.create();
     blinding.distribute(config.nodes());
     FleetDir.writeJson(dir.tokensFile(), tokens);
     FleetDir.writeJson(dir.fleetFile(), config);

@@ -84,6 +84,7 @@ class OpenApiIT {
     api.call(depot.as(""), "POST", "/v1/close", "", 401);
     api.call(depot.as(adminToken), "PUT", "/v1/clock", "{\"mode\": \"manual\"}", 200);
     api.call(depot, "GET", "/v1/clock", "", 200);
+    api.call(depot.as(adminToken), "GET", "/v1/disclosures", "", 200);
     api.call(depot, "POST", "/v1/snapshot", "", 200);
     api.call(depot.as(adminToken), "POST", "/v1/close", "{\"through\": 1, \"ahead\": true}", 200);
     api.call(depot, "GET", "/v1/counts/scan?through=5000", "", 200);
@@ -174,6 +175,14 @@ class OpenApiIT {
         "PUT",
         "/v1/schema",
         Files.readString(Cluster.SCHEMA) + ".static more(n: number = 1)",
+        200);
+    api.call(tally, "PUT", "/v1/blinding/caps", "{\"author\": \"ann\", \"values\": 9}", 200);
+    JsonNode blinding = api.call(tally, "GET", "/v1/blinding", "", 200).json();
+    api.call(
+        tally,
+        "PUT",
+        "/v1/blinding/key",
+        "{\"fingerprint\": " + blinding.get("fingerprint") + "}",
         200);
     api.call(tally, "PUT", "/v1/tallies/t2", "", 201);
     api.call(tally, "PUT", "/v1/shards/0", "{\"twins\": [\"t0\", \"t2\"]}", 202);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Order;
@@ -69,6 +70,7 @@ final class BackfillReader implements Outlink.Cursor {
     }
   }
 
+  private FlowTraffic traffic = FlowTraffic.uncollected();
   private final CommittedLog log;
   private final Parts parts;
   private final int shard;
@@ -134,6 +136,11 @@ final class BackfillReader implements Outlink.Cursor {
     }
   }
 
+  BackfillReader countingIn(FlowTraffic counts) {
+    traffic = counts;
+    return this;
+  }
+
   @Override
   public void fill(Outflow flow, long now) {
     if (ended) {
@@ -141,7 +148,8 @@ final class BackfillReader implements Outlink.Cursor {
     }
     Fuel fuel = parts.fuel(WORK_A_TURN);
     turnFuel = fuel;
-    FlowWriter writer = gathered == null ? new FlowWriter(flow, now, () -> turnFuel) : gathered;
+    FlowWriter writer =
+        gathered == null ? new FlowWriter(flow, now, () -> turnFuel, traffic) : gathered;
     gathered = writer;
     writer.resume(now);
     long end = parts.dispatcher().passed();

@@ -16,8 +16,14 @@ final class ExtractOutput {
 
   private final class ToShard {
     final List<SharedBlock> blocks = new ArrayList<>(1);
-    final Packer packer = new Packer(items -> blocks.add(new SharedBlock(items)));
+    final Packer packer = new Packer(this::endBlock);
     final List<Tuple> tuples = new ArrayList<>();
+    int tuplesInBlock;
+
+    void endBlock(byte[] items) {
+      blocks.add(new SharedBlock(items, extract.form().id(), tuplesInBlock));
+      tuplesInBlock = 0;
+    }
 
     void add(Tuple tuple) {
       tuples.add(tuple);
@@ -28,6 +34,7 @@ final class ExtractOutput {
 
     void endItem() {
       if (!tuples.isEmpty()) {
+        tuplesInBlock += tuples.size();
         packer.add(new Item.Shared(extract.form().id(), tuples));
         tuples.clear();
       }

@@ -2,10 +2,13 @@ package dev.tallymark.depot.feed;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
+import dev.tallymark.depot.disclose.FlowTraffic;
+import dev.tallymark.depot.disclose.KeyCheck;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
+import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +43,12 @@ import org.slf4j.LoggerFactory;
 final class Feed {
   /** What stays the same from one life of the feed to the next. */
   record Setup(
-      Genesis genesis, String depot, Lane lane, Kennel kennel, Optional<TokenCipher> cipher) {}
+      Genesis genesis,
+      String depot,
+      Lane lane,
+      Kennel kennel,
+      Optional<TokenCipher> cipher,
+      Function<Order, FlowTraffic> traffic) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
@@ -50,6 +59,8 @@ final class Feed {
   private final String depot;
   private final Lane lane;
   private final Kennel kennel;
+  private final Function<Order, FlowTraffic> traffic;
+  private final Optional<TokenCipher> cipher;
   private final CommittedLog log;
   private final Alarm turn;
   private final BackfillFlows backfills;
@@ -100,6 +111,8 @@ final class Feed {
     depot = setup.depot;
     lane = setup.lane;
     kennel = setup.kennel;
+    traffic = setup.traffic;
+    cipher = setup.cipher;
     followed = genesis.fleet();
     spans = Reigns.Span.of(followed);
     turn = new Alarm(host.clock(), this::turn);
@@ -258,7 +271,8 @@ final class Feed {
     return admission.servable()
         ? Optional.of(
             new BackfillReader(
-                log, parts(), twin.shard(), order.having(admission.have()), this::fillAgain))
+                    log, parts(), twin.shard(), order.having(admission.have()), this::fillAgain)
+                .countingIn(traffic.apply(order)))
         : Optional.empty();
   }
 
@@ -270,6 +284,7 @@ final class Feed {
     }
     // A twin may have heard of a stream or a column before this node has. It will ask again.
     return !clashes(twin, order)
+        && KeyCheck.passes(cipher, Blinding.of(order.fingerprint()), genesis.schema())
         && order.rows().arrangements().stream()
             .allMatch(one -> one.spec().isAllowedBy(genesis.schema()));
   }
@@ -336,7 +351,8 @@ final class Feed {
       unjudged.put(twin, admission.unknown());
       var reader =
           new LogReader(
-              log, parts(), twin.shard(), order.having(admission.have()), Feed.this::fillAgain);
+                  log, parts(), twin.shard(), order.having(admission.have()), Feed.this::fillAgain)
+              .countingIn(traffic.apply(order));
       readers.put(twin, reader);
       return Optional.of(reader);
     }

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Packer;
 import dev.tallymark.node.link.Squeeze;
@@ -15,6 +16,7 @@ final class FlowWriter {
   private static final int LEAST_BYTES_APART = 1_024;
 
   private final Outflow flow;
+  private final FlowTraffic traffic;
   private long now;
   private final Supplier<Fuel> fuel;
 
@@ -26,6 +28,11 @@ final class FlowWriter {
   private boolean sent;
 
   FlowWriter(Outflow flow, long now, Supplier<Fuel> fuel) {
+    this(flow, now, fuel, FlowTraffic.uncollected());
+  }
+
+  FlowWriter(Outflow flow, long now, Supplier<Fuel> fuel, FlowTraffic traffic) {
+    this.traffic = traffic;
     this.flow = flow;
     this.now = now;
     this.fuel = fuel;
@@ -37,19 +44,28 @@ final class FlowWriter {
     sent = false;
   }
 
-  void add(Item item) {
+  void add(Item.Derived item) {
+    int before = loose.size();
     item.write(loose);
+    traffic.sentForProgram(item.program(), 1, loose.size() - before);
     flushIfFull();
   }
 
-  /** Adds whole items that are encoded already. */
+  /** Adds whole items of one program that are encoded already. */
   void addAll(byte[] items) {
+    List<Item> read = Item.readAll(items);
+    traffic.sentForProgram(((Item.Derived) read.getFirst()).program(), read.size(), items.length);
     loose.raw(items);
     flushIfFull();
   }
 
-  /** Adds a block of whole items. */
+  /** Adds a block of an extract's whole items. */
   void add(SharedBlock block) {
+    traffic.sentForExtract(block.extract(), block.tuples(), block.length());
+    append(block);
+  }
+
+  private void append(SharedBlock block) {
     if (block.length() < LEAST_BYTES_APART) {
       loose.raw(block.items());
     } else {
@@ -63,7 +79,8 @@ final class FlowWriter {
   /** Adds an {@link Item.Rows}. Only its rows are shared, since each twin has its own ids. */
   void addRows(long arrangement, long position, int firstFact, int count, SharedBlock rows) {
     Item.Rows.writeHead(loose, arrangement, position, firstFact, count, rows.length());
-    add(rows);
+    traffic.sentForArrangement(arrangement, count, rows.length());
+    append(rows);
   }
 
   void flush() {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
+import dev.tallymark.depot.disclose.FlowTraffic;
+import dev.tallymark.depot.disclose.KeyCheck;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
@@ -17,6 +19,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.flow.Reply;
@@ -25,6 +28,8 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A depot's feeds, one for each lane. They share nothing but the log that they read.
@@ -56,6 +61,7 @@ public final class LaneFeeds {
   private final Map<Lane, Alarm> alarms = new EnumMap<>(Lane.class);
 
   private final Alarm following;
+  private final Predicate<Fleet> hasKey;
   private Fleet fleet;
   private long followDue = Long.MIN_VALUE;
   private long version = -1;
@@ -71,11 +77,13 @@ public final class LaneFeeds {
       String depot,
       Log log,
       CommittedLog committed,
-      Optional<TokenCipher> cipher) {
+      Optional<TokenCipher> cipher,
+      Function<Order, FlowTraffic> traffic) {
     this.catalog = catalog;
     this.log = log;
     clock = host.clock();
     this.committed = committed;
+    hasKey = known -> KeyCheck.passes(cipher, known.blinding(), genesis.schema());
     Map<Lane, Kennel> pools =
         Kennel.forLanes(
             genesis.quotas().atDepot(),
@@ -85,7 +93,12 @@ public final class LaneFeeds {
     for (Lane lane : Lane.BY_PRIORITY) {
       var setup =
           new Feed.Setup(
-              genesis, depot, lane, requireNonNull(pools.get(lane)), cipher.map(TokenCipher::copy));
+              genesis,
+              depot,
+              lane,
+              requireNonNull(pools.get(lane)),
+              cipher.map(TokenCipher::copy),
+              traffic);
       feeds.put(lane, new FeedThread(host, setup, log, committed::contradictedBy));
       alarms.put(lane, new Alarm(clock, () -> tell(lane)));
     }
@@ -175,7 +188,8 @@ public final class LaneFeeds {
   private void tell(Lane lane) {
     postponed.remove(lane);
     requireNonNull(alarms.get(lane)).cancel();
-    boolean runs = leading && (busy.contains(lane) || lane.isAlwaysConnected());
+    boolean runs =
+        leading && (busy.contains(lane) || lane.isAlwaysConnected()) && hasKey.test(fleet);
     of(lane).follow(term, runs ? Optional.of(log.head()) : Optional.empty(), fleet);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.feed.Pack.Stray;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.link.Item;
@@ -41,6 +42,7 @@ final class LogReader implements Outlink.Cursor {
   /** A hub writes many times that between two closes, and is live if it is within two. */
   private static final int BUSIEST = 32;
 
+  private FlowTraffic traffic = FlowTraffic.uncollected();
   private final CommittedLog log;
   private final Parts parts;
   private final Dispatcher dispatcher;
@@ -80,6 +82,11 @@ final class LogReader implements Outlink.Cursor {
     pack.expel(program);
   }
 
+  LogReader countingIn(FlowTraffic counts) {
+    traffic = counts;
+    return this;
+  }
+
   @Override
   public void fill(Outflow flow, long now) {
     if (!parts.isReady()) {
@@ -102,7 +109,7 @@ final class LogReader implements Outlink.Cursor {
     if (!mustered) {
       muster();
     }
-    var writer = new FlowWriter(flow, now, () -> fuel);
+    var writer = new FlowWriter(flow, now, () -> fuel, traffic);
     movePack(flow, writer);
     boolean more = !fuel.isLeft();
     // The strays wait for a turn in which a live pack has had enough.

@@ -9,13 +9,31 @@ import dev.tallymark.node.link.Squeeze;
 final class SharedBlock {
   private static final int OVERHEAD_BYTES = 48;
 
+  private final long extract;
+  private final int tuples;
   private final int length;
   private byte[] bytes;
   private boolean compressed;
 
-  SharedBlock(byte[] items) {
+  /** A block of rows. */
+  SharedBlock(byte[] rows) {
+    this(rows, 0, 0);
+  }
+
+  /** A block with so many tuples of one extract. */
+  SharedBlock(byte[] items, long extract, int tuples) {
+    this.extract = extract;
+    this.tuples = tuples;
     bytes = items;
     length = items.length;
+  }
+
+  long extract() {
+    return extract;
+  }
+
+  int tuples() {
+    return tuples;
   }
 
   /** Of its items, before compression. */

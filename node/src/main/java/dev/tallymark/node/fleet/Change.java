@@ -155,6 +155,15 @@ public sealed interface Change {
   /** Refused unless it is the next revision, so it was compared with the schema in force. */
   record ExtendSchema(SchemaChanges changes) implements Change {}
 
+  /** For a fleet that was founded without a blinding key. Refused if it has another. */
+  record RecordBlindingKey(long fingerprint) implements Change {}
+
+  /** Sets or changes a {@link DisclosureCap}, or with no number removes it. */
+  record CapDisclosures(String scope, OptionalLong values) implements Change {}
+
+  /** A depot's node takes a part of the cap with that id. Refused unless so much is left. */
+  record DrawDisclosures(String scope, long cap, long values, long nonce) implements Change {}
+
   /** Empty means for ever. Refused for facts unless every shard has two twins. */
   record Retain(OptionalLong factsMillis, OptionalLong answersMillis) implements Change {}
 

@@ -29,9 +29,10 @@ public record Fleet(
     SortedMap<String, Deployment> programs,
     SortedMap<String, Bearer> tokens,
     Retention retention,
-    SchemaChanges schema) {
+    SchemaChanges schema,
+    Blinding blinding) {
 
-  /** With the founding schema. */
+  /** With the founding schema, and no blinding key. */
   public Fleet(
       long version,
       SortedMap<String, Site> sites,
@@ -40,24 +41,41 @@ public record Fleet(
       SortedMap<String, Deployment> programs,
       SortedMap<String, Bearer> tokens,
       Retention retention) {
-    this(version, sites, tallies, shards, programs, tokens, retention, SchemaChanges.NONE);
+    this(
+        version,
+        sites,
+        tallies,
+        shards,
+        programs,
+        tokens,
+        retention,
+        SchemaChanges.NONE,
+        Blinding.NONE);
   }
 
   Fleet withSchema(SchemaChanges changes) {
-    return new Fleet(version + 1, sites, tallies, shards, programs, tokens, retention, changes);
+    return new Fleet(
+        version + 1, sites, tallies, shards, programs, tokens, retention, changes, blinding);
+  }
+
+  public Fleet with(long newVersion, Blinding newer) {
+    return new Fleet(
+        newVersion, sites, tallies, shards, programs, tokens, retention, schema, newer);
   }
 
   Fleet withTokens(SortedMap<String, Bearer> held) {
-    return new Fleet(version + 1, sites, tallies, shards, programs, held, retention, schema);
+    return new Fleet(
+        version + 1, sites, tallies, shards, programs, held, retention, schema, blinding);
   }
 
   public Fleet with(long newVersion, Retention kept) {
-    return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept, schema);
+    return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept, schema, blinding);
   }
 
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
-    return new Fleet(version + 1, sites, nodes, twins, programs, tokens, retention, schema);
+    return new Fleet(
+        version + 1, sites, nodes, twins, programs, tokens, retention, schema, blinding);
   }
 
   /** The fleet as one lane sees it. The programs of the other lanes count as removed. */
@@ -70,7 +88,7 @@ public record Fleet(
                 .filter(run -> run.priority() == lane)
                 .orElseGet(program::currentRun));
     own.values().removeIf(program -> program.priority() != lane);
-    return new Fleet(version, sites, tallies, shards, own, tokens, retention, schema);
+    return new Fleet(version, sites, tallies, shards, own, tokens, retention, schema, blinding);
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */

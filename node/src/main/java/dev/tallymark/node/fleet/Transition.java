@@ -50,6 +50,9 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.Expire expire -> expire(fleet, expire);
       case Change.IssueToken issue -> withTokens(fleet, TokenChanges.issue(fleet, issue));
       case Change.RevokeToken(String hash) -> withTokens(fleet, TokenChanges.revoke(fleet, hash));
+      case Change.RecordBlindingKey(long fingerprint) -> Blinding.recordKey(fleet, fingerprint);
+      case Change.CapDisclosures cap -> Blinding.setCap(fleet, cap);
+      case Change.DrawDisclosures draw -> Blinding.draw(fleet, draw);
       case Change.Admit admit -> admit(fleet, admit);
       case Change.ReportOldCopy report -> SiteChanges.reportOldCopy(fleet, report);
       case Change.ClearOldCopy clear -> SiteChanges.clearOldCopy(fleet, clear);
@@ -304,7 +307,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             programs,
             fleet.tokens(),
             fleet.retention(),
-            fleet.schema()));
+            fleet.schema(),
+            fleet.blinding()));
   }
 
   static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
@@ -322,7 +326,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.programs(),
             tokens,
             fleet.retention(),
-            fleet.schema()));
+            fleet.schema(),
+            fleet.blinding()));
   }
 
   private static Transition withTokens(Fleet fleet, Optional<SortedMap<String, Bearer>> tokens) {

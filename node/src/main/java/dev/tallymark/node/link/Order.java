@@ -7,6 +7,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -15,9 +16,20 @@ import java.util.stream.Stream;
  *
  * @param furthest the most of the log that the twin's node has seen, which after a restart may be
  *     more than the twin has
+ * @param fingerprint of the blinding key that the depot must have, if the catalog records one
  */
 public record Order(
-    List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest, RowOrder rows) {
+    List<Long> programs,
+    Reigns reigns,
+    Coverage have,
+    LogPoint furthest,
+    RowOrder rows,
+    OptionalLong fingerprint) {
+  public Order(
+      List<Long> programs, Reigns reigns, Coverage have, LogPoint furthest, RowOrder rows) {
+    this(programs, reigns, have, furthest, rows, OptionalLong.empty());
+  }
+
   public Order(List<Long> programs, Reigns reigns, Coverage have) {
     this(programs, reigns, have, LogPoint.START, RowOrder.NONE);
   }
@@ -36,7 +48,11 @@ public record Order(
   }
 
   public Order having(Coverage other) {
-    return new Order(programs, reigns, other, furthest, rows);
+    return new Order(programs, reigns, other, furthest, rows, fingerprint);
+  }
+
+  public Order requiringKey(OptionalLong key) {
+    return new Order(programs, reigns, have, furthest, rows, key);
   }
 
   /** A quick test, which spares nearly every {@link #clashWith}. */
@@ -58,6 +74,8 @@ public record Order(
     have.write(out);
     furthest.write(out);
     rows.write(out);
+    out.flag(fingerprint.isPresent());
+    fingerprint.ifPresent(out::fixed);
     return out.toBytes();
   }
 
@@ -73,6 +91,7 @@ public record Order(
         Reigns.read(in),
         Coverage.read(in),
         LogPoint.read(in),
-        RowOrder.read(in));
+        RowOrder.read(in),
+        in.flag() ? OptionalLong.of(in.fixed()) : OptionalLong.empty());
   }
 }

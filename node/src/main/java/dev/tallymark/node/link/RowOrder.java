@@ -22,15 +22,21 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
    * @param id the twin's own number for it, which means nothing at any other twin
    * @param since facts with an earlier clock are left out
    * @param limit while it is far behind, the depot stops at this close until the twin raises it
+   * @param readers the programs that the depot's ledger charges with its rows
    */
-  public record Wanted(long id, ArrangementSpec spec, long since, long limit) {
+  public record Wanted(long id, ArrangementSpec spec, long since, long limit, ProgramSet readers) {
+    public Wanted(long id, ArrangementSpec spec, long since, long limit) {
+      this(id, spec, since, limit, ProgramSet.NONE);
+    }
+
     private void write(Out out) {
       spec.write(out.natural(id));
-      out.signed(since).signed(limit);
+      readers.write(out.signed(since).signed(limit));
     }
 
     private static Wanted read(In in) {
-      return new Wanted(in.natural(), ArrangementSpec.read(in), in.signed(), in.signed());
+      return new Wanted(
+          in.natural(), ArrangementSpec.read(in), in.signed(), in.signed(), ProgramSet.read(in));
     }
   }
 

@@ -87,7 +87,8 @@ public record Blueprint(
                 Endpoint.on(Address.LOOPBACK, Transport.PROXY, Optional.empty(), nextPort))
             : Optional.empty(),
         nodes,
-        Retention.FOR_EVER);
+        Retention.FOR_EVER,
+        Optional.empty());
   }
 
   /** The node at a place in the ring, and the next on another host, or failing that the next. */

@@ -1,12 +1,14 @@
 package dev.tallymark.server.config;
 
 import dev.tallymark.node.fleet.Bearer;
+import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  * @param shards as they were at the founding
  * @param nodes a depot's are in the order owner, replica, spares
  * @param retention as it was at the founding; the catalog has what it is now
+ * @param blindingFingerprint of the blinding key, in hexadecimal. Earlier versions made no key.
  */
 public record FleetConfig(
     String secret,
@@ -34,7 +37,8 @@ public record FleetConfig(
     List<List<String>> shards,
     Optional<Endpoint> proxy,
     List<Endpoint> nodes,
-    Retention retention) {
+    Retention retention,
+    Optional<String> blindingFingerprint) {
 
   /** The proxy, if there is one, and then the nodes. */
   public List<Endpoint> processes() {
@@ -67,12 +71,41 @@ public record FleetConfig(
   public FleetConfig with(List<Endpoint> joining) {
     var all = Stream.concat(nodes.stream(), joining.stream()).toList();
     return new FleetConfig(
-        secret, closeAllowanceMillis, tokenHashes, foundingTallies, shards, proxy, all, retention);
+        secret,
+        closeAllowanceMillis,
+        tokenHashes,
+        foundingTallies,
+        shards,
+        proxy,
+        all,
+        retention,
+        blindingFingerprint);
   }
 
   public FleetConfig with(Retention kept) {
     return new FleetConfig(
-        secret, closeAllowanceMillis, tokenHashes, foundingTallies, shards, proxy, nodes, kept);
+        secret,
+        closeAllowanceMillis,
+        tokenHashes,
+        foundingTallies,
+        shards,
+        proxy,
+        nodes,
+        kept,
+        blindingFingerprint);
+  }
+
+  public FleetConfig withBlindingKey(long fingerprint) {
+    return new FleetConfig(
+        secret,
+        closeAllowanceMillis,
+        tokenHashes,
+        foundingTallies,
+        shards,
+        proxy,
+        nodes,
+        retention,
+        Optional.of(HexFormat.of().toHexDigits(fingerprint)));
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */
@@ -91,7 +124,10 @@ public record FleetConfig(
     tokenHashes
         .depots()
         .forEach((depot, hash) -> grants.put(hash, Bearer.forEver(depot, new Grant.Depot(depot))));
-    return new Fleet(0, sites, foundingTallies, shards, new TreeMap<>(), grants, retention);
+    OptionalLong key =
+        blindingFingerprint.stream().mapToLong(HexFormat::fromHexDigitsToLong).findFirst();
+    return new Fleet(0, sites, foundingTallies, shards, new TreeMap<>(), grants, retention)
+        .with(0, Blinding.of(key));
   }
 
   private static Site foundingSite(String depot, List<String> names) {

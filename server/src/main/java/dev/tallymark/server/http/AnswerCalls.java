@@ -75,7 +75,7 @@ final class AnswerCalls {
         session,
         program ->
             session.<Optional<Tally.Held>>await(
-                (machines, done) -> machines.role().held(program, done),
+                (machines, done) -> machines.role().held(program, exchange.bearer().name(), done),
                 held ->
                     exchange.reply(
                         "application/json",
@@ -83,11 +83,16 @@ final class AnswerCalls {
                             Buffer.buffer(
                                 text(
                                     held.orElseThrow(
-                                        () -> Problem.unavailable("a shard did not answer"))))))));
+                                        () ->
+                                            Problem.unavailable(
+                                                "a shard did not answer, or no depot did"))))))));
   }
 
   /** With no seal, and {@code final} false, so that no row can be taken for an answer. */
   private static String text(Tally.Held held) {
+    if (held.capped().isPresent()) {
+      throw new Problem(403, "This call is refused, because " + held.capped().get() + ".");
+    }
     var text = new JsonText();
     JsonGenerator json = text.json().writeStartObject().writeArrayPropertyStart("held");
     for (Tally.HeldRow row : held.rows()) {

@@ -71,6 +71,8 @@ public final class Api {
         "POST",
         SNAPSHOT,
         gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
+    routes.add(
+        "GET", "/v1/disclosures", gate.forAdmin(new DisclosureCalls(depot, supervisor)::get));
     var clock = new ClockCalls(genesis, supervisor, bodies);
     routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));
     routes.add("PUT", CLOCK, gate.forAdmin(site.unlessWrittenOff(clock::put)));
@@ -122,6 +124,10 @@ public final class Api {
     routes.add("PUT", "/v1/retention", gate.forAdmin(retention::put));
     routes.add(
         "POST", SNAPSHOT, gate.forAdmin(new SnapshotCall<>(supervisor, Tally::health)::take));
+    var blinding = new BlindingCalls(supervisor, bodies);
+    routes.add("GET", "/v1/blinding", gate.forAnalysts(blinding::get));
+    routes.add("PUT", "/v1/blinding/caps", gate.forAdmin(blinding::putCap));
+    routes.add("PUT", "/v1/blinding/key", gate.forAdmin(blinding::putKey));
     var tokens = new TokenCalls(supervisor, bodies);
     routes.add("GET", ME, gate.forAnyone(TokenCalls::me));
     routes.add("GET", "/v1/tokens", gate.forAdmin(tokens::list));
@@ -157,6 +163,7 @@ public final class Api {
     routes.add("POST", CLOSE, elsewhere);
     routes.add("GET", CLOCK, elsewhere);
     routes.add("PUT", CLOCK, elsewhere);
+    routes.add("GET", "/v1/disclosures", elsewhere);
     return routes;
   }
 

@@ -63,6 +63,7 @@ public final class RowIntake {
   private final Set<String> relieved = new LinkedHashSet<>();
 
   private long generation;
+  private RowReaders readers = RowReaders.of(List.of());
 
   RowIntake(ArrangementStore store) {
     this.store = store;
@@ -85,9 +86,18 @@ public final class RowIntake {
             .map(
                 one ->
                     new RowOrder.Wanted(
-                        one.id, one.spec(), store.orderedFloor(one), one.backfill.limit()))
+                        one.id,
+                        one.spec(),
+                        store.orderedFloor(one),
+                        one.backfill.limit(),
+                        readers.of(one)))
             .toList(),
         frontier.coverage(depot));
+  }
+
+  /** To be called before the flows are opened again for other programs or arrangements. */
+  public void listReaders() {
+    readers = RowReaders.of(store.all());
   }
 
   /** Takes the rows among the items of one message, and says whether there were any. */

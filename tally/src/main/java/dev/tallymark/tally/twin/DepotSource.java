@@ -22,6 +22,7 @@ import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.view.TwinView;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ final class DepotSource implements Inlink.Receiver {
     ProgramSet programs();
 
     Reigns reigns();
+
+    OptionalLong keyFingerprint();
 
     List<String> speakers(String depot);
 
@@ -229,6 +232,7 @@ final class DepotSource implements Inlink.Receiver {
             coverage(),
             context.furthest.of(depot),
             context.rows.order(depot))
+        .requiringKey(context.owner.keyFingerprint())
         .encode();
   }
 

@@ -212,9 +212,16 @@ final class Evaluations {
    * Gives slices to programs that have work, and says whether any could use another now.
    *
    * @param crowded whether receivers are behind, so that a program which floods them must wait
+   * @param backedUp the programs that must wait until some of their answers have been disclosed
    */
-  boolean work(boolean crowded) {
-    return awake.turn(program -> !crowded || !mustWait(program), this::slice);
+  boolean work(boolean crowded, LongPredicate backedUp) {
+    return awake.turn(
+        program -> (!crowded || !mustWait(program)) && !backedUp.test(program), this::slice);
+  }
+
+  /** There is something new to state, though no engine has moved. */
+  void noteChange() {
+    changed = true;
   }
 
   private StageCuts inputOf(long program) {

@@ -131,6 +131,7 @@ final class Frontier implements DepotSource.Owner {
     reigns = meant;
     if (!running.equals(programs) || mustReorderRows()) {
       rowsOrdered = rows.generation();
+      rows.listReaders();
       ProgramSet added = running.without(programs);
       programs = running;
       remarks.retain(running::contains);
@@ -184,6 +185,11 @@ final class Frontier implements DepotSource.Owner {
   @Override
   public ProgramSet programs() {
     return programs;
+  }
+
+  @Override
+  public OptionalLong keyFingerprint() {
+    return fleet.blinding().fingerprint();
   }
 
   @Override
@@ -253,7 +259,8 @@ final class Frontier implements DepotSource.Owner {
   Order order(String depot, ProgramSet some) {
     ProgramSet running = some.intersection(programs);
     Coverage have = coverage(depot).retain(running);
-    return new Order(running, reigns, have, furthest.of(depot), RowOrder.NONE);
+    return new Order(running, reigns, have, furthest.of(depot), RowOrder.NONE)
+        .requiringKey(keyFingerprint());
   }
 
   ProgramSet stranded(String depot) {

@@ -8,6 +8,7 @@ import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.function.LongUnaryOperator;
  *
  * <p>This is also a second check on every answer, apart from the engine's. One that was decided at
  * a depot or on another shard may come before this twin has heard of the closes, and then it waits.
+ * Only an answer that has passed this check is sent to have its tokens disclosed.
  */
 final class Notary {
   /** {@code progress} is what its program had reached before, and may not pass while it waits. */
@@ -34,6 +36,14 @@ final class Notary {
   private final Outbox answers;
   private final Map<Long, List<Held>> held = new TreeMap<>();
   private final LongUnaryOperator reached;
+  private final Evaluations evaluations;
+  private final DisclosureQueue undisclosed;
+
+  /**
+   * The answers of programs that have stopped since the last checkpoint. The next one may have
+   * saved such a program already, and after a restart it would go on without deriving them again.
+   */
+  private final List<Item.Derived> abandoned = new ArrayList<>();
 
   // How far the evidence in the outbox goes: for one depot, and for all depots of a roster.
   private final Map<Close, Long> shown = new HashMap<>();
@@ -43,7 +53,15 @@ final class Notary {
   /**
    * {@code reached} gives the progress that a program's engines had made when it was last stated.
    */
-  Notary(Frontier frontier, WriteOffFence fence, Outbox answers, LongUnaryOperator reached) {
+  Notary(
+      Frontier frontier,
+      WriteOffFence fence,
+      Outbox answers,
+      LongUnaryOperator reached,
+      Evaluations evaluations,
+      DisclosureQueue undisclosed) {
+    this.evaluations = evaluations;
+    this.undisclosed = undisclosed;
     this.fence = fence;
     this.reached = reached;
     this.frontier = frontier;
@@ -51,27 +69,38 @@ final class Notary {
   }
 
   void add(Item.Derived answer) {
-    if (!release(answer)) {
-      // Not what was reported: each held answer would hand its limit on to the next, for ever.
-      hold(new Held(answer, reached.applyAsLong(answer.program())));
+    // Not what was reported: each held answer would hand its limit on to the next, for ever.
+    add(answer, reached.applyAsLong(answer.program()));
+  }
+
+  /** Its program's progress may not pass that time until the answer has left. */
+  void add(Item.Derived answer, long progress) {
+    var one = new Held(answer, progress);
+    if (!release(one)) {
+      hold(one);
     }
   }
 
   /** To be called when the frontier has moved. */
   void retry() {
-    held.values().forEach(waiting -> waiting.removeIf(one -> release(one.answer)));
+    held.values().forEach(waiting -> waiting.removeIf(this::release));
     held.values().removeIf(List::isEmpty);
   }
 
   /** The most progress that may be reported, for the programs that have answers here. */
   Map<Long, Long> limits() {
-    var limits = new TreeMap<Long, Long>();
-    held.forEach((program, waiting) -> limits.put(program, waiting.getFirst().progress));
+    var limits = new TreeMap<>(undisclosed.limits());
+    held.forEach(
+        (program, waiting) ->
+            waiting.forEach(one -> limits.merge(program, one.progress, Math::min)));
     return limits;
   }
 
   void forget(long program) {
-    held.remove(program);
+    if (held.remove(program) instanceof List<Held> waiting) {
+      waiting.forEach(one -> abandoned.add(one.answer));
+    }
+    abandoned.addAll(undisclosed.forget(program));
   }
 
   /** Shows every newest close. What it has shown before may have been trimmed since. */
@@ -87,21 +116,37 @@ final class Notary {
   void write(Out out) {
     var items = new Out();
     held.values().forEach(waiting -> waiting.forEach(one -> one.answer.write(items)));
+    undisclosed.answers().forEach(answer -> answer.write(items));
+    abandoned.forEach(answer -> answer.write(items));
+    abandoned.clear();
     out.bytes(items.toBytes());
   }
 
   void restore(In in) {
-    Item.readAll(in.bytes()).forEach(item -> hold(new Held((Item.Derived) item, Time.NEVER)));
+    for (Item item : Item.readAll(in.bytes())) {
+      if (item instanceof Item.Derived answer && evaluations.get(answer.program()).isPresent()) {
+        hold(new Held(answer, Time.NEVER));
+      }
+    }
   }
 
   private void hold(Held one) {
     held.computeIfAbsent(one.answer.program(), _ -> new ArrayList<>()).add(one);
   }
 
-  private boolean release(Item.Derived answer) {
+  private boolean release(Held one) {
+    Item.Derived answer = one.answer;
     Need need = answer.tuple().need();
     if (!need.parts().isEmpty() && !frontier.cuts().of(answer.program()).covers(need)) {
       return false;
+    }
+    if (DisclosureQueue.hasTokens(answer)) {
+      evaluations
+          .get(answer.program())
+          .ifPresentOrElse(
+              running -> undisclosed.add(running.program(), answer, one.progress),
+              () -> abandoned.add(answer));
+      return true;
     }
     need.parts().forEach(this::show);
     answers.add(labeled(answer));

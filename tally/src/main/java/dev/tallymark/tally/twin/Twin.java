@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.link.DisclosureReplies;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.ProgramSet;
@@ -31,6 +32,7 @@ import dev.tallymark.tally.arrange.ArrangementUpkeep;
 import dev.tallymark.tally.arrange.Arrangements;
 import dev.tallymark.tally.copy.FencedState;
 import dev.tallymark.tally.copy.TwinStore;
+import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
 import dev.tallymark.tally.exchange.Trail;
@@ -87,6 +89,7 @@ public final class Twin {
   private final Evaluations evaluations;
   private final Outboxes outboxes;
   private final Notary notary;
+  private final DisclosureQueue undisclosed;
   private final Checkpoints checkpoints;
   private final TwinStore store;
   private final LongPredicate isSuspendedEverywhere;
@@ -163,6 +166,7 @@ public final class Twin {
             host.clock(),
             () -> turn.within(0),
             (planned, item) -> leaving.add(() -> send(planned, item)));
+    undisclosed = new DisclosureQueue(host, place, new FromDisclosers());
     budgets = new ProgramBudgets(evaluations, frontier, kennel);
     backfills =
         new BackfillScheduler(
@@ -192,7 +196,14 @@ public final class Twin {
           new Outboxes(
               host, place, fleet.shards().size(), restored.map(Checkpoints.Restored::sent));
       fence = new WriteOffFence(host, place, frontier, new Fencing());
-      notary = new Notary(frontier, fence, outboxes.to(Route.ANSWERS), statements::reached);
+      notary =
+          new Notary(
+              frontier,
+              fence,
+              outboxes.to(Route.ANSWERS),
+              statements::reached,
+              evaluations,
+              undisclosed);
       savings = new Savings(host, store, inbox, outboxes.all().toList());
       lacks = new Lacks(frontier, inbox, evaluations, plans, () -> turn.within(0));
       restored.ifPresent(this::resume);
@@ -216,6 +227,7 @@ public final class Twin {
     }
     reorder();
     outboxes.follow(fleet);
+    undisclosed.follow(fleet);
     inbox.listenTo(outboxes.leadToShards() ? fleet.shards() : List.of());
     fence.follow(fleet);
     saveClosesAhead();
@@ -234,6 +246,11 @@ public final class Twin {
 
   public void receive(int receiver, String from, Reply reply) {
     outboxes.to(receiver).receive(from, reply);
+  }
+
+  public void receive(String from, DisclosureReplies replies) {
+    undisclosed.receive(from, replies);
+    turn.within(0);
   }
 
   public void saved(int receiver, String from, Trail trail) {
@@ -320,6 +337,7 @@ public final class Twin {
     turn.stop();
     heartbeat.stop();
     waitingReplies.stop();
+    undisclosed.stop();
     intake.stop();
     checkpoints.stop();
     frontier.stop();
@@ -361,11 +379,13 @@ public final class Twin {
       notary.retry();
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
-    boolean more = evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded));
+    boolean more =
+        evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), undisclosed::isFullFor);
     upkeep.step(evaluations.all().size(), evaluations.areAtRest());
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
+    undisclosed.flush();
     if (evaluations.all().size() != programs.size() || frontier.mustReorderRows()) {
       checkpoints.touch();
       reorder();
@@ -574,6 +594,19 @@ public final class Twin {
     @Override
     public boolean mustSaveAll() {
       return !fleet.isReplayable();
+    }
+  }
+
+  private final class FromDisclosers implements DisclosureQueue.Owner {
+    @Override
+    public void disclosed(Item.Derived answer, long progress) {
+      notary.add(answer, progress);
+      evaluations.noteChange();
+    }
+
+    @Override
+    public void capped(long program, String reason) {
+      suspend(program, reason);
     }
   }
 

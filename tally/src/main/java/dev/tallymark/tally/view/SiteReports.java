@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /** Keeps each depot's last report, and works out which sites are in trouble. */
 public final class SiteReports {
   private static final long FRESH_MILLIS = 20_000;
+  private static final long KEY_FRESH_MILLIS = 7_000;
   private static final long CLOCK_GAP_MILLIS = 5_000;
 
   /** A report may have been this long on its way, so a smaller difference shows nothing. */
@@ -28,10 +29,15 @@ public final class SiteReports {
   private final Catalog catalog;
   private final Map<String, Heard> heard = new HashMap<>();
 
+  /** When each node last said that it lacks the blinding key. */
+  private final Map<String, Long> wrongKeys = new HashMap<>();
+
   public SiteReports(Host host, Catalog catalog) {
     this.host = host;
     this.catalog = catalog;
     host.network().listen(Topic.SITE, this::receive);
+    host.network()
+        .listen(Topic.WRONG_KEY, (from, _) -> wrongKeys.put(from, host.clock().steadyMillis()));
   }
 
   /** By depot, and at most one for each. */
@@ -81,10 +87,25 @@ public final class SiteReports {
               SiteTrouble.Cause.OLD_COPY,
               "Its disks are an old copy, which lacks entries that the tally nodes have seen, so it has stopped. Bring back a newer disk, or write it off."));
     }
+    List<String> keyless = site.nodes().stream().filter(this::lacksKey).toList();
+    if (!keyless.isEmpty()) {
+      String detail =
+          "The fleet's blinding key is missing or wrong at %s. As an owner, such a node takes facts but sends nothing, so answers wait for it. Copy keys/HOST to its host, and restart it.";
+      return Optional.of(
+          new SiteTrouble(
+              site.depot(),
+              SiteTrouble.Cause.WRONG_KEY,
+              detail.formatted(String.join(" and ", keyless))));
+    }
     return Optional.ofNullable(heard.get(site.depot()))
         .filter(last -> host.clock().steadyMillis() - last.steadyMillis < FRESH_MILLIS)
         .flatMap(last -> clockTrouble(site, last))
         .map(detail -> new SiteTrouble(site.depot(), SiteTrouble.Cause.WRONG_CLOCK, detail));
+  }
+
+  private boolean lacksKey(String node) {
+    return wrongKeys.get(node) instanceof Long said
+        && host.clock().steadyMillis() - said < KEY_FRESH_MILLIS;
   }
 
   private Optional<String> clockTrouble(Site site, Heard last) {

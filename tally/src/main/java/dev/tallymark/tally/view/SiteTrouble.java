@@ -9,6 +9,9 @@ public record SiteTrouble(String depot, Cause cause, String detail) {
     OLD_COPY,
     /** Its two clocks disagree, or both disagree with the tally node's. */
     WRONG_CLOCK,
+
+    /** One of its nodes has no blinding key, or another than the fleet's. */
+    WRONG_KEY,
     /** Its write-off has begun, and does not hold yet. */
     WRITING_OFF;
 

@@ -1,0 +1,15 @@
+package dev.tallymark.depot.disclose;
+
+/** Whom a depot's ledger charges: a program, by its name, and a person. */
+public record Account(String program, String author) implements Comparable<Account> {
+  /** All questions of one kind share an account, since each has a name of its own. */
+  public static Account of(String program, String author) {
+    return new Account(program, author);
+  }
+
+  @Override
+  public int compareTo(Account other) {
+    int order = program.compareTo(other.program);
+    return order != 0 ? order : author.compareTo(other.author);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tallymark.depot.disclose;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.token.TokenCipher;
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.link.DisclosureRequests;
+import dev.tallymark.node.link.Order;
+import dev.tallymark.seal.In;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a node's {@link Discloser} and {@link Ledger} on a thread of their own, so that no backfill
+ * of answers delays an acknowledgement or a close. Its methods are for the node's first thread.
+ */
+public final class DisclosureThread {
+  private static final long KEY_REPORT_MILLIS = 2_000;
+
+  /** Messages beyond this are dropped, and their senders repeat them. */
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DisclosureThread.class);
+
+  private final Host node;
+  private final Host host;
+  private final Genesis genesis;
+  private final Catalog catalog;
+  private final String depot;
+  private final Optional<TokenCipher> cipher;
+  private final Alarm keyReport;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private boolean hasLoggedKey;
+
+  /** Touched on the other thread only, where it is made before anything else runs. */
+  private @Nullable Parts parts;
+
+  public DisclosureThread(
+      Host node, Genesis genesis, Catalog catalog, String depot, Optional<TokenCipher> cipher) {
+    this.node = node;
+    this.genesis = genesis;
+    this.catalog = catalog;
+    this.depot = depot;
+    this.cipher = cipher;
+    host = node.threads().start("disclosure");
+    keyReport = new Alarm(node.clock(), this::reportWrongKey);
+    Fleet first = catalog.current();
+    host.clock().after(0, () -> parts = new Parts(first));
+    catalog.watch(this::follow);
+    node.network().listen(Topic.DISCLOSURE, this::receiveRequests);
+    node.network().listen(Topic.LEDGER, this::receiveFromSite);
+    reportWrongKey();
+  }
+
+  /** What has left the whole site. It is empty while this node's copy may be old. */
+  public void readLedger(Consumer<Optional<SortedMap<Account, LedgerTotals>>> done) {
+    hand(it -> it.ledger.read(totals -> node.clock().after(0, () -> done.accept(totals))));
+  }
+
+  /** Where a flow that has been opened with this order counts what it sends. Any thread may ask. */
+  public FlowTraffic trafficOf(Order order) {
+    return new FlowTraffic(
+        order.programs(), order.rows(), flow -> hand(it -> it.traffic.add(flow)));
+  }
+
+  public boolean hasWrongKey() {
+    return !KeyCheck.passes(cipher, catalog.current().blinding(), genesis.schema());
+  }
+
+  private void follow(Fleet fleet) {
+    hand(it -> it.follow(fleet));
+    if (hasWrongKey()) {
+      keyReport.within(0);
+    }
+  }
+
+  private void reportWrongKey() {
+    if (hasWrongKey()) {
+      if (!hasLoggedKey) {
+        LOG.error("{} lacks the fleet's blinding key, so it will send no rows", node.name());
+      }
+      hasLoggedKey = true;
+      catalog
+          .current()
+          .tallies()
+          .forEach(to -> node.network().send(to, Topic.WRONG_KEY, new byte[0]));
+      keyReport.within(KEY_REPORT_MILLIS);
+    }
+  }
+
+  private void receiveRequests(String from, byte[] body) {
+    handMessage(from, body, it -> it.discloser.receive(from, DisclosureRequests.decode(body)));
+  }
+
+  private void receiveFromSite(String from, byte[] body) {
+    handMessage(from, body, it -> it.ledger.receive(from, LedgerMessage.decode(body)));
+  }
+
+  private void handMessage(String from, byte[] body, Consumer<Parts> task) {
+    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+      return;
+    }
+    queuedBytes.addAndGet(body.length);
+    hand(
+        it -> {
+          queuedBytes.addAndGet(-body.length);
+          try {
+            task.accept(it);
+          } catch (In.Malformed e) {
+            LOG.warn("dropped a malformed message from {}", from, e);
+          }
+        });
+  }
+
+  private void hand(Consumer<Parts> task) {
+    host.clock().after(0, () -> task.accept(requireNonNull(parts)));
+  }
+
+  /** The outcome reaches the other thread after the version of the catalog that reflects it. */
+  private void propose(Change change, Consumer<Catalog.Outcome> done) {
+    catalog.propose(
+        change,
+        outcome -> {
+          follow(catalog.current());
+          hand(_ -> done.accept(outcome));
+        });
+  }
+
+  private final class Parts {
+    final Ledger ledger;
+    final TrafficCollector traffic;
+    final Discloser discloser;
+
+    Parts(Fleet fleet) {
+      ledger = new Ledger(host, siteIn(fleet), this::collectTraffic, this::retry);
+      traffic = new TrafficCollector(host.clock(), fleet, ledger);
+      discloser =
+          new Discloser(
+              host,
+              cipher.map(TokenCipher::copy),
+              fleet,
+              ledger,
+              (change, done) -> node.clock().after(0, () -> propose(change, done)));
+    }
+
+    void follow(Fleet fleet) {
+      ledger.follow(siteIn(fleet));
+      traffic.follow(fleet);
+      discloser.follow(fleet);
+    }
+
+    private void collectTraffic() {
+      traffic.collect();
+    }
+
+    private void retry() {
+      discloser.retry();
+    }
+
+    private Site siteIn(Fleet fleet) {
+      return requireNonNull(fleet.sites().get(depot));
+    }
+  }
+}

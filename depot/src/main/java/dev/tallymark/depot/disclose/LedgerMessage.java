@@ -1,0 +1,35 @@
+package dev.tallymark.depot.disclose;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/**
+ * What the nodes of a site tell each other about its ledger.
+ *
+ * @param id is the asker's, and the reply repeats it
+ * @param epoch of the pair, as the sender knows it
+ */
+public record LedgerMessage(Kind kind, long id, long epoch, List<LedgerEntry> entries) {
+  enum Kind {
+    /** Asks the partner to save these entries. */
+    PUSH,
+    /** It has, durably. */
+    SAVED,
+    /** Asks for the entries after the one that it carries, or for the first ones. */
+    PULL,
+    /** Those entries. There are none after the last. */
+    PAGE
+  }
+
+  byte[] encode() {
+    Out out = new Out().octet(kind.ordinal()).fixed(id).natural(epoch);
+    return out.list(entries, LedgerEntry::write).toBytes();
+  }
+
+  public static LedgerMessage decode(byte[] body) {
+    var in = new In(body);
+    return new LedgerMessage(
+        in.constant(Kind.values()), in.fixed(), in.natural(), in.list(LedgerEntry::read));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tallymark.depot.disclose;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Moves what the flows have counted into the ledger, every few seconds and when it is read. */
+final class TrafficCollector {
+  private static final long LEAST_PERIOD_MILLIS = 5_000;
+  private static final long MOST_PERIOD_MILLIS = 60_000;
+
+  /** Each program that has had traffic costs a write on both members. */
+  private static final long PERIOD_MILLIS_PER_PROGRAM = 20;
+
+  private final Ledger ledger;
+  private final Alarm alarm;
+  private final List<FlowTraffic> uncollected = new ArrayList<>();
+
+  /** Programs that have gone from the catalog lately. A flow may still have counts for them. */
+  private List<Deployment> departed = new ArrayList<>();
+
+  private List<Deployment> departedBefore = List.of();
+  private Fleet fleet;
+
+  TrafficCollector(Clock clock, Fleet fleet, Ledger ledger) {
+    this.fleet = fleet;
+    this.ledger = ledger;
+    alarm = new Alarm(clock, this::collect);
+  }
+
+  void follow(Fleet newer) {
+    if (!newer.onlyAddsProgramsTo(fleet) && departed.addAll(fleet.programsNotIn(newer))) {
+      schedule();
+    }
+    fleet = newer;
+  }
+
+  void add(FlowTraffic flow) {
+    uncollected.add(flow);
+    schedule();
+  }
+
+  void collect() {
+    if (!ledger.isCaughtUp()) {
+      schedule();
+      return;
+    }
+    var runs = new HashMap<Long, Deployment>();
+    Stream.of(departedBefore, departed, fleet.programs().values())
+        .flatMap(Collection::stream)
+        .flatMap(Deployment::runs)
+        .forEach(run -> runs.put(run.id(), run));
+    var totals = new LinkedHashMap<Account, LedgerTotals>();
+    for (FlowTraffic flow : uncollected) {
+      flow.collect(
+          runs,
+          (program, tuples, bytes) ->
+              totals.merge(
+                  Account.of(program.name(), program.author()),
+                  new LedgerTotals(0, tuples, bytes),
+                  LedgerTotals::plus));
+    }
+    totals.forEach((account, sum) -> ledger.addTraffic(account, sum.tuples(), sum.bytes()));
+    uncollected.clear();
+    departedBefore = departed;
+    departed = new ArrayList<>();
+  }
+
+  private void schedule() {
+    alarm.within(
+        Math.min(
+            LEAST_PERIOD_MILLIS + PERIOD_MILLIS_PER_PROGRAM * fleet.programs().size(),
+            MOST_PERIOD_MILLIS));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A limit on how many blinded values all depots together may disclose. A depot draws a part of it
+ * from the catalog before it discloses, so no delay or crash can take the fleet past the limit.
+ *
+ * @param id the version of the catalog that first set it. It counts from then on.
+ * @param drawn what the depots have taken, including what they have not used yet
+ * @param lastDraws the nonces of the latest draws, so that a repeated one is not charged twice
+ */
+public record DisclosureCap(long id, long limit, long drawn, List<Long> lastDraws) {
+  /** The scope of the cap on all programs together. */
+  public static final String FLEET = "fleet";
+
+  private static final String PROGRAM = "program ";
+  private static final String AUTHOR = "author ";
+  private static final int DRAWS_KEPT = 8;
+
+  public static String ofProgram(String name) {
+    return PROGRAM + name;
+  }
+
+  public static String ofAuthor(String name) {
+    return AUTHOR + name;
+  }
+
+  public static Optional<String> programOf(String scope) {
+    return nameAfter(PROGRAM, scope);
+  }
+
+  public static Optional<String> authorOf(String scope) {
+    return nameAfter(AUTHOR, scope);
+  }
+
+  private static Optional<String> nameAfter(String kind, String scope) {
+    return scope.startsWith(kind) ? Optional.of(scope.substring(kind.length())) : Optional.empty();
+  }
+
+  public long left() {
+    return Math.max(0, limit - drawn);
+  }
+
+  DisclosureCap withLimit(long newer) {
+    return new DisclosureCap(id, newer, drawn, lastDraws);
+  }
+
+  DisclosureCap afterDraw(long values, long nonce) {
+    List<Long> draws =
+        Stream.concat(Stream.of(nonce), lastDraws.stream()).limit(DRAWS_KEPT).toList();
+    return new DisclosureCap(id, limit, drawn + values, draws);
+  }
+
+  public void write(Out out) {
+    out.natural(id).natural(limit).natural(drawn).list(lastDraws, (nonce, o) -> o.fixed(nonce));
+  }
+
+  public static DisclosureCap read(In in) {
+    return new DisclosureCap(in.natural(), in.natural(), in.natural(), in.list(In::fixed));
+  }
+}

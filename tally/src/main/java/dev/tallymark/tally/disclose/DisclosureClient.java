@@ -1,0 +1,213 @@
+package dev.tallymark.tally.disclose;
+
+import dev.tallymark.engine.token.Token;
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.DisclosureReplies;
+import dev.tallymark.node.link.DisclosureRequests;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.seal.In;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Asks depots for the values behind tokens, on one thread. Any depot can say, so it asks two and
+ * takes the first reply. While none comes it asks others, until the request is cancelled.
+ */
+final class DisclosureClient {
+  private static final long LEAST_PATIENCE_MILLIS = 250;
+  private static final long MOST_PATIENCE_MILLIS = 3_000;
+
+  /** A depot that keeps deferring may be cut off from the catalog, so in the end it is left. */
+  private static final int TRIES_WHILE_DEFERRED = 16;
+
+  /** Each further try probes four times as many depots, up to this power of four. */
+  private static final int WIDEST_SURVEY = 5;
+
+  private static final class Open {
+    final DisclosureRequests.Request request;
+    final List<byte[]> rows;
+    final int place;
+    final Consumer<DisclosureResult> done;
+    final Set<String> everAsked = new HashSet<>();
+    final Set<String> avoided = new HashSet<>();
+    final Set<String> deferred = new HashSet<>();
+    final Map<String, String> refusals = new TreeMap<>();
+    List<String> asked = List.of();
+    long askedAt;
+    int tries;
+
+    Open(
+        DisclosureRequests.Request request,
+        List<byte[]> rows,
+        int place,
+        Consumer<DisclosureResult> done) {
+      this.request = request;
+      this.rows = rows;
+      this.place = place;
+      this.done = done;
+    }
+  }
+
+  private final Host host;
+  private final LaneShard asker;
+  private final DepotRing ring;
+  private final Alarm retry;
+  private final Map<Long, Open> open = new LinkedHashMap<>();
+
+  /** By node. Requests that are made together leave in one message. */
+  private final Map<String, List<DisclosureRequests.Request>> unsent = new LinkedHashMap<>();
+
+  private OptionalLong fingerprint = OptionalLong.empty();
+  private OptionalLong lastId = OptionalLong.empty();
+  private long roundTripMillis;
+
+  DisclosureClient(Host host, LaneShard asker) {
+    this.host = host;
+    this.asker = asker;
+    ring = new DepotRing(host.clock(), node -> unsent.putIfAbsent(node, new ArrayList<>()));
+    retry = new Alarm(host.clock(), this::askAgain);
+  }
+
+  void follow(Fleet fleet) {
+    fingerprint = fleet.blinding().fingerprint();
+    ring.follow(fleet);
+  }
+
+  /** Returns the request's id. Nothing is sent before {@link #flush}. */
+  long disclose(
+      Deployment program, String author, List<byte[]> rows, Consumer<DisclosureResult> done) {
+    // The first id is random, so that no reply to an earlier life of this node is taken.
+    long id = lastId.orElseGet(() -> host.random().nextLong()) + 1;
+    lastId = OptionalLong.of(id);
+    var request =
+        new DisclosureRequests.Request(
+            id, program.name(), program.origin(), program.id(), author, TokenRows.tokensOf(rows));
+    int place = author.hashCode() + DepotRing.DEPOTS_ASKED * program.priority().ordinal();
+    var one = new Open(request, rows, place, done);
+    open.put(id, one);
+    ask(one);
+    return id;
+  }
+
+  void cancel(long id) {
+    open.remove(id);
+  }
+
+  void flush() {
+    unsent.forEach(
+        (node, requests) ->
+            host.network()
+                .send(
+                    node,
+                    Topic.DISCLOSURE,
+                    new DisclosureRequests(asker, fingerprint, requests).encode()));
+    unsent.clear();
+  }
+
+  void receive(String from, DisclosureReplies message) {
+    ring.heard(from);
+    for (DisclosureReplies.Reply reply : message.replies()) {
+      if (open.get(reply.request()) instanceof Open one && one.everAsked.contains(from)) {
+        switch (reply) {
+          case DisclosureReplies.Values disclosed -> fill(one, disclosed.values());
+          case DisclosureReplies.Deferral _ -> one.deferred.add(from);
+          case DisclosureReplies.Refusal refusal -> {
+            one.refusals.put(from, refusal.reason());
+            if (one.refusals.keySet().containsAll(one.asked)) {
+              end(one, new DisclosureResult.Capped(refusal.reason()));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  void stop() {
+    retry.stop();
+    open.clear();
+  }
+
+  private void fill(Open one, List<byte[]> values) {
+    List<Token> tokens = one.request.tokens();
+    if (values.size() != tokens.size()) {
+      throw new In.Malformed("values for other tokens");
+    }
+    if (one.deferred.isEmpty()) {
+      // After a retry this is a lower bound, which is still news if the link has become slow.
+      roundTripMillis = (3 * roundTripMillis + host.clock().steadyMillis() - one.askedAt) / 4;
+    }
+    var byToken = new HashMap<Token, byte[]>();
+    for (int i = 0; i < tokens.size(); i++) {
+      byToken.put(tokens.get(i), values.get(i));
+    }
+    end(
+        one,
+        new DisclosureResult.Disclosed(
+            one.rows.stream().map(row -> TokenRows.replace(row, byToken)).toList()));
+  }
+
+  private void end(Open one, DisclosureResult result) {
+    open.remove(one.request.id());
+    if (open.isEmpty()) {
+      retry.cancel();
+    }
+    one.done.accept(result);
+  }
+
+  private void ask(Open one) {
+    one.asked = ring.choose(one.place, one.avoided, patienceMillis());
+    one.askedAt = host.clock().steadyMillis();
+    one.everAsked.addAll(one.asked);
+    for (String node : one.asked) {
+      ring.asked(node);
+      unsent.computeIfAbsent(node, _ -> new ArrayList<>()).add(one.request);
+    }
+    retry.within(patienceMillis());
+  }
+
+  private void askAgain() {
+    for (Open one : List.copyOf(open.values())) {
+      long due = one.askedAt + patienceMillis();
+      if (!open.containsKey(one.request.id())) {
+        continue;
+      }
+      if (due > host.clock().steadyMillis()) {
+        retry.by(due);
+      } else if (!one.refusals.isEmpty() && one.deferred.isEmpty()) {
+        end(one, new DisclosureResult.Capped(one.refusals.values().iterator().next()));
+      } else {
+        moveOn(one);
+        ask(one);
+      }
+    }
+    flush();
+  }
+
+  private void moveOn(Open one) {
+    if (++one.tries % TRIES_WHILE_DEFERRED == 0) {
+      one.avoided.clear();
+      one.deferred.clear();
+    }
+    one.asked.stream().filter(node -> !one.deferred.contains(node)).forEach(one.avoided::add);
+    if (one.deferred.isEmpty() && one.tries > 1) {
+      ring.survey(one.place, 1 << 2 * Math.min(one.tries, WIDEST_SURVEY));
+    }
+    one.deferred.clear();
+  }
+
+  private long patienceMillis() {
+    return Math.min(LEAST_PATIENCE_MILLIS + 2 * roundTripMillis, MOST_PATIENCE_MILLIS);
+  }
+}

@@ -1,0 +1,198 @@
+package dev.tallymark.tally.disclose;
+
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.DisclosureReplies;
+import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.seal.Time;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The final answers of one twin that still hold tokens. Each waits here until a depot has disclosed
+ * its values, and holds its program's progress back meanwhile. The twin saves them with its
+ * checkpoint, since its engines will not derive them again.
+ */
+public final class DisclosureQueue {
+  /** The twin. */
+  public interface Owner {
+    /** The answer has its values now. {@code progress} is as it was given to {@link #add}. */
+    void disclosed(Item.Derived answer, long progress);
+
+    /** The program must be suspended, with its progress before all of its answers that wait. */
+    void capped(long program, String reason);
+  }
+
+  /** About a thousand ordinary answers. */
+  static final long BATCH_BYTES = 128 << 10;
+
+  private static final int BATCHES_ASKED_PER_PROGRAM = 4;
+  private static final long MAX_ASKED_BYTES = 16 * BATCH_BYTES;
+  private static final long MAX_BYTES_PER_PROGRAM = 16 * BATCH_BYTES;
+  private static final long MAX_BYTES = 8 * MAX_BYTES_PER_PROGRAM;
+  private static final int OVERHEAD_BYTES = 96;
+
+  private static final class AnswerBatch {
+    final List<Item.Derived> answers = new ArrayList<>();
+    long bytes;
+    long progress = Time.FOR_EVER;
+    long request;
+  }
+
+  private static final class ProgramQueue {
+    final Deployment program;
+    final Deque<AnswerBatch> unasked = new ArrayDeque<>();
+    final List<AnswerBatch> asked = new ArrayList<>();
+    long bytes;
+
+    ProgramQueue(Deployment program) {
+      this.program = program;
+    }
+
+    Stream<AnswerBatch> batches() {
+      return Stream.concat(asked.stream(), unasked.stream());
+    }
+  }
+
+  private final DisclosureClient client;
+  private final Owner owner;
+  private final Map<Long, ProgramQueue> queues = new TreeMap<>();
+
+  /** The programs that have something to ask for, in the order of their turns. */
+  private final LinkedHashSet<ProgramQueue> turns = new LinkedHashSet<>();
+
+  private long bytes;
+  private long askedBytes;
+
+  public DisclosureQueue(Host host, LaneShard twin, Owner owner) {
+    this.owner = owner;
+    client = new DisclosureClient(host, twin);
+  }
+
+  public static boolean hasTokens(Item.Derived answer) {
+    return TokenRows.hasToken(answer.tuple().values());
+  }
+
+  /** About what a row takes on the heap. */
+  static long weightOf(byte[] row) {
+    return OVERHEAD_BYTES + row.length;
+  }
+
+  public void follow(Fleet fleet) {
+    client.follow(fleet);
+  }
+
+  /** {@code progress} is the most that its program may report while the answer waits. */
+  public void add(Deployment program, Item.Derived answer, long progress) {
+    ProgramQueue queue = queues.computeIfAbsent(program.id(), _ -> new ProgramQueue(program));
+    if (queue.unasked.isEmpty() || queue.unasked.getLast().bytes >= BATCH_BYTES) {
+      queue.unasked.add(new AnswerBatch());
+      turns.add(queue);
+    }
+    AnswerBatch batch = queue.unasked.getLast();
+    long weight = weightOf(answer.tuple().values());
+    batch.answers.add(answer);
+    batch.progress = Math.min(batch.progress, progress);
+    batch.bytes += weight;
+    queue.bytes += weight;
+    bytes += weight;
+  }
+
+  /** Asks for as much as may be under way at once. */
+  public void flush() {
+    while (!turns.isEmpty() && askedBytes < MAX_ASKED_BYTES) {
+      ProgramQueue queue = turns.removeFirst();
+      if (!queue.unasked.isEmpty() && queue.asked.size() < BATCHES_ASKED_PER_PROGRAM) {
+        ask(queue, queue.unasked.remove());
+        turns.add(queue);
+      }
+    }
+    client.flush();
+  }
+
+  /** Whether the program must derive nothing more until some of its answers have left. */
+  public boolean isFullFor(long program) {
+    return bytes >= MAX_BYTES_PER_PROGRAM
+        && queues.get(program) instanceof ProgramQueue queue
+        && (queue.bytes >= MAX_BYTES_PER_PROGRAM || bytes >= MAX_BYTES);
+  }
+
+  /** The most progress that may be reported, for the programs that have answers here. */
+  public Map<Long, Long> limits() {
+    var limits = new TreeMap<Long, Long>();
+    queues.forEach(
+        (program, queue) ->
+            limits.put(program, queue.batches().mapToLong(it -> it.progress).min().orElseThrow()));
+    return limits;
+  }
+
+  public Stream<Item.Derived> answers() {
+    return queues.values().stream()
+        .flatMap(ProgramQueue::batches)
+        .flatMap(batch -> batch.answers.stream());
+  }
+
+  public void receive(String from, DisclosureReplies replies) {
+    client.receive(from, replies);
+  }
+
+  /** Returns the answers that it drops. */
+  public List<Item.Derived> forget(long program) {
+    var dropped = new ArrayList<Item.Derived>();
+    if (queues.remove(program) instanceof ProgramQueue queue) {
+      queue.batches().forEach(batch -> dropped.addAll(batch.answers));
+      turns.remove(queue);
+      bytes -= queue.bytes;
+      for (AnswerBatch batch : queue.asked) {
+        client.cancel(batch.request);
+        askedBytes -= batch.bytes;
+      }
+    }
+    return dropped;
+  }
+
+  public void stop() {
+    client.stop();
+  }
+
+  private void ask(ProgramQueue queue, AnswerBatch batch) {
+    List<byte[]> rows = batch.answers.stream().map(answer -> answer.tuple().values()).toList();
+    queue.asked.add(batch);
+    askedBytes += batch.bytes;
+    batch.request =
+        client.disclose(
+            queue.program, queue.program.author(), rows, result -> take(queue, batch, result));
+  }
+
+  private void take(ProgramQueue queue, AnswerBatch batch, DisclosureResult result) {
+    if (result instanceof DisclosureResult.Capped(String reason)) {
+      owner.capped(queue.program.id(), reason);
+      return;
+    }
+    List<byte[]> rows = ((DisclosureResult.Disclosed) result).rows();
+    for (int i = 0; i < rows.size(); i++) {
+      Item.Derived answer = batch.answers.get(i);
+      var tuple = new Tuple(rows.get(i), answer.tuple().stamp(), answer.tuple().need());
+      owner.disclosed(
+          new Item.Derived(answer.program(), answer.stage(), answer.send(), tuple), batch.progress);
+    }
+    queue.asked.remove(batch);
+    askedBytes -= batch.bytes;
+    queue.bytes -= batch.bytes;
+    bytes -= batch.bytes;
+    if (queue.bytes == 0) {
+      queues.remove(queue.program.id());
+    } else {
+      turns.add(queue);
+    }
+  }
+}

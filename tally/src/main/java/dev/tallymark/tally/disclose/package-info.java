@@ -1,0 +1,2 @@
+/** Has depots turn the tokens in answers back into values. */
+package dev.tallymark.tally.disclose;
