@@ -1,7 +1,6 @@
 package dev.tallymark.depot.disclose;
 
 import dev.tallymark.engine.token.TokenCipher;
-import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Blinding;
 import java.util.Optional;
@@ -20,8 +19,6 @@ public final class KeyCheck {
 
   /** Whether the node may send rows. A schema that blinds nothing needs no key. */
   public static boolean passes(Optional<TokenCipher> cipher, Blinding blinding, Schema schema) {
-    return blinding.accepts(fingerprintOf(cipher))
-        || schema.streams().stream()
-            .allMatch(stream -> stream.columnsWith(Column.Role.BLINDED).length == 0);
+    return blinding.accepts(fingerprintOf(cipher)) || !Blinding.isNeededBy(schema);
   }
 }

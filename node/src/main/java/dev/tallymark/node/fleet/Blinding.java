@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Schema;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,6 +23,12 @@ public record Blinding(OptionalLong fingerprint, SortedMap<String, DisclosureCap
 
   public static Blinding of(OptionalLong fingerprint) {
     return new Blinding(fingerprint, Collections.emptySortedMap());
+  }
+
+  /** A schema that blinds nothing needs no key. */
+  public static boolean isNeededBy(Schema schema) {
+    return schema.streams().stream()
+        .anyMatch(stream -> stream.columnsWith(Column.Role.BLINDED).length > 0);
   }
 
   /** Whether a depot with the key of that fingerprint, or with none, may blind and disclose. */

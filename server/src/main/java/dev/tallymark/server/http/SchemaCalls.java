@@ -1,9 +1,11 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.language.Diagnostics;
+import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
@@ -49,6 +51,12 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
           Result<SchemaChanges> after =
               before.followedBy(source, genesis.atRevision(before.revision()).schema());
           SchemaChanges next = after.value().orElseThrow(() -> refused(after.diagnostics()));
+          if (fleet.blinding().fingerprint().isEmpty()
+              && Blinding.isNeededBy(Language.schema(source).orElseThrow())) {
+            throw new Problem(
+                422,
+                "Nothing was changed. This fleet has no blinding key yet: make one with `tallymark blinding-key`.");
+          }
           if (next.equals(before)) {
             reply(session);
           } else {
