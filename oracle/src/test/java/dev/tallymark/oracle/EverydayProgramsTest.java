@@ -1,6 +1,9 @@
 package dev.tallymark.oracle;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.oracle.random.RandomCases;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,7 +134,9 @@ class EverydayProgramsTest {
     var layout = new Layout.OneProcess();
     for (long seed = 0; seed < 10; seed++) {
       Case subject = RandomCases.around(program, seed);
-      Judge.check(subject, Judge.compile(subject, layout).orElseThrow(), layout, seed);
+      Plan plan = Judge.compile(subject, layout).orElseThrow();
+      long schedule = seed;
+      assertThatNoException().isThrownBy(() -> Judge.check(subject, plan, layout, schedule));
     }
   }
 }

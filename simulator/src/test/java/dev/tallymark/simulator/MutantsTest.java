@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,17 +42,15 @@ class MutantsTest {
   @TestFactory
   List<DynamicTest> everyMutantIsCaught() throws IOException {
     var tests = new ArrayList<DynamicTest>();
-    for (Mutant mutant : Mutant.read("mutants.txt")) {
-      if (mutant.name().matches(".*(" + ONLY + ").*")) {
-        Future<List<String>> missed = POOL.submit(() -> checksThatMiss(mutant));
-        tests.add(
-            dynamicTest(
-                mutant.name(),
-                () -> {
-                  assertThat(mutant.checks()).isNotEmpty();
-                  assertThat(missed.get()).as("the checks that miss: " + mutant.name()).isEmpty();
-                }));
-      }
+    for (Mutant mutant : chosen()) {
+      Future<List<String>> missed = POOL.submit(() -> checksThatMiss(mutant));
+      tests.add(
+          dynamicTest(
+              mutant.name(),
+              () -> {
+                assertThat(mutant.checks()).isNotEmpty();
+                assertThat(missed.get()).as("the checks that miss: " + mutant.name()).isEmpty();
+              }));
     }
     return tests;
   }
@@ -59,7 +58,7 @@ class MutantsTest {
   /** Or else it might be the compiling and loading that the checks object to. */
   @Test
   void withEditsThatChangeNothingEveryCheckPasses() throws Exception {
-    List<Mutant> mutants = Mutant.read("mutants.txt");
+    List<Mutant> mutants = chosen();
     List<Mutant.Edit> edits =
         mutants.stream()
             .flatMap(mutant -> mutant.edits().stream())
@@ -68,9 +67,17 @@ class MutantsTest {
     List<String> checks =
         mutants.stream().flatMap(mutant -> mutant.checks().stream()).distinct().toList();
     var system = new MutatedSystem(edits, checks);
-    for (String check : checks) {
-      assertThat(run(system, check, CONTROL_SEEDS)).as(check).isEmpty();
+    var runs = new LinkedHashMap<String, Future<Optional<String>>>();
+    checks.forEach(check -> runs.put(check, POOL.submit(() -> run(system, check, CONTROL_SEEDS))));
+    for (var run : runs.entrySet()) {
+      assertThat(run.getValue().get()).as(run.getKey()).isEmpty();
     }
+  }
+
+  private static List<Mutant> chosen() throws IOException {
+    return Mutant.read("mutants.txt").stream()
+        .filter(mutant -> mutant.name().matches(".*(" + ONLY + ").*"))
+        .toList();
   }
 
   private static List<String> checksThatMiss(Mutant mutant) throws Exception {
