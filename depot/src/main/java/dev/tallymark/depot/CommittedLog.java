@@ -72,6 +72,11 @@ public interface CommittedLog {
   /** Cheap for any position from the start to the length. */
   Prefix prefix(long position);
 
+  /** The log as it is now, to be read on one other thread. Logs that never change need no copy. */
+  default CommittedLog forOtherThread() {
+    return this;
+  }
+
   /**
    * A reader has seen a point that this log lacks. Either another pair has taken over, or the
    * site's disks are old copies.

@@ -2,6 +2,7 @@ package dev.tallymark.cli.bench;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Scratch;
 import dev.tallymark.server.host.Store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public record UnsyncedDisk(Store store) implements Disk {
   @Override
   public void write(Batch batch) {
     store.write(batch);
+  }
+
+  @Override
+  public Scratch scratch() {
+    return store.scratch();
   }
 
   @Override

@@ -42,8 +42,15 @@ final class BackfillFlows {
     public Optional<Outlink.Cursor> open(byte[] have) {
       Optional<BackfillReader> opened = open.apply(name.twin, Order.decode(have));
       // A link goes on serving its old flow if it refuses a new one.
-      reader = opened.orElse(reader);
+      opened.ifPresent(this::replaceReader);
       return opened.map(Outlink.Cursor.class::cast);
+    }
+
+    void replaceReader(@Nullable BackfillReader newer) {
+      if (reader != null) {
+        reader.close();
+      }
+      reader = newer;
     }
 
     @Override
@@ -102,7 +109,7 @@ final class BackfillFlows {
   void restartAll() {
     for (Flow flow : flows.values()) {
       // Its place in the log may have expired.
-      flow.reader = null;
+      flow.replaceReader(null);
       flow.link.restart();
     }
   }
@@ -112,6 +119,7 @@ final class BackfillFlows {
     for (Flow flow : List.copyOf(flows.values())) {
       if (now - flow.heardAt >= LEASE_MILLIS) {
         flows.remove(flow.name);
+        flow.replaceReader(null);
         flow.link.stop();
       } else {
         expiry.by(flow.heardAt + LEASE_MILLIS);

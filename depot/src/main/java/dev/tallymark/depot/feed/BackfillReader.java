@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over the log for a cohort: the programs of one twin that are far behind. It starts where
- * the last of them is, picks the others up on its way, and ends at the end of the log. Each entry
- * is read once, and each extract is sent once, however many members have it.
+ * the last of them is, picks the others up on its way, and ends at the end of the log. Each extract
+ * comes from the {@link ExtractSpool}, and is sent once, however many members have it.
  *
  * <p>The flow has a window of its own, so the pass goes exactly as fast as the twin takes it.
  */
@@ -37,11 +37,8 @@ final class BackfillReader implements Outlink.Cursor {
   /** About a millisecond, which is how long it can keep the lane's live readers waiting. */
   private static final long WORK_A_TURN = 10_000;
 
-  /**
-   * While rows of arrangements wait for time, all cohorts together rest this many times as long as
-   * they have worked. The rows would otherwise get less of the thread with each further cohort.
-   */
-  static final int REST_FACTOR = 2;
+  /** A pass ends this near to the end of a log that keeps growing. The live flow does the rest. */
+  private static final int NEAR_ENTRIES = 16;
 
   /** Less than a full message can wait this long, and so can a seal that only shows progress. */
   private static final long QUIET_SEAL_MILLIS = 100;
@@ -75,7 +72,7 @@ final class BackfillReader implements Outlink.Cursor {
   private final Parts parts;
   private final int shard;
   private final LongConsumer again;
-  private final Convoy.Member convoy;
+  private final SpoolCursor extracts;
 
   /** The members that the pass has not reached yet, the nearest first. */
   private final Deque<Member> ahead = new ArrayDeque<>();
@@ -85,21 +82,17 @@ final class BackfillReader implements Outlink.Cursor {
   /** The programs that the pass has gone on without, and where each was left. */
   private final SortedMap<Long, Reach> left = new TreeMap<>();
 
-  /** The slots of the extracts that the riding members read. */
-  private final BitSet extracts = new BitSet();
-
   private final List<Member> stateful = new ArrayList<>();
 
-  /** For the guards of those extracts. Null when they have changed. */
-  private SegmentFilters.@Nullable Search search;
-
-  private @Nullable Harvest begun;
   private final long quietMillis;
   private @Nullable FlowWriter gathered;
   private Fuel turnFuel;
   private long position;
+
+  /** Where the pass is to end. */
+  private long end;
+
   private boolean ended;
-  private boolean derivedAlone;
   private boolean sentSinceSeal;
   private Reach sealed = Reach.START;
   private long sealedAt = Long.MIN_VALUE;
@@ -112,7 +105,6 @@ final class BackfillReader implements Outlink.Cursor {
     this.again = again;
     quietMillis = QUIET_SEAL_MILLIS + parts.depotCount() / DEPOTS_A_MILLI;
     turnFuel = parts.fuel(0);
-    convoy = parts.works().cohortConvoy().join(extracts);
     long passed = parts.dispatcher().passed();
     var members = new ArrayList<Member>();
     for (long id : order.programs()) {
@@ -127,6 +119,9 @@ final class BackfillReader implements Outlink.Cursor {
     members.sort(Comparator.comparingLong(member -> member.from));
     ahead.addAll(members);
     position = members.isEmpty() ? passed : Math.min(passed, members.getFirst().from);
+    end = passed;
+    extracts = new SpoolCursor(parts, shard, position);
+    tellWants();
   }
 
   /** The depot no longer runs the program, so it must not be sealed any further (I3). */
@@ -152,54 +147,34 @@ final class BackfillReader implements Outlink.Cursor {
         gathered == null ? new FlowWriter(flow, now, () -> turnFuel, traffic) : gathered;
     gathered = writer;
     writer.resume(now);
-    long end = parts.dispatcher().passed();
-    Works works = parts.works();
-    boolean rests = works.rowConvoy().isBusy() && works.cohortDuty().isResting();
-    long began = works.now();
-    if (flow.hasRoomToSpare() && (rests || convoy.yields(position, end))) {
-      fuel.exhaust();
-    }
     while (position < end && fuel.isLeft() && flow.hasRoomToSpare() && step(writer, fuel)) {
-      position = riding.isEmpty() ? nextBoarding(end) : nextOfUse(end, fuel);
-    }
-    if (!rests) {
-      works.cohortDuty().workedSince(began);
+      position = nextOfUse();
+      long passed = parts.dispatcher().passed();
+      end = passed - end > NEAR_ENTRIES ? passed : end;
     }
     sentSinceSeal |= writer.hasSent();
     ended = position >= end;
     seal(flow, writer, now);
-    if (!ended && !fuel.isLeft()) {
-      convoy.wantsMore(position);
+    if (ended) {
+      close();
+    } else if (!fuel.isLeft()) {
       again.accept(0);
-    } else {
-      convoy.rests();
     }
   }
 
-  private long nextBoarding(long end) {
-    return ahead.isEmpty() ? end : Math.min(end, ahead.getFirst().from);
+  /** It will not be filled again. */
+  void close() {
+    extracts.close();
   }
 
   /** The first entry after the current one from which a member may derive something. */
-  private long nextOfUse(long end, Fuel fuel) {
-    if (search == null) {
-      search =
-          parts
-              .works()
-              .filters()
-              .search(
-                  riding.values().stream()
-                      .flatMap(member -> member.program.reads().stream())
-                      .map(read -> read.extract)
-                      .distinct()
-                      .map(SharedExtract::guard)
-                      .toList());
-    }
-    long limit = nextBoarding(end);
+  private long nextOfUse() {
+    long next = Math.min(end, extracts.nextAfter(position));
+    next = ahead.isEmpty() ? next : Math.min(next, ahead.getFirst().from);
     for (Member member : stateful) {
-      limit = Math.min(limit, member.quietUntil);
+      next = Math.min(next, member.quietUntil);
     }
-    return search.skip(position + 1, limit, fuel);
+    return Math.max(next, position + 1);
   }
 
   /** Sends all that the members derive from the current entry, or else nothing. */
@@ -213,12 +188,10 @@ final class BackfillReader implements Outlink.Cursor {
       }
     }
     fuel.spend(Fuel.A_READ + stateful.size());
-    if (!extracts.isEmpty()
-        && log.peek(position) instanceof Entry.Facts facts
-        && parts.extracts().reads(extracts, facts.stream())
-        && !share(writer, fuel)) {
+    if (!extracts.isReady(position, end, fuel) || !sendHeavy(writer, fuel)) {
       return false;
     }
+    extracts.send(position, writer, fuel);
     for (Member member : stateful) {
       if (member.quietUntil <= position) {
         send(requireNonNull(member.program.stateful()).derivations().at(position, fuel), writer);
@@ -237,40 +210,29 @@ final class BackfillReader implements Outlink.Cursor {
     return position < evaluated;
   }
 
-  private boolean share(FlowWriter writer, Fuel fuel) {
-    Harvest harvest = parts.extracts().harvest(position, begun);
-    begun = harvest;
-    List<Harvest.Result> results =
-        parts.extracts().gather(harvest, shard, extracts, fuel).orElse(null);
-    if (results == null) {
-      return false;
+  /** Sends what the members derive alone, with the extracts that are too heavy to share. */
+  private boolean sendHeavy(FlowWriter writer, Fuel fuel) {
+    BitSet heavy = extracts.heavyAt(position);
+    if (heavy.isEmpty() || !(log.read(position) instanceof Entry.Facts facts)) {
+      return true;
     }
-    List<SharedExtract> heavy =
-        results.stream().filter(Harvest.Result::heavy).map(Harvest.Result::extract).toList();
-    if (!heavy.isEmpty()) {
-      derivedAlone = true;
-      var facts = (Entry.Facts) log.read(position);
-      for (Member member : List.copyOf(riding.values())) {
-        if (!deriveAlone(member, heavy, facts, fuel) && waitsFor(member)) {
-          return false;
-        }
+    for (Member member : List.copyOf(riding.values())) {
+      if (!deriveAlone(member, heavy, facts, fuel) && waitsFor(member)) {
+        return false;
       }
-      riding.values().forEach(member -> member.alone.values().forEach(one -> send(one, writer)));
     }
-    if (derivedAlone) {
-      riding.values().forEach(member -> member.alone.clear());
-      derivedAlone = false;
+    for (Member member : riding.values()) {
+      member.alone.values().forEach(one -> send(one, writer));
+      member.alone.clear();
     }
-    begun = null;
-    results.forEach(result -> result.blocks().forEach(writer::add));
-    parts.extracts().release(harvest, shard, extracts);
     return true;
   }
 
-  private boolean deriveAlone(
-      Member member, List<SharedExtract> heavy, Entry.Facts facts, Fuel fuel) {
+  private boolean deriveAlone(Member member, BitSet heavy, Entry.Facts facts, Fuel fuel) {
     for (Program.Read read : member.program.reads()) {
-      if (heavy.contains(read.extract) && !member.alone.containsKey(read)) {
+      if (heavy.get(read.extract.slot())
+          && read.extract.guard().reads(facts.stream())
+          && !member.alone.containsKey(read)) {
         Optional<Derivation> derived = member.program.alone(read).at(position, facts, fuel);
         if (derived.isEmpty()) {
           return false;
@@ -293,22 +255,29 @@ final class BackfillReader implements Outlink.Cursor {
   }
 
   private void board(Member member) {
-    search = null;
     riding.put(member.program.id(), member);
     if (member.program.stateful() != null) {
       stateful.add(member);
     }
-    member.program.reads().forEach(read -> extracts.set(read.extract.slot()));
   }
 
   private void leave(long program) {
     left.put(program, Sealer.reach(log, position));
     riding.remove(program);
-    List<Member> others = List.copyOf(riding.values());
-    riding.clear();
-    stateful.clear();
-    extracts.clear();
-    others.forEach(this::board);
+    stateful.removeIf(member -> member.program.id() == program);
+    tellWants();
+  }
+
+  private void tellWants() {
+    var wants = new ArrayList<SpoolCursor.Want>();
+    Stream.concat(riding.values().stream(), ahead.stream())
+        .forEach(
+            member ->
+                member
+                    .program
+                    .reads()
+                    .forEach(read -> wants.add(new SpoolCursor.Want(read, member.from))));
+    extracts.want(wants);
   }
 
   /**

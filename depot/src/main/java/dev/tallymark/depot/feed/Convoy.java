@@ -1,17 +1,15 @@
 package dev.tallymark.depot.feed;
 
 import dev.tallymark.node.Clock;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Brings the flows that backfill together in the log, where one pass serves them all. While the
- * lane's thread is short of time, a flow leaves most of its turns to those behind it.
+ * Brings the flows that backfill arrangements together in the log, where one pass serves them all.
+ * While the lane's thread is short of time, a flow leaves most of its turns to those behind it.
  *
  * <p>It yields only to a flow that has credit and is using all its time, so a slow or paused twin
- * holds nobody up. Nor does one that has more than twice as far to go, or that mostly wants other
- * extracts.
+ * holds nobody up. Nor does one that has more than twice as far to go.
  */
 final class Convoy {
   /** A flow that yields still moves in one turn of so many. */
@@ -22,14 +20,11 @@ final class Convoy {
 
   /** One flow's place in the convoy. */
   final class Member {
-    private final BitSet extracts;
     private long position;
     private long reportedAt;
     private int yielded;
 
-    private Member(BitSet extracts) {
-      this.extracts = extracts;
-    }
+    private Member() {}
 
     /** Whether the flow should leave this turn to others, and ask for another. */
     boolean yields(long from, long end) {
@@ -37,7 +32,7 @@ final class Convoy {
         return false;
       }
       for (Member other : busy) {
-        if (other.position < from && end - other.position <= 2 * (end - from) && isLike(other)) {
+        if (other.position < from && end - other.position <= 2 * (end - from)) {
           return ++yielded % SLOWDOWN != 0;
         }
       }
@@ -55,14 +50,6 @@ final class Convoy {
     void rests() {
       busy.remove(this);
     }
-
-    /** Whether this flow wants at least half of what the other does, and the other way round. */
-    private boolean isLike(Member other) {
-      var common = (BitSet) extracts.clone();
-      common.and(other.extracts);
-      return 2 * common.cardinality()
-          >= Math.max(extracts.cardinality(), other.extracts.cardinality());
-    }
   }
 
   private final Clock clock;
@@ -79,8 +66,7 @@ final class Convoy {
     return !busy.isEmpty();
   }
 
-  /** The set has the slots of the extracts that the flow wants, and may change later. */
-  Member join(BitSet extracts) {
-    return new Member(extracts);
+  Member join() {
+    return new Member();
   }
 }

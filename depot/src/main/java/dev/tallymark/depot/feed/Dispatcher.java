@@ -130,6 +130,7 @@ final class Dispatcher implements LaggingParts.Owner {
 
   /** The log's start has moved. False if some part cannot go on as it is. */
   boolean outlastExpiry() {
+    behind.forgetPrefetched();
     return slowest() >= log.start() && all.stream().allMatch(StatefulPart::outlastExpiry);
   }
 

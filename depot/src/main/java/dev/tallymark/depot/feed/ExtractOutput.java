@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects what one extract gives for one entry of the log, and encodes it for each shard. */
+/**
+ * Collects what one extract gives for one entry of the log or a few, and encodes it for each shard.
+ */
 final class ExtractOutput {
   /** So that no item is large, whatever the entry. */
   private static final int TUPLES_AN_ITEM = 128;
@@ -42,8 +44,8 @@ final class ExtractOutput {
   }
 
   private final SharedExtract extract;
-  private final Repeats.Reading reading;
   private final @Nullable ToShard[] byShard;
+  private Repeats.Reading reading;
   private boolean givenUp;
   private long undefined;
 
@@ -62,6 +64,11 @@ final class ExtractOutput {
     return reading;
   }
 
+  /** What it is given from now on follows from this entry. */
+  void continueWith(Repeats.Reading entry) {
+    reading = entry;
+  }
+
   /** Whether the extract's readers have to evaluate this entry for themselves. */
   boolean isHeavy() {
     return givenUp;
@@ -77,6 +84,13 @@ final class ExtractOutput {
 
   long undefined() {
     return undefined;
+  }
+
+  /** Counts from zero again. Null if there were none. */
+  @Nullable Long takeUndefined() {
+    long count = undefined;
+    undefined = 0;
+    return count == 0 ? null : count;
   }
 
   void add(Send send, Tuple tuple) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,33 @@ final class Extracts {
   private static final int REMOVALS_AN_EXTRACTOR = 10_000;
 
   private static final int INDEXES_KEPT = 64;
+
+  /**
+   * Some extracts and their readers as of one generation, for a history worker. It never changes.
+   */
+  static final class Snapshot {
+    private final BitSet slots;
+    private final long generation;
+    private final List<SharedExtract.Readership> readerships;
+
+    private Snapshot(BitSet slots, long generation, List<SharedExtract.Readership> readerships) {
+      this.slots = slots;
+      this.generation = generation;
+      this.readerships = readerships;
+    }
+
+    BitSet slots() {
+      return slots;
+    }
+
+    long generation() {
+      return generation;
+    }
+
+    List<SharedExtract.Readership> readerships() {
+      return readerships;
+    }
+  }
 
   private final Works works;
   private final Map<Form, SharedExtract> byForm = new LinkedHashMap<>();
@@ -127,6 +155,27 @@ final class Extracts {
     return generation;
   }
 
+  /** The slots must be in use. */
+  Snapshot snapshot(BitSet slots) {
+    return new Snapshot(
+        (BitSet) slots.clone(),
+        generation,
+        slots.stream().mapToObj(slot -> at(slot).readership()).toList());
+  }
+
+  Guard guardAt(int slot) {
+    return at(slot).guard();
+  }
+
+  void countUndefined(ExtractPiece.UndefinedResults results) {
+    at(results.slot()).countUndefined(results);
+    withUndefined.add(at(results.slot()));
+  }
+
+  private SharedExtract at(int slot) {
+    return Objects.requireNonNull(bySlot.get(slot));
+  }
+
   Collection<SharedExtract> withUndefined() {
     return withUndefined;
   }
@@ -192,6 +241,7 @@ final class Extracts {
     int clock = stream.indexOf(Column.Role.CLOCK);
     int[] privateColumns = stream.columnsWith(Column.Role.PRIVATE);
     GuardIndex<SharedExtract> chosen = indexOf(pass.slots);
+    Function<SharedExtract, ExtractOutput> outputs = pass::outputOf;
     Consumer<SharedExtract> charge =
         extract -> {
           fuel.spend(1);
@@ -211,7 +261,7 @@ final class Extracts {
         int publicBytes = fact.sizeWithout(privateColumns);
         for (int i = 0; i < matched.size(); i++) {
           long start = extractor.work();
-          matched.get(i).apply(extractor, pass, publicBytes, time);
+          matched.get(i).apply(extractor, outputs, publicBytes, time);
           if (forPack) {
             costs.charge(matched.get(i), WORK_A_MATCH + extractor.work() - start);
           }

@@ -56,6 +56,7 @@ final class Feed {
 
   private final Host host;
 
+  private final List<Host> historyThreads;
   private final String depot;
   private final Lane lane;
   private final Kennel kennel;
@@ -103,8 +104,9 @@ final class Feed {
   /** Whether a flow has run out of time, with more to send, since the last turn began. */
   private boolean flowsAreBusy;
 
-  Feed(Host host, Setup setup, Fleet catalog, CommittedLog log) {
+  Feed(Host host, List<Host> historyThreads, Setup setup, Fleet catalog, CommittedLog log) {
     this.host = host;
+    this.historyThreads = historyThreads;
     this.catalog = catalog;
     this.log = log;
     genesis = setup.genesis.snapshot();
@@ -248,9 +250,10 @@ final class Feed {
   private Parts parts() {
     if (parts == null) {
       start = log.start();
+      var workers = new HistoryWorkers(host.clock(), historyThreads, log, () -> turn.within(0));
       parts =
           new Parts(
-              Works.of(host, genesis, depot, lane, log, links::size),
+              Works.of(host, genesis, depot, lane, log, links::size, workers),
               kennel,
               () -> turn.within(0),
               this::lose);

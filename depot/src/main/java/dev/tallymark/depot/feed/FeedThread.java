@@ -35,6 +35,7 @@ final class FeedThread implements Readers {
 
   private final Clock node;
   private final Host host;
+  private final List<Host> historyThreads;
   private final Feed.Setup setup;
   private final Log log;
   private final Consumer<LogPoint> contradicted;
@@ -55,6 +56,7 @@ final class FeedThread implements Readers {
   FeedThread(Host first, Feed.Setup setup, Log log, Consumer<LogPoint> contradicted) {
     node = first.clock();
     host = first.threads().start("feed-" + setup.lane().word(), setup.lane());
+    historyThreads = HistoryWorkers.startThreads(first, setup.lane());
     this.setup = setup;
     this.log = log;
     this.contradicted = point -> node.after(0, () -> contradicted.accept(point));
@@ -177,7 +179,7 @@ final class FeedThread implements Readers {
               host.threads(),
               host.watchdog(),
               host.trace());
-      feed = new Feed(own, setup, fleet, followed);
+      feed = new Feed(own, historyThreads, setup, fleet, followed);
     }
 
     void enter(Runnable task) {

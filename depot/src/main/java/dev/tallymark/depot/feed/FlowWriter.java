@@ -65,8 +65,13 @@ final class FlowWriter {
     append(block);
   }
 
+  /** Whether the block is compressed by itself. */
+  static boolean sendsApart(SharedBlock block) {
+    return block.length() >= LEAST_BYTES_APART;
+  }
+
   private void append(SharedBlock block) {
-    if (block.length() < LEAST_BYTES_APART) {
+    if (!sendsApart(block)) {
       loose.raw(block.items());
     } else {
       compressLoose();

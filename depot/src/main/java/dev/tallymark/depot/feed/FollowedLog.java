@@ -82,6 +82,11 @@ final class FollowedLog implements CommittedLog {
   }
 
   @Override
+  public CommittedLog forOtherThread() {
+    return new FollowedLog(follower.fork(), contradicted);
+  }
+
+  @Override
   public void contradictedBy(LogPoint point) {
     contradicted.accept(point);
   }

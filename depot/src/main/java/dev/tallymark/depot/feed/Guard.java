@@ -58,6 +58,10 @@ record Guard(List<Alternative> alternatives) {
     return alternatives.isEmpty();
   }
 
+  boolean reads(int stream) {
+    return alternatives.stream().anyMatch(one -> one.stream == stream);
+  }
+
   boolean passes(int stream, LocatedFact fact) {
     for (int i = 0; i < alternatives.size(); i++) {
       if (alternatives.get(i).stream == stream && alternatives.get(i).passes(fact)) {

@@ -81,6 +81,12 @@ final class GuardIndex<T> {
     }
   }
 
+  /** False if no fact of the stream can pass any guard. */
+  boolean hasAny(int streamNumber) {
+    OfStream<T> stream = streams.get(streamNumber);
+    return !stream.unconditional.isEmpty() || !stream.drawers.isEmpty();
+  }
+
   /**
    * Neither consumer may change the index.
    *

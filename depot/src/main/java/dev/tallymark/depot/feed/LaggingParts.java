@@ -39,6 +39,7 @@ final class LaggingParts {
   private final GuardIndex<StatefulPart> index;
   private final Owner owner;
   private final DutyCycle duty;
+  private final GuardPrefetch prefetch;
 
   /** Each is either alone, or waits at its position, or is in the middle of a pass's entry. */
   private final Set<StatefulPart> all = new LinkedHashSet<>();
@@ -56,6 +57,7 @@ final class LaggingParts {
     this.works = works;
     this.index = index;
     this.owner = owner;
+    prefetch = new GuardPrefetch(works, all);
     duty = new DutyCycle(works.host().clock(), REST_FACTOR);
   }
 
@@ -85,9 +87,16 @@ final class LaggingParts {
     }
   }
 
+  /** The workers' jobs have been cancelled. */
+  void forgetPrefetched() {
+    prefetch.clear();
+  }
+
   /** Whether a call of {@link #work} could bring any nearer to the end. */
   boolean hasWork(long end) {
-    return !waiting.isEmpty()
+    boolean awaitWorkers =
+        hindmost.awaitsWorkers && (foremost.awaitsWorkers || !isAnyFarAhead(end));
+    return (!waiting.isEmpty() && !awaitWorkers)
         || passes.stream().anyMatch(pass -> !pass.members.isEmpty())
         || alone.stream().anyMatch(part -> part.position() < end);
   }
@@ -103,6 +112,10 @@ final class LaggingParts {
   /** Works on the entries before {@code end}, which is where the dispatcher stands. */
   void work(long end, Supplier<Fuel> fuels) {
     long began = works.now();
+    if (all.isEmpty()) {
+      prefetch.clear();
+    }
+    passes.forEach(pass -> pass.awaitsWorkers = false);
     if (all.isEmpty() || (yielding && duty.isResting())) {
       return;
     }
@@ -146,6 +159,9 @@ final class LaggingParts {
     Set<StatefulPart> members = new LinkedHashSet<>();
     long position;
 
+    /** Whether its last turn ended because its next entry is being read on another thread. */
+    boolean awaitsWorkers;
+
     Pass(boolean fromBehind) {
       this.fromBehind = fromBehind;
     }
@@ -154,7 +170,14 @@ final class LaggingParts {
     void work(long end, boolean mayBegin, Fuel fuel) {
       while (fuel.isLeft() && (!members.isEmpty() || (mayBegin && !waiting.isEmpty()))) {
         if (members.isEmpty()) {
-          begin(fromBehind ? waiting.pollFirstEntry() : waiting.pollLastEntry(), end, fuel);
+          var group = fromBehind ? waiting.firstEntry() : waiting.lastEntry();
+          awaitsWorkers =
+              group.getValue().size() > 1 && prefetch.awaits(group.getKey(), end, group.getValue());
+          if (awaitsWorkers) {
+            return;
+          }
+          waiting.remove(group.getKey());
+          begin(group, end, fuel);
         } else if (!woken.isEmpty()) {
           StatefulPart part = woken.removeFirst();
           owner.run(part, position + 1, fuel);
@@ -180,13 +203,22 @@ final class LaggingParts {
       }
       members = group.getValue();
       fuel.spend(Fuel.A_READ + members.size() / 4);
-      switch (works.log().read(position)) {
+      GuardPrefetch.Selection selected = prefetch.take(position, members);
+      switch (selected == null ? works.log().read(position) : works.log().peek(position)) {
+        case Entry.Facts _ when selected != null -> selected.byPart().forEach(this::offerAll);
         case Entry.Facts(int stream, var rows) -> offer(stream, rows, fuel);
         case Entry.Close(var marks) -> {
           Cut cut = works.cut(marks);
           members.stream().filter(part -> part.awaits(cut)).forEach(woken::add);
         }
         default -> {}
+      }
+    }
+
+    private void offerAll(StatefulPart part, List<byte[]> facts) {
+      if (members.contains(part)) {
+        woken.add(part);
+        facts.forEach(part::offer);
       }
     }
 

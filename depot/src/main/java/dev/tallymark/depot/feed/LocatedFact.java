@@ -25,6 +25,10 @@ final class LocatedFact {
   /** The hashes of the columns whose bits are set in {@code hashed}. */
   private final long[] hashes = new long[Long.SIZE];
 
+  /** The same for the numbers, and {@code decoded}. */
+  private final long[] numbers = new long[Long.SIZE];
+
+  private long decoded;
   private long hashed;
   private int hashedKey;
   private int shard;
@@ -50,6 +54,7 @@ final class LocatedFact {
     bytes = buffer;
     added = null;
     hashed = 0;
+    decoded = 0;
     hashedKey = -1;
     while ((columns = Values.locate(buffer, from, to, starts)) < 0) {
       starts = new int[2 * starts.length];
@@ -57,7 +62,14 @@ final class LocatedFact {
   }
 
   long number(int column) {
-    return Values.number(bytes, starts[column], 0);
+    if (column >= numbers.length) {
+      return Values.number(bytes, starts[column], 0);
+    }
+    if ((decoded & (1L << column)) == 0) {
+      decoded |= 1L << column;
+      numbers[column] = Values.number(bytes, starts[column], 0);
+    }
+    return numbers[column];
   }
 
   /** As {@link Values#hash} gives it. */

@@ -49,6 +49,7 @@ final class Parts {
   private final LongConsumer lost;
   private final Kennel kennel;
   private final Extracts extracts;
+  private final ExtractSpool spool;
   private final CostlyPrograms costly;
   private final Carries carries;
   private final Dispatcher dispatcher;
@@ -74,6 +75,7 @@ final class Parts {
     this.lost = lost;
     this.kennel = kennel;
     extracts = new Extracts(works);
+    spool = new ExtractSpool(works, extracts);
     costly = new CostlyPrograms(works.host().clock(), extracts, running.values());
     carries = new Carries(works);
     dispatcher = new Dispatcher(works, again);
@@ -112,6 +114,7 @@ final class Parts {
 
   /** The log's start has moved. False if they must all be made anew, from what is on disk. */
   boolean outlastExpiry() {
+    dropHistory();
     return !carries.acknowledge() && dispatcher.outlastExpiry();
   }
 
@@ -131,6 +134,10 @@ final class Parts {
 
   Extracts extracts() {
     return extracts;
+  }
+
+  ExtractSpool spool() {
+    return spool;
   }
 
   void traceSeal(long through) {
@@ -228,6 +235,13 @@ final class Parts {
     leashed.forEach(Program::release);
     dispatcher.stop();
     works.filters().stop();
+    dropHistory();
+  }
+
+  private void dropHistory() {
+    works.workers().cancelAll();
+    works.unclaimed().clear();
+    spool.clear();
   }
 
   void work() {

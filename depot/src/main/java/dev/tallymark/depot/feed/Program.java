@@ -22,9 +22,14 @@ final class Program implements Berth {
   static final class Read {
     final int send;
     final SharedExtract extract;
+
+    /** The generation of the extracts that first knew of this reader. */
+    final long generation;
+
     private @Nullable StatelessPart alone;
 
-    Read(int send, SharedExtract extract) {
+    Read(int send, SharedExtract extract, long generation) {
+      this.generation = generation;
       this.send = send;
       this.extract = extract;
     }
@@ -50,7 +55,9 @@ final class Program implements Berth {
       parts
           .extracts()
           .add(extract.form(), this)
-          .ifPresent(shared -> possible.add(new Read(extract.send(), shared)));
+          .ifPresent(
+              shared ->
+                  possible.add(new Read(extract.send(), shared, parts.extracts().generation())));
     }
     reads = List.copyOf(possible);
     stateful = outline.remainder().flatMap(left -> StatefulPart.of(left, works, this)).orElse(null);

@@ -76,6 +76,15 @@ final class ProjectedRows {
     }
   }
 
+  /** Compresses the blocks that will be sent compressed by themselves. */
+  void compress(Fuel fuel) {
+    for (Part part : parts) {
+      if (part != null && FlowWriter.sendsApart(part.rows)) {
+        var _ = part.rows.compressed(fuel);
+      }
+    }
+  }
+
   boolean isSpent() {
     return held == 0;
   }

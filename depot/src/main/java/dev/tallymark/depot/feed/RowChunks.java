@@ -46,10 +46,19 @@ final class RowChunks {
 
   private record ChunkName(int firstFact) {}
 
-  private static final class Chunk {
+  /** The rows that some arrangements have of one chunk. */
+  static final class Chunk {
     final Map<RowProjection.Identity, ProjectedRows> projected = new HashMap<>();
     long leastClock = Time.FOR_EVER;
     int next;
+
+    long weight() {
+      long bytes = 0;
+      for (ProjectedRows rows : projected.values()) {
+        bytes += rows.weight();
+      }
+      return bytes;
+    }
   }
 
   private final Works works;
@@ -66,12 +75,47 @@ final class RowChunks {
   }
 
   Target add(RowOrder.Wanted wanted) {
-    var projection = new RowProjection(works.genesis().schema(), wanted.spec(), wanted.since());
-    var target = new Target(wanted.id(), projection);
+    return add(
+        wanted.id(), new RowProjection(works.genesis().schema(), wanted.spec(), wanted.since()));
+  }
+
+  Target add(long id, RowProjection projection) {
+    var target = new Target(id, projection);
     if (projection.isGuarded()) {
-      guarded.add(Guard.of(wanted.spec()), target);
+      guarded.add(Guard.of(projection.spec()), target);
     }
     return target;
+  }
+
+  /** Whether a chunk can be sent to these targets without reading the log. */
+  boolean isProjected(long position, int firstFact, List<Target> targets) {
+    if (!(works.unclaimed().find(new ChunkName(firstFact), position) instanceof Chunk chunk)) {
+      return false;
+    }
+    for (Target target : targets) {
+      ProjectedRows rows = chunk.projected.get(target.projection.identity(chunk.leastClock));
+      if (rows == null || !rows.has(shard)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** For a history worker. It touches nothing that belongs to the lane's thread. */
+  Chunk projectAhead(Entry.Facts entry, int firstFact, List<Target> targets, Fuel fuel) {
+    var chunk = new Chunk();
+    project(entry, firstFact, targets, chunk, fuel);
+    chunk.projected.values().forEach(rows -> rows.compress(fuel));
+    return chunk;
+  }
+
+  /** Leaves what a worker has projected where the twins will look for it. */
+  static void keep(Unclaimed unclaimed, long position, int firstFact, Chunk chunk) {
+    var name = new ChunkName(firstFact);
+    if (unclaimed.find(name, position) instanceof Chunk kept) {
+      kept.projected.forEach(chunk.projected::putIfAbsent);
+    }
+    unclaimed.keep(name, position, chunk, chunk.weight());
   }
 
   /**
@@ -110,10 +154,7 @@ final class RowChunks {
         chunk.projected.remove(target.projection.identity(chunk.leastClock), rows);
       }
     }
-    long bytes = 0;
-    for (ProjectedRows rows : chunk.projected.values()) {
-      bytes += rows.weight();
-    }
+    long bytes = chunk.weight();
     if (chunk.projected.isEmpty()) {
       unclaimed.drop(name, position, chunk);
     } else if (isNew) {

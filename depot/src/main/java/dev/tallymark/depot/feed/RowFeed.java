@@ -11,7 +11,6 @@ import dev.tallymark.node.link.RowPace;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Outflow;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -60,6 +59,7 @@ final class RowFeed {
 
   private final CommittedLog log;
   private final RowChunks chunks;
+  private final RowPrefetch prefetch;
   private final Convoy.Member convoy;
   private final TreeMap<Place, List<Cursor>> groups = new TreeMap<>();
   private boolean hasStops;
@@ -68,7 +68,8 @@ final class RowFeed {
   RowFeed(Works works, int shard, RowOrder order) {
     log = works.log();
     chunks = new RowChunks(works, shard);
-    convoy = works.rowConvoy().join(new BitSet());
+    prefetch = new RowPrefetch(works);
+    convoy = works.rowConvoy().join();
     // A search reads entries, and many arrangements are ordered from one time.
     var firstFor = new HashMap<Long, Long>();
     for (RowOrder.Wanted wanted : order.arrangements()) {
@@ -146,6 +147,11 @@ final class RowFeed {
           break;
         }
       }
+      if (old && awaitsWorkers(place, moving, recent)) {
+        join(place, moving);
+        place = groups.lowerKey(place);
+        continue;
+      }
       fuel.spend(old && place.fact == 0 ? Fuel.A_READ : FUEL_PER_ENTRY);
       Entry entry = log.peek(place.position);
       Place next =
@@ -207,14 +213,35 @@ final class RowFeed {
     return group;
   }
 
-  private Place sendChunk(
-      Place place, int stream, List<Cursor> group, FlowWriter writer, Fuel fuel) {
+  /** Whether the group's next rows are being projected on another thread. */
+  private boolean awaitsWorkers(Place place, List<Cursor> group, long recent) {
+    if (!prefetch.isInUse()) {
+      return false;
+    }
+    List<RowProjection> all = group.stream().map(cursor -> cursor.target.projection).toList();
+    prefetch.approach(place.position, recent, all);
+    if (!(log.peek(place.position) instanceof Entry.Facts facts)) {
+      return false;
+    }
+    List<RowChunks.Target> targets = targetsOf(group, facts.stream());
+    return !targets.isEmpty()
+        && !chunks.isProjected(place.position, place.fact, targets)
+        && prefetch.awaits(place.position, recent, all);
+  }
+
+  private static List<RowChunks.Target> targetsOf(List<Cursor> group, int stream) {
     var targets = new ArrayList<RowChunks.Target>();
     for (Cursor cursor : group) {
       if (cursor.target.projection.stream() == stream) {
         targets.add(cursor.target);
       }
     }
+    return targets;
+  }
+
+  private Place sendChunk(
+      Place place, int stream, List<Cursor> group, FlowWriter writer, Fuel fuel) {
+    List<RowChunks.Target> targets = targetsOf(group, stream);
     int next =
         targets.isEmpty()
             ? RowChunks.END_OF_ENTRY

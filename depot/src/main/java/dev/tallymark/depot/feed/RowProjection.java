@@ -55,6 +55,10 @@ final class RowProjection {
     fromSince = new Identity(whole.hash + Long.hashCode(since), since, spec);
   }
 
+  ArrangementSpec spec() {
+    return whole.spec;
+  }
+
   int stream() {
     return stream;
   }

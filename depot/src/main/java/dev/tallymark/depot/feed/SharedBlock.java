@@ -22,10 +22,16 @@ final class SharedBlock {
 
   /** A block with so many tuples of one extract. */
   SharedBlock(byte[] items, long extract, int tuples) {
+    this(items, items.length, false, extract, tuples);
+  }
+
+  /** {@code length} is that of the items before compression. */
+  SharedBlock(byte[] bytes, int length, boolean compressed, long extract, int tuples) {
+    this.bytes = bytes;
+    this.length = length;
+    this.compressed = compressed;
     this.extract = extract;
     this.tuples = tuples;
-    bytes = items;
-    length = items.length;
   }
 
   long extract() {

@@ -10,6 +10,7 @@ import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ final class SharedExtract {
   private static final long OUTPUT_A_FACT = 1_024;
   private static final int TUPLE_OVERHEAD_BYTES = 16;
   private static final int MOST_ENTRIES_UNTRIED = 1_024;
+
+  /** The least and the greatest {@code since} of an extract's readers, at one moment. */
+  record Readership(SharedExtract extract, long earliestSince, long latestSince) {}
 
   /** Its part of the {@link ExtractCosts}. */
   long chargedWork;
@@ -52,6 +56,30 @@ final class SharedExtract {
     this.form = form;
     this.guard = guard;
     undefined = new Undefined(works.log().length());
+  }
+
+  /** On a history worker's thread. The copy has no readers, and is told whom to {@link #serve}. */
+  SharedExtract copyFor(Works worker) {
+    return new SharedExtract(worker, slot, form, guard);
+  }
+
+  Readership readership() {
+    return new Readership(this, earliestSince, latestSince);
+  }
+
+  void serve(Readership readership) {
+    earliestSince = readership.earliestSince;
+    latestSince = readership.latestSince;
+  }
+
+  long latestUndefinedClock() {
+    return latestUndefinedClock;
+  }
+
+  /** Counts what a copy has met. */
+  void countUndefined(ExtractPiece.UndefinedResults results) {
+    undefined.add(results.position(), results.count());
+    latestUndefinedClock = Math.max(latestUndefinedClock, results.latestClock());
   }
 
   Form form() {
@@ -89,21 +117,26 @@ final class SharedExtract {
   }
 
   /**
-   * Adds what follows from the extractor's current fact to the pass.
+   * Adds what follows from the extractor's current fact to its output, and returns about how many
+   * bytes that was.
    *
    * @param publicBytes the fact's size without its private values. Whether an extract is too costly
    *     shows on the wire, so it must not depend on their lengths (I1).
    */
-  void apply(Extractor extractor, Harvest.Pass pass, int publicBytes, long clock) {
+  long apply(
+      Extractor extractor,
+      Function<SharedExtract, ExtractOutput> outputs,
+      int publicBytes,
+      long clock) {
     if (clock < earliestSince) {
-      return;
+      return 0;
     }
     if (current == null) {
-      current = pass.outputOf(this);
+      current = outputs.apply(this);
     }
     ExtractOutput into = current;
     if (into.isHeavy()) {
-      return;
+      return 0;
     }
     long undefinedBefore = extractor.undefinedResults();
     output = 0;
@@ -116,6 +149,7 @@ final class SharedExtract {
       into.countUndefined(extractor.undefinedResults() - undefinedBefore);
       latestUndefinedClock = Math.max(latestUndefinedClock, clock);
     }
+    return Math.min(output, OUTPUT_A_FACT);
   }
 
   /** Whether to try it on one more entry. Each failure in a row doubles the number left out. */

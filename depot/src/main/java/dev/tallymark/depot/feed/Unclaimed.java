@@ -105,6 +105,11 @@ final class Unclaimed {
     }
   }
 
+  void clear() {
+    kept.clear();
+    bytes = 0;
+  }
+
   private long limit() {
     long facts = log.prefix(log.length()).marks().stream().mapToLong(Mark::count).sum();
     return Math.min(BYTES_A_STORED_FACT * facts, MAX_BYTES);

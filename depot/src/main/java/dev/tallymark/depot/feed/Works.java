@@ -28,11 +28,23 @@ record Works(
     List<AddedColumns> added,
     Unclaimed unclaimed,
     Convoy rowConvoy,
-    Convoy cohortConvoy,
-    DutyCycle cohortDuty,
+    HistoryWorkers workers,
     Repeats.Room room) {
+  /** Its history is read on the lane's own thread, in later tasks. */
   static Works of(
       Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
+    var workers = new HistoryWorkers(host.clock(), List.of(host), log, () -> {});
+    return of(host, genesis, depot, lane, log, twins, workers);
+  }
+
+  static Works of(
+      Host host,
+      Genesis genesis,
+      String depot,
+      Lane lane,
+      CommittedLog log,
+      IntSupplier twins,
+      HistoryWorkers workers) {
     return new Works(
         host,
         genesis,
@@ -44,9 +56,13 @@ record Works(
         AddedColumns.ofStreams(genesis.schema()),
         new Unclaimed(host.clock(), log, twins),
         new Convoy(host.clock()),
-        new Convoy(host.clock()),
-        new DutyCycle(host.clock(), BackfillReader.REST_FACTOR),
+        workers,
         new Repeats.Room());
+  }
+
+  /** For a history worker, on its thread. The two share only what never changes. */
+  Works onThread(Host worker, CommittedLog itsLog) {
+    return of(worker, genesis, depot, lane, itsLog, () -> 1);
   }
 
   /** Starts every key of the lane. */

@@ -4,8 +4,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Disk;
 import dev.tallymark.seal.Invariant;
-import java.util.LinkedHashMap;
-import java.util.List;
+import dev.tallymark.seal.Mark;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,25 +28,32 @@ public final class LogFollower {
     }
   }
 
-  private static final int MAX_SUMMARIES = 2_048;
-  private static final FactBatch NO_ROWS = FactBatch.of(List.of());
-
   private final Disk disk;
   private final Log writer;
   private final Recent recent = new Recent();
 
-  /** The old entries that were last loaded, without their facts. Each twin asks about each. */
-  private final LinkedHashMap<Long, Stored> summaries = new LinkedHashMap<>();
+  private final EntrySummaries summaries;
 
   private States states;
   private Head head;
 
   /** For one term of leadership, since between terms a log's uncommitted end may be replaced. */
   public LogFollower(Disk disk, Log writer, Head head) {
+    this(disk, writer, head, new EntrySummaries());
+  }
+
+  private LogFollower(Disk disk, Log writer, Head head, EntrySummaries summaries) {
+    this.summaries = summaries;
     this.disk = disk;
     this.writer = writer;
     this.head = head;
     states = new States(disk);
+  }
+
+  /** For a further thread. It keeps this head, and what it reads spares this one a reading. */
+  public LogFollower fork() {
+    summaries.suit(prefix(length()).marks().stream().mapToLong(Mark::count).sum());
+    return new LogFollower(disk, writer, head, summaries);
   }
 
   public void follow(Head newer) {
@@ -56,7 +62,7 @@ public final class LogFollower {
     }
     head = newer;
     // So a depot gives the memory back, some minutes after its last backfill.
-    summaries.pollFirstEntry();
+    summaries.forgetOldest();
   }
 
   public Base base() {
@@ -153,14 +159,7 @@ public final class LogFollower {
       throw new Disk.Failure(Disk.Failure.Kind.CORRUPT, "the log lacks entry " + position);
     }
     Stored stored = Stored.decode(position, bytes);
-    if (stored.entry() instanceof Entry.Facts facts) {
-      summaries.put(position, stored.with(new Entry.Facts(facts.stream(), NO_ROWS)));
-    } else if (stored.entry() instanceof Entry.Close) {
-      summaries.put(position, stored);
-    }
-    if (summaries.size() > MAX_SUMMARIES) {
-      summaries.pollFirstEntry();
-    }
+    summaries.put(position, stored);
     return stored;
   }
 

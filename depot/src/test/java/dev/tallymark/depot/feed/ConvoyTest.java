@@ -3,7 +3,6 @@ package dev.tallymark.depot.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.World;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,8 +11,8 @@ class ConvoyTest {
 
   private final World world = new World(1);
   private final Convoy convoy = new Convoy(world.start("d", made -> made).node().clock());
-  private final Convoy.Member leader = convoy.join(slots(0b0111));
-  private final Convoy.Member follower = convoy.join(slots(0b1110));
+  private final Convoy.Member leader = convoy.join();
+  private final Convoy.Member follower = convoy.join();
 
   @Test
   void aLeaderSlowsDownForABusyFollowerButNeverStops() {
@@ -36,19 +35,9 @@ class ConvoyTest {
   }
 
   @Test
-  void aFollowerThatWantsOtherExtractsHoldsNobodyUp() {
-    convoy.join(slots(0b11100)).wantsMore(100);
-    assertThat(leader.yields(200, END)).isFalse();
-  }
-
-  @Test
   void aFlowThatWasClosedIsForgotten() {
     follower.wantsMore(100);
     world.run(2_000);
     assertThat(leader.yields(200, END)).isFalse();
-  }
-
-  private static BitSet slots(long bits) {
-    return BitSet.valueOf(new long[] {bits});
   }
 }

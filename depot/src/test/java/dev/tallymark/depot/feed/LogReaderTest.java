@@ -54,6 +54,7 @@ class LogReaderTest {
   private final List<Forward> wire = new ArrayList<>();
   private final Outflow flow = new Outflow(FLOW, wire::add);
   private long now;
+  private final World world = new World(1);
   private final Parts parts = parts();
   private Outlink.Cursor reader = reader(1L, 2L);
 
@@ -136,7 +137,8 @@ class LogReaderTest {
     assertThat(claim.coverage().exceptions())
         .as("the program that is unknown here")
         .isEqualTo(Map.of(9L, Reach.START));
-    assertThat(items()).hasSize(CLOSES + 50).allMatch(Item.Shared.class::isInstance);
+    assertThat(items().flatMap(item -> ((Item.Shared) item).tuples().stream()))
+        .hasSize(CLOSES + 50);
   }
 
   @Test
@@ -207,6 +209,7 @@ class LogReaderTest {
     for (int turn = 0; turn < 20; turn++) {
       parts.work();
       reader.fill(flow, now += 100);
+      world.run(1);
     }
     return DepotClaim.decode(((Forward.Seal) wire.getLast()).claim());
   }
@@ -220,8 +223,8 @@ class LogReaderTest {
     return fleet;
   }
 
-  private static Parts parts() {
-    Host host = new World(1).start("d", made -> made).node();
+  private Parts parts() {
+    Host host = world.start("d", made -> made).node();
     var parts =
         new Parts(
             Works.of(host, GENESIS, "d000", Lane.NORMAL, new Ticking(), () -> 1),
