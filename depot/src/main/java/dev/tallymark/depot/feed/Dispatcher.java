@@ -224,20 +224,8 @@ final class Dispatcher implements LaggingParts.Owner {
   private void dispatch(Fuel fuel) {
     fuel.spend(WORK_AN_ENTRY);
     switch (log.read(passed)) {
-      case Entry.Facts(int stream, var facts) when !all.isEmpty() -> {
-        fuel.spend(facts.size());
-        for (byte[] fact : facts) {
-          index.find(
-              stream,
-              fact,
-              part -> {
-                if (wake(part)) {
-                  part.offer(fact);
-                }
-              },
-              _ -> fuel.spend(1));
-        }
-      }
+      case Entry.Facts facts when !all.isEmpty() ->
+          index.findAll(facts, works.added().get(facts.stream()), this::offer, fuel);
       case Entry.Close(var marks) -> {
         Cut cut = works.cut(marks);
         for (StatefulPart part : begun) {
@@ -252,6 +240,12 @@ final class Dispatcher implements LaggingParts.Owner {
         holding = null;
       }
       default -> {}
+    }
+  }
+
+  private void offer(StatefulPart part, byte[] fact) {
+    if (wake(part)) {
+      part.offer(fact);
     }
   }
 

@@ -137,7 +137,7 @@ final class ExtractJob extends HistoryWorkers.Job {
       for (boolean first = true;
           nextFact < batch.size() && (first || fuel.isLeft());
           first = false) {
-        fact.open(batch, nextFact++);
+        fact.open(batch, nextFact++, own.works().added().get(entry.stream()));
         index.find(entry.stream(), fact, match, charge);
         fuel.spend(WORK_A_FACT);
         if (!matched.isEmpty()) {

@@ -62,7 +62,7 @@ final class ExtractPiece {
           byte[] stored = FlowWriter.sendsApart(block) ? block.compressed(fuel) : block.items();
           directory.natural(output.extract().slot()).natural(bytes.size()).natural(stored.length);
           directory.natural(FlowWriter.sendsApart(block) ? block.length() : 0);
- directory.fixed(block.extract()).natural(block.tuples());
+          directory.fixed(block.extract()).natural(block.tuples());
           bytes.raw(stored);
         }
       }
@@ -87,11 +87,17 @@ final class ExtractPiece {
       int length = directory.index();
       int expanded = directory.index();
       long extract = directory.fixed();
- int tuples = directory.index();
+      int tuples = directory.index();
       fuel.spend(1);
       if (slots.get(slot)) {
         boolean compressed = expanded > 0;
-        each.accept(new SharedBlock(bytes.read(offset, length), compressed ? expanded : length, compressed, extract, tuples));
+        each.accept(
+            new SharedBlock(
+                bytes.read(offset, length),
+                compressed ? expanded : length,
+                compressed,
+                extract,
+                tuples));
       }
     }
   }

@@ -1,11 +1,15 @@
 package dev.tallymark.depot.feed;
 
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.FactBatch;
+import dev.tallymark.engine.AddedColumns;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -88,15 +92,31 @@ final class GuardIndex<T> {
   }
 
   /**
+   * Takes each fact of an entry to those whose guards it passes, with every column that its stream
+   * has gained. They share one copy of it.
+   */
+  void findAll(Entry.Facts entry, AddedColumns added, BiConsumer<T, byte[]> each, Fuel fuel) {
+    FactBatch facts = FactBatch.of(entry.rows());
+    var matched = new ArrayList<T>();
+    Consumer<T> match = matched::add;
+    Consumer<T> charge = _ -> fuel.spend(1);
+    for (int row = 0; row < facts.size(); row++) {
+      located.open(facts, row, added);
+      find(entry.stream(), located, match, charge);
+      if (!matched.isEmpty()) {
+        byte[] fact = located.toBytes();
+        matched.forEach(one -> each.accept(one, fact));
+        matched.clear();
+      }
+    }
+    fuel.spend(facts.size());
+  }
+
+  /**
    * Neither consumer may change the index.
    *
    * @param charge is told whose guard has cost one more step in tests that failed
    */
-  void find(int streamNumber, byte[] fact, Consumer<T> each, Consumer<T> charge) {
-    located.open(fact);
-    find(streamNumber, located, each, charge);
-  }
-
   void find(int streamNumber, LocatedFact fact, Consumer<T> each, Consumer<T> charge) {
     searches++;
     OfStream<T> stream = streams.get(streamNumber);

@@ -171,7 +171,7 @@ final class GuardPrefetch {
       for (boolean first = true;
           nextFact < batch.size() && (first || fuel.isLeft());
           first = false) {
-        fact.open(batch, nextFact++);
+        fact.open(batch, nextFact++, works.added().get(entry.stream()));
         own.find(entry.stream(), fact, match, charge);
         fuel.spend(1 + matched.size() / 4);
         if (!matched.isEmpty()) {

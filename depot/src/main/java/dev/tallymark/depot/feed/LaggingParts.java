@@ -206,7 +206,8 @@ final class LaggingParts {
       GuardPrefetch.Selection selected = prefetch.take(position, members);
       switch (selected == null ? works.log().read(position) : works.log().peek(position)) {
         case Entry.Facts _ when selected != null -> selected.byPart().forEach(this::offerAll);
-        case Entry.Facts(int stream, var rows) -> offer(stream, rows, fuel);
+        case Entry.Facts facts ->
+            index.findAll(facts, works.added().get(facts.stream()), this::offer, fuel);
         case Entry.Close(var marks) -> {
           Cut cut = works.cut(marks);
           members.stream().filter(part -> part.awaits(cut)).forEach(woken::add);
@@ -222,20 +223,11 @@ final class LaggingParts {
       }
     }
 
-    private void offer(int stream, List<byte[]> facts, Fuel fuel) {
-      for (byte[] fact : facts) {
-        index.find(
-            stream,
-            fact,
-            part -> {
-              if (members.contains(part)) {
-                woken.add(part);
-                part.offer(fact);
-              }
-            },
-            _ -> fuel.spend(1));
+    private void offer(StatefulPart part, byte[] fact) {
+      if (members.contains(part)) {
+        woken.add(part);
+        part.offer(fact);
       }
-      fuel.spend(facts.size());
     }
 
     private void finish(long end) {

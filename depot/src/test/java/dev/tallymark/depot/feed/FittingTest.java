@@ -201,9 +201,9 @@ class FittingTest {
     var passing = new ArrayList<Row>();
     for (Row fact : facts) {
       var found = new ArrayList<String>();
-      index.find(fact.stream, fact.values, found::add, _ -> {});
       var located = new LocatedFact();
       located.open(fact.values);
+      index.find(fact.stream, located, found::add, _ -> {});
       boolean passes = guard.passes(fact.stream, located);
       assertThat(found.stream().sorted().toList())
           .isEqualTo(passes ? List.of("first", "second") : List.of());
