@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.blind.Blinding;
+import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -42,18 +44,23 @@ public final class Planner {
   private Planner() {}
 
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
+    return Result.of(analysis, files(analysis.program(), layout))
+        .then(_ -> Blinding.plan(analysis, layout, Planner::planOnValues));
+  }
+
+  private static Result<Plan> planOnValues(Analysis analysis, Layout layout) {
     Program program = analysis.program();
     var names = new Namespace(program);
     List<Clause> clauses =
         program.rules().stream()
             .map(rule -> new Clause(rule, rule, analysis.strata().order(rule)))
             .map(UnifyEqualVariables::apply)
+            .map(clause -> CompareWithMatchedValue.apply(clause, names))
             .toList();
     Draft aligned = AlignWindows.apply(new Draft(clauses, List.of(), Map.of()), names);
     Draft plain = SplitMeans.apply(NegateZeroCounts.apply(aligned), names);
     // One process has no depots to work for it, but it refuses what a fleet would refuse.
-    return Result.of(PartialAggregates.apply(plain, analysis, names), files(program, layout))
-        .then(draft -> Privacy.enforce(draft, analysis.needs(), names))
+    return Privacy.enforce(PartialAggregates.apply(plain, analysis, names), analysis.needs(), names)
         .then(
             forDepots -> {
               Draft draft = layout instanceof Layout.OneProcess ? plain : forDepots;

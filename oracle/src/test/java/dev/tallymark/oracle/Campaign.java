@@ -32,8 +32,8 @@ final class Campaign {
   private static final long BINDINGS = 300_000;
   private static final int SCHEDULES_WHILE_SHRINKING = 3;
 
-  /** The planner's check of its own work, which no program should ever reach. */
-  private static final String LAST_DEFENCE = "private-leak";
+  /** The planner's checks of its own work, which no program should ever reach. */
+  private static final List<String> LAST_DEFENCES = List.of("private-leak", "blinded-leak");
 
   private final LongFunction<Case> cases;
   private final LongFunction<Layout> layouts;
@@ -94,7 +94,7 @@ final class Campaign {
 
   private Result<Plan> compile(Case subject, long seed) {
     Result<Plan> plan = Judge.compile(subject, layouts.apply(seed));
-    if (plan.value().isEmpty() && reason(plan).equals(LAST_DEFENCE)) {
+    if (plan.value().isEmpty() && LAST_DEFENCES.contains(reason(plan))) {
       throw new Violation(Violation.Promise.PRIVATE, "the planner made a plan that leaks");
     }
     return plan;

@@ -2,8 +2,12 @@ package dev.tallymark.oracle;
 
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.token.Blinder;
+import dev.tallymark.engine.token.Token;
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
@@ -31,6 +35,9 @@ final class Fleet implements Runner {
   private final Roster roster;
   private final int streams;
   private final int pace;
+  private final TokenCipher cipher = new TokenCipher(new byte[TokenCipher.KEY_BYTES]);
+  private final Blinder blinder = new Blinder(Optional.of(cipher));
+  private final int[][] blindedColumns;
   private final List<Node> nodes = new ArrayList<>();
   private final List<Wire> wires = new ArrayList<>();
 
@@ -41,6 +48,7 @@ final class Fleet implements Runner {
     this.random = random;
     this.answers = answers;
     roster = new Roster(subject.depots());
+    blindedColumns = Blinder.columnsOf(plan.stages().getFirst());
     streams = plan.schema().streams().size();
     int twins = 1 + random.nextInt(2);
     for (int depot = 0; depot < roster.size(); depot++) {
@@ -112,6 +120,16 @@ final class Fleet implements Runner {
     }
   }
 
+  private Tuple disclosed(Tuple answer, int output) {
+    var values = new ArrayList<>(Values.decode(answer.values()));
+    for (int column : plan.tokenColumns(output)) {
+      if (values.get(column) instanceof Token token) {
+        values.set(column, cipher.reveal(token).orElseThrow());
+      }
+    }
+    return new Tuple(Values.encode(values), answer.stamp(), answer.need());
+  }
+
   private final class Node {
     final int stage;
 
@@ -132,14 +150,19 @@ final class Fleet implements Runner {
       pump = new Pump(subject, plan, stage, random, this::send);
     }
 
-    void send(int number, Tuple tuple) {
+    void send(int number, Tuple derived) {
+      Tuple tuple = stage == 0 ? blinder.blind(derived, blindedColumns[number]) : derived;
       List<Object> values = Values.decode(tuple.values());
       if (values.stream().anyMatch(value -> value.toString().contains(RandomCases.PRIVATE))) {
         throw new Violation(Violation.Promise.PRIVATE, "stage " + stage + " sent " + values);
       }
+      if (BlindedColumns.anyIn(plan.schema())
+          && values.stream().anyMatch(value -> value.toString().contains(RandomCases.BLINDED))) {
+        throw new Violation(Violation.Promise.PRIVATE, "stage " + stage + " sent " + values);
+      }
       switch (plan.stages().get(stage).sends().get(number)) {
         case Send.Answer(_, int output) ->
-            answers.accept(Answer.of(plan.outputs().get(output), tuple));
+            answers.accept(Answer.of(plan.outputs().get(output), disclosed(tuple, output)));
         case Send.Broadcast(String relation, int to) -> send(relation, tuple, n -> n.stage == to);
         case Send.ByKey byKey -> {
           int shard = Values.shardOf(tuple.values(), byKey, shards);

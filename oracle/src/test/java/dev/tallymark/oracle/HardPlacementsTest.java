@@ -27,7 +27,7 @@ class HardPlacementsTest {
     return read("hard-placements.dl");
   }
 
-  private static Stream<Named<String>> read(String resource) throws IOException {
+  static Stream<Named<String>> read(String resource) throws IOException {
     // Not from the class path, since the mutants run this test from another module.
     Path file =
         Path.of(System.getProperty("tallymark.home"), "oracle/src/test/resources", resource);

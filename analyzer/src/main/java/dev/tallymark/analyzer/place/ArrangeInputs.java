@@ -126,6 +126,7 @@ final class ArrangeInputs {
       return Optional.empty();
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
+        .filter(StreamSelection::worksOnTokens)
         .filter(
             selection -> selection.hasClock() || (selection.linksSubject() && isNarrowElsewhere()))
         .flatMap(

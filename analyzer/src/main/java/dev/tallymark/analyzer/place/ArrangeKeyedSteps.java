@@ -102,6 +102,7 @@ final class ArrangeKeyedSteps {
     return subject >= 0
         && (layout.shards() == 1 || send.key().equals(List.of(subject)))
         && selection.keepsMostGuardedRows()
+        && selection.worksOnTokens()
         && !selection.isPinned(subject, layout.localWork());
   }
 

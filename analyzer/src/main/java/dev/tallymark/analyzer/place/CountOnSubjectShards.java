@@ -73,6 +73,7 @@ final class CountOnSubjectShards {
     for (Send send : depots.sends) {
       if (send instanceof Send.ByKey byKey && ArrangeInputs.comesOnlyFromDepots(byKey, outlines)) {
         StreamSelection.of(send.relation(), depots.steps, feeds, names)
+            .filter(StreamSelection::worksOnTokens)
             .flatMap(selection -> counted(byKey, selection))
             .filter(this::isOnlyCounted)
             .ifPresent(found::add);

@@ -1,9 +1,11 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.blind.TokenUses;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.analyzer.rewrite.Steps;
@@ -14,6 +16,7 @@ import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,8 +33,15 @@ final class SendOnce {
   private final Outline sender;
   private final Set<String> arranged;
   private final Feeds feeds;
+  private final BlindedColumns blinded;
 
-  private SendOnce(List<Outline> outlines, Outline sender, Set<String> arranged, Feeds feeds) {
+  private SendOnce(
+      List<Outline> outlines,
+      Outline sender,
+      Set<String> arranged,
+      Feeds feeds,
+      BlindedColumns blinded) {
+    this.blinded = blinded;
     this.arranged = arranged;
     this.outlines = outlines;
     this.sender = sender;
@@ -60,8 +70,11 @@ final class SendOnce {
   private static List<SendOnce> passes(
       List<Outline> outlines, List<Step> ambient, Set<String> arranged, Namespace names) {
     Feeds feeds = ArrangeInputs.feedsOf(outlines, ambient, names);
+    var steps = new ArrayList<>(ambient);
+    outlines.forEach(outline -> steps.addAll(outline.steps));
+    BlindedColumns blinded = BlindedColumns.of(steps, names);
     return outlines.stream()
-        .map(sender -> new SendOnce(outlines, sender, arranged, feeds))
+        .map(sender -> new SendOnce(outlines, sender, arranged, feeds, blinded))
         .toList();
   }
 
@@ -94,7 +107,8 @@ final class SendOnce {
     List<Literal> changing = join.body().stream().filter(l -> !feeds.fixed(l)).toList();
     if (changing.isEmpty()
         || !changing.stream()
-            .allMatch(l -> l instanceof Atom input && travelsWith(join.head(), input))) {
+            .allMatch(l -> l instanceof Atom input && travelsWith(join.head(), input))
+        || !TokenUses.areAllowed(join, blinded::has)) {
       return false;
     }
     for (Send.ByKey send : keyed(join.head().relation())) {

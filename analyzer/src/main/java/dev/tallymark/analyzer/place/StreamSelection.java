@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.place;
 
+import dev.tallymark.analyzer.blind.TokenUses;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
@@ -190,6 +191,17 @@ record StreamSelection(
 
   boolean isGuarded() {
     return !guards().isEmpty();
+  }
+
+  /** Whether a shard could compute it from rows that have tokens for their blinded columns. */
+  boolean worksOnTokens() {
+    // Its head is all variables: what the rules compute is among the rest.
+    var body = new ArrayList<>(rest);
+    body.add(fact);
+    return TokenUses.areAllowed(
+        new Step.Join(new Atom("", List.of(), fact.span()), body),
+        (relation, column) ->
+            relation.equals(stream.name()) && roleOf(column) == Column.Role.BLINDED);
   }
 
   private boolean isPublic() {

@@ -9,6 +9,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -77,7 +78,18 @@ public record ArrangementSpec(
     return columns.stream().map(column -> all.get(column).type()).toList();
   }
 
-  /** Whether it is well-formed for the schema, and names no private column (I1). */
+  /** The positions in a row that hold tokens. */
+  public int[] tokenIndexes(Schema schema) {
+    List<Column> all = schema.streams().get(stream).columns();
+    return IntStream.range(0, columns.size())
+        .filter(index -> all.get(columns.get(index)).role() == Column.Role.BLINDED)
+        .toArray();
+  }
+
+  /**
+   * Whether it is well-formed for the schema, names no private column, and guards no blinded one
+   * (I1).
+   */
   public boolean isAllowedBy(Schema schema) {
     if (stream >= schema.streams().size()) {
       return false;
@@ -88,6 +100,8 @@ public record ArrangementSpec(
         && columns.contains(relation.indexOf(Column.Role.CLOCK))
         && guards.stream().allMatch(guard -> columns.contains(guard.column))
         && columns.getLast() < relation.columns().size()
+        && guards.stream()
+            .noneMatch(guard -> relation.columns().get(guard.column).role() == Column.Role.BLINDED)
         && columns.stream().noneMatch(c -> relation.columns().get(c).role() == Column.Role.PRIVATE);
   }
 

@@ -14,12 +14,14 @@ import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Filters an atom, joins it with static relations and cuts it to the columns that its step uses, in
@@ -28,12 +30,14 @@ import java.util.stream.Collectors;
 public final class ProjectInputs {
   private final Namespace names;
   private final Feeds feeds;
+  private final BlindedColumns blinded;
   private final List<Step> steps = new ArrayList<>();
   private final Map<String, String> known = new HashMap<>();
 
   private ProjectInputs(List<Step> steps, Namespace names) {
     this.names = names;
     this.feeds = Feeds.of(Steps.program(steps, names));
+    this.blinded = BlindedColumns.of(steps, names);
   }
 
   /**
@@ -100,6 +104,12 @@ public final class ProjectInputs {
   private List<Literal> gather(Atom atom, Schedule schedule, Set<Variable> used) {
     schedule.take(atom);
     Set<Variable> columns = Variables.of(atom);
+    // Only the depot can compare a blinded value with a constant.
+    var sentOpen = new HashSet<>(used);
+    if (!blinded.in(atom.relation()).isEmpty()) {
+      sentOpen.removeAll(
+          blinded.variables(Stream.concat(Stream.of(atom), schedule.rest().stream()).toList()));
+    }
     List<Literal> group =
         schedule.takeAll(
             literal ->
@@ -111,7 +121,7 @@ public final class ProjectInputs {
                               || schedule.bound().containsAll(Variables.of(other)));
                   default ->
                       feeds.fixed(literal)
-                          && !savesNothing(literal, used)
+                          && !savesNothing(literal, sentOpen)
                           && !Collections.disjoint(Variables.of(literal), schedule.bound());
                 });
     group.addFirst(atom);

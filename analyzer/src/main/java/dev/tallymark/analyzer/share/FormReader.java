@@ -71,8 +71,7 @@ final class FormReader {
       case 4 -> input(in.text(), in.index());
       case 1 -> tick(madeUp, new Relation.Tick(in.signed()));
       case 3 -> tick(madeUp, new Relation.Tick(in.signed(), OptionalLong.of(in.signed())));
-      default ->
-          new Relation(madeUp, in.list(_ -> column(type())), new Relation.Derived(), Span.NOWHERE);
+      default -> new Relation(madeUp, in.list(_ -> column()), new Relation.Derived(), Span.NOWHERE);
     };
   }
 
@@ -89,11 +88,14 @@ final class FormReader {
   }
 
   private static Relation tick(String name, Relation.Tick kind) {
-    return new Relation(name, List.of(column(Type.TIME)), kind, Span.NOWHERE);
+    return new Relation(
+        name, List.of(new Column("", Type.TIME, Column.Role.PLAIN)), kind, Span.NOWHERE);
   }
 
-  private static Column column(Type type) {
-    return new Column("", type, Column.Role.PLAIN);
+  private Column column() {
+    int code = in.octet();
+    Column.Role role = code >= FormWriter.BLINDED ? Column.Role.BLINDED : Column.Role.PLAIN;
+    return new Column("", TYPES[code % FormWriter.BLINDED], role);
   }
 
   private Send send() {

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
@@ -23,6 +24,9 @@ import java.util.function.Consumer;
 
 /** Writes a stage with its relations numbered by position, and its variables by first use. */
 final class FormWriter {
+  /** Added to the type of a column that leaves as a token. */
+  static final int BLINDED = 64;
+
   private final Out out = new Out();
   private final Map<String, Integer> relations = new HashMap<>();
 
@@ -88,9 +92,13 @@ final class FormWriter {
       }
       default -> {
         out.octet(2);
-        each(relation.columns(), column -> type(column.type()));
+        each(relation.columns(), this::column);
       }
     }
+  }
+
+  private void column(Column column) {
+    out.octet(column.type().ordinal() + (column.role() == Column.Role.BLINDED ? BLINDED : 0));
   }
 
   private void lifetime(Table table) {

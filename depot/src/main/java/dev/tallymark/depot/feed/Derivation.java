@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Packer;
@@ -35,21 +36,26 @@ record Derivation(List<List<byte[]>> byShard) {
     private final long program;
     private final List<Integer> numbers;
     private final List<Send> sends;
+    private final int[][] blindedColumns;
+    private final Blinder blinder;
     private final int shards;
     private final List<List<byte[]>> bodies = new ArrayList<>();
     private final List<Packer> packers = new ArrayList<>();
     private long bytes;
 
     /** {@code numbers} are those that the stage's sends have in the program's plan. */
-    Collector(long program, List<Integer> numbers, Stage stage, int shards) {
+    Collector(long program, List<Integer> numbers, Stage stage, Works works) {
       this.program = program;
       this.numbers = numbers;
       sends = stage.sends();
-      this.shards = shards;
+      blindedColumns = Blinder.columnsOf(stage);
+      blinder = works.blinder();
+      shards = works.shards();
     }
 
     @Override
-    public void accept(int send, Tuple tuple) {
+    public void accept(int send, Tuple derived) {
+      Tuple tuple = blinder.blind(derived, blindedColumns[send]);
       while (packers.size() < shards) {
         var toShard = new ArrayList<byte[]>();
         bodies.add(toShard);

@@ -4,6 +4,7 @@ import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Readers;
 import dev.tallymark.depot.disclose.FlowTraffic;
 import dev.tallymark.depot.disclose.KeyCheck;
+import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -253,7 +254,7 @@ final class Feed {
       var workers = new HistoryWorkers(host.clock(), historyThreads, log, () -> turn.within(0));
       parts =
           new Parts(
-              Works.of(host, genesis, depot, lane, log, links::size, workers),
+              Works.of(host, genesis, depot, lane, log, links::size, workers, new Blinder(cipher)),
               kennel,
               () -> turn.within(0),
               this::lose);

@@ -22,8 +22,9 @@ final class ProjectedRows {
       counts = new int[shards];
     }
 
-    void offer(LocatedFact fact, long clock) {
-      if (projection.selects(fact, clock)) {
+    void offer(OutgoingFact outgoing, long clock) {
+      if (projection.selects(outgoing.stored(), clock)) {
+        LocatedFact fact = outgoing.leaving();
         int shard = projection.shardOf(fact, counts.length);
         Out out = rows[shard];
         if (out == null) {

@@ -63,7 +63,7 @@ final class RowChunks {
 
   private final Works works;
   private final int shard;
-  private final LocatedFact fact = new LocatedFact();
+  private final OutgoingFact outgoing;
 
   /** The targets that want only facts with certain values, so that others cost them nothing. */
   private final GuardIndex<Target> guarded;
@@ -71,6 +71,8 @@ final class RowChunks {
   RowChunks(Works works, int shard) {
     this.works = works;
     this.shard = shard;
+    // A history worker makes one of these on its own thread, from the lane's works.
+    outgoing = new OutgoingFact(works.blinder().copy());
     guarded = new GuardIndex<>(works.streams());
   }
 
@@ -169,6 +171,7 @@ final class RowChunks {
     Relation stream = works.genesis().schema().streams().get(entry.stream());
     int clockColumn = stream.indexOf(Column.Role.CLOCK);
     int[] privateColumns = stream.columnsWith(Column.Role.PRIVATE);
+    outgoing.setStream(stream, works.added().get(entry.stream()));
     var unguarded = new ArrayList<ProjectedRows.Builder>();
     for (Target target : targets) {
       target.builder = new ProjectedRows.Builder(target.projection, works.shards());
@@ -183,19 +186,19 @@ final class RowChunks {
         target -> {
           matches[0]++;
           if (target.builder != null) {
-            target.builder.offer(fact, fact.number(clockColumn));
+            target.builder.offer(outgoing, outgoing.stored().number(clockColumn));
           }
         };
 
     FactBatch facts = FactBatch.of(entry.rows());
     int next = first;
     for (int bytes = 0; next < facts.size() && bytes < CHUNK_BYTES; next++) {
-      fact.open(facts, next, works.added().get(entry.stream()));
+      LocatedFact fact = outgoing.open(facts, next);
       bytes += fact.sizeWithout(privateColumns);
       long clock = fact.number(clockColumn);
       chunk.leastClock = Math.min(chunk.leastClock, clock);
       for (ProjectedRows.Builder builder : always) {
-        builder.offer(fact, clock);
+        builder.offer(outgoing, clock);
       }
       if (anyGuarded) {
         guarded.find(entry.stream(), fact, offer, _ -> fuel.spend(1));

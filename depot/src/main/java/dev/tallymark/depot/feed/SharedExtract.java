@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.node.Watchdog;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class SharedExtract {
   // These are made when a fact first passes the guard, and for most extracts none does.
   private Extractor.@Nullable Lens lens;
   private @Nullable Send send;
+  private int[] blindedColumns = {};
   private @Nullable Repeats repeats;
 
   private @Nullable ExtractOutput current;
@@ -193,6 +195,7 @@ final class SharedExtract {
     if (lens == null) {
       Fitting fitting = works.fit(form);
       send = fitting.stage().sends().getFirst();
+      blindedColumns = Blinder.columnsOf(fitting.stage())[0];
       repeats = repeats == null ? new Repeats(fitting.stage(), works.room()) : repeats;
       lens = extractor.lens(fitting.stage(), fitting.statics(), this::collect);
     }
@@ -204,7 +207,7 @@ final class SharedExtract {
     output += tuple.values().length + TUPLE_OVERHEAD_BYTES;
     if (output <= OUTPUT_A_FACT
         && requireNonNull(repeats).isNews(into.reading(), tuple, latestSince)) {
-      into.add(requireNonNull(send), tuple);
+      into.add(requireNonNull(send), works.blinder().blind(tuple, blindedColumns));
     }
   }
 }

@@ -441,8 +441,7 @@ final class StatefulPart {
   }
 
   private Engine.Sink sink(Fitting fitting) {
-    collector =
-        new Derivation.Collector(berth.id(), remainder.sends(), fitting.stage(), works.shards());
+    collector = new Derivation.Collector(berth.id(), remainder.sends(), fitting.stage(), works);
     return berth.leash().metered(collector);
   }
 

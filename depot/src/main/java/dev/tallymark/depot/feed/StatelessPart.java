@@ -45,8 +45,7 @@ final class StatelessPart {
     leash = berth.leash();
     Fitting fitting = works.fit(form);
     repeats = new Repeats(fitting.stage(), works.room());
-    collector =
-        new Derivation.Collector(berth.id(), List.of(send), fitting.stage(), works.shards());
+    collector = new Derivation.Collector(berth.id(), List.of(send), fitting.stage(), works);
     undefined = new Undefined(works.log().length());
     engine =
         leash

@@ -4,6 +4,7 @@ import dev.tallymark.analyzer.share.Form;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.token.Blinder;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Genesis;
@@ -14,6 +15,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /** What all the parts of one lane at one depot work with. */
@@ -29,12 +31,13 @@ record Works(
     Unclaimed unclaimed,
     Convoy rowConvoy,
     HistoryWorkers workers,
-    Repeats.Room room) {
-  /** Its history is read on the lane's own thread, in later tasks. */
+    Repeats.Room room,
+    Blinder blinder) {
+  /** Its history is read on the lane's own thread, in later tasks. It has no blinding key. */
   static Works of(
       Host host, Genesis genesis, String depot, Lane lane, CommittedLog log, IntSupplier twins) {
     var workers = new HistoryWorkers(host.clock(), List.of(host), log, () -> {});
-    return of(host, genesis, depot, lane, log, twins, workers);
+    return of(host, genesis, depot, lane, log, twins, workers, new Blinder(Optional.empty()));
   }
 
   static Works of(
@@ -44,7 +47,8 @@ record Works(
       Lane lane,
       CommittedLog log,
       IntSupplier twins,
-      HistoryWorkers workers) {
+      HistoryWorkers workers,
+      Blinder blinder) {
     return new Works(
         host,
         genesis,
@@ -57,12 +61,14 @@ record Works(
         new Unclaimed(host.clock(), log, twins),
         new Convoy(host.clock()),
         workers,
-        new Repeats.Room());
+        new Repeats.Room(),
+        blinder);
   }
 
   /** For a history worker, on its thread. The two share only what never changes. */
   Works onThread(Host worker, CommittedLog itsLog) {
-    return of(worker, genesis, depot, lane, itsLog, () -> 1);
+    var own = new HistoryWorkers(worker.clock(), List.of(worker), itsLog, () -> {});
+    return of(worker, genesis, depot, lane, itsLog, () -> 1, own, blinder.copy());
   }
 
   /** Starts every key of the lane. */

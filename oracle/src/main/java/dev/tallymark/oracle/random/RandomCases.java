@@ -6,6 +6,7 @@ import dev.tallymark.oracle.Fact;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
 
 /**
  * Cases from a seed. All have the same schema and depots; clocks are a few milliseconds, and other
@@ -18,7 +19,37 @@ public final class RandomCases {
 
   public static final String SCHEMA = World.SCHEMA;
 
+  /** The same schema, with every column that holds parcels blinded. */
+  public static final String BLINDED_SCHEMA =
+      SCHEMA
+          .lines()
+          .map(
+              line ->
+                  line.startsWith(".stream")
+                      ? line.replaceAll("\\b(parcel|item|container): symbol", "$0 blinded")
+                      : line)
+          .collect(Collectors.joining("\n", "", "\n"));
+
+  /** In a {@linkplain #blinded blinded case}, this is in parcels that nothing but facts name. */
+  public static final String BLINDED = "UNLISTED";
+
   private RandomCases() {}
+
+  /** The case over {@link #BLINDED_SCHEMA}. Programs that name the parcel "c" no longer find it. */
+  public static Case blinded(Case open) {
+    List<Event> history =
+        open.history().stream()
+            .map(event -> event instanceof Fact fact ? withUnlistedParcel(fact) : event)
+            .toList();
+    return new Case(
+        BLINDED_SCHEMA, open.statics(), open.depots(), open.program(), open.since(), history);
+  }
+
+  private static Fact withUnlistedParcel(Fact fact) {
+    List<Object> values =
+        fact.values().stream().map(value -> value.equals("c") ? "c-" + BLINDED : value).toList();
+    return new Fact(fact.stream(), fact.depot(), fact.clock(), values);
+  }
 
   public static Case of(long seed) {
     return generate(seed, World.ALL_STREAMS);

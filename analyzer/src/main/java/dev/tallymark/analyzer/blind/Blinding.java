@@ -1,0 +1,97 @@
+package dev.tallymark.analyzer.blind;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Rule;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds a plan whose shards need nothing but tokens, or refuses the program. Most programs have one
+ * as they stand. The others are rewritten so that the depots do more, and planned again.
+ */
+public final class Blinding {
+  /** One process refuses what this fleet would. */
+  private static final Layout.Fleet SEVERAL_SHARDS = new Layout.Fleet(4);
+
+  /** Each round settles one relation that has both open and blinded values. */
+  private static final int MOST_ROUNDS = 8;
+
+  /** The rest of the planner, which knows nothing of tokens but what not to move to the shards. */
+  public interface Planning {
+    Result<Plan> plan(Analysis analysis, Layout layout);
+  }
+
+  private Blinding() {}
+
+  public static Result<Plan> plan(Analysis analysis, Layout layout, Planning planning) {
+    Result<Plan> plain = planning.plan(analysis, layout);
+    if (plain.value().filter(Blinding::readsBlindedColumns).isEmpty()) {
+      return plain;
+    }
+    if (layout instanceof Layout.Fleet fleet) {
+      return forFleet(plain, analysis, fleet, planning);
+    }
+    return plan(analysis, SEVERAL_SHARDS, planning)
+        .then(_ -> Result.of(MarkTokens.none(plain.orElseThrow()), List.of()));
+  }
+
+  private static boolean readsBlindedColumns(Plan plan) {
+    return plan.stages().getFirst().tables().stream()
+        .anyMatch(table -> table.relation().indexOf(Column.Role.BLINDED) >= 0);
+  }
+
+  private static Result<Plan> forFleet(
+      Result<Plan> plain, Analysis analysis, Layout.Fleet fleet, Planning planning) {
+    Result<Plan> result = plain.then(Blinding::markAndCheck);
+    if (result.value().isEmpty()) {
+      result =
+          Analyzer.analyze(rewritten(analysis.program()))
+              .value()
+              .flatMap(pushed -> planning.plan(pushed, fleet).value())
+              .map(Blinding::markAndCheck)
+              .orElse(result);
+    }
+    // A depot's own work stays there if it cannot be done on tokens.
+    return result.value().isEmpty() && fleet.localWork() == LocalWork.ON_SHARDS
+        ? plan(analysis, new Layout.Fleet(fleet.shards()), planning)
+        : result;
+  }
+
+  private static Result<Plan> markAndCheck(Plan plan) {
+    return TokenCheck.check(MarkTokens.apply(plan));
+  }
+
+  /** A program with the same outputs, in which constants and functors meet only single facts. */
+  private static Program rewritten(Program program) {
+    var names = new Namespace(program);
+    List<Rule> rules = program.rules().stream().map(Blinding::unified).toList();
+    for (int round = 0; round < MOST_ROUNDS; round++) {
+      List<Rule> next = MatchListedValues.apply(SplitMixedRelation.apply(rules, names), names);
+      if (next.equals(rules)) {
+        break;
+      }
+      rules = next;
+    }
+    rules = PushValueTests.apply(rules, names);
+    return new Program(
+        program.schema(),
+        names.program(rules).relations(),
+        rules,
+        program.outputs(),
+        program.directives());
+  }
+
+  static Rule unified(Rule rule) {
+    return UnifyEqualVariables.apply(new Clause(rule, rule, Optional.empty())).rule();
+  }
+}

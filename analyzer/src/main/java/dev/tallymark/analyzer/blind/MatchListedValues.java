@@ -1,0 +1,108 @@
+package dev.tallymark.analyzer.blind;
+
+import dev.tallymark.analyzer.blind.ListedValues.Listing;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Lets a shard ask about a value that the program or a static relation lists, as in {@code
+ * watched(p), tick(1h, w), !seen(p, w)}. The shard has no token for it. So the blinded column gets
+ * a variable of its own, and a static relation pairs each listed value with itself. {@link
+ * PushValueTests} then has the depots look their values up in that, and say which entry they found.
+ */
+final class MatchListedValues {
+  private final Namespace names;
+  private final Feeds feeds;
+  private final BlindedColumns blinded;
+  private final List<Rule> rewritten = new ArrayList<>();
+
+  private MatchListedValues(Program program, Namespace names) {
+    this.names = names;
+    feeds = Feeds.of(program);
+    blinded = BlindedColumns.of(program);
+  }
+
+  static List<Rule> apply(List<Rule> rules, Namespace names) {
+    var pass = new MatchListedValues(names.program(rules), names);
+    for (Rule rule : rules) {
+      List<Literal> body = pass.rewrite(rule.body(), List.of(), Set.of());
+      pass.rewritten.add(new Rule(rule.head(), body, rule.span()));
+    }
+    return pass.rewritten;
+  }
+
+  /** {@code around} are the literals of the enclosing bodies, which bind {@code tokens} as such. */
+  private List<Literal> rewrite(List<Literal> body, List<Literal> around, Set<Variable> tokens) {
+    // A static atom beside the blinded one is only a filter, and the variable stays a token.
+    var binders = new ArrayList<>(around);
+    body.stream().filter(literal -> !feeds.fixed(literal)).forEach(binders::add);
+    var inner = new HashSet<>(tokens);
+    var pairs = new ArrayList<Literal>();
+    var replacements = new HashMap<Variable, Variable>();
+    for (Literal literal : body) {
+      if (!(literal instanceof Atom atom)) {
+        continue;
+      }
+      for (Variable variable : blinded.in(atom)) {
+        if (inner.contains(variable) || replacements.containsKey(variable)) {
+          continue;
+        }
+        Optional<List<Listing>> listings =
+            ListedValues.of(variable, binders, feeds, blinded, names);
+        if (listings.isPresent()) {
+          Variable token = names.fresh(variable.name(), variable.type());
+          replacements.put(variable, token);
+          pairs.add(pair(token, variable, listings.get(), atom.span()));
+        } else {
+          inner.add(variable);
+        }
+      }
+    }
+    List<Literal> scope = Stream.concat(around.stream(), body.stream()).toList();
+    var result = new ArrayList<Literal>();
+    for (Literal literal : body) {
+      result.add(
+          switch (literal) {
+            case Atom atom -> replace(atom, replacements);
+            case Literal.Point point -> Points.with(point, rewrite(point.body(), scope, inner));
+            default -> literal;
+          });
+    }
+    result.addAll(pairs);
+    return List.copyOf(result);
+  }
+
+  private Atom replace(Atom atom, Map<Variable, Variable> replacements) {
+    var arguments = new ArrayList<>(atom.arguments());
+    var substitution = Substitution.of(replacements);
+    blinded.in(atom.relation()).stream()
+        .forEach(column -> arguments.set(column, substitution.apply(arguments.get(column))));
+    return new Atom(atom.relation(), List.copyOf(arguments), atom.span());
+  }
+
+  private Atom pair(Variable token, Variable entry, List<Listing> listings, Span span) {
+    Atom pair = names.declare("/listed", List.of(token, entry), List.of(), span);
+    for (Listing listing : listings) {
+      var head = new Atom(pair.relation(), List.of(listing.value(), listing.value()), span);
+      rewritten.add(new Rule(head, listing.body(), span));
+    }
+    return pair;
+  }
+}

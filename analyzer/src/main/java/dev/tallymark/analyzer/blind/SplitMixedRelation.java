@@ -1,0 +1,135 @@
+package dev.tallymark.analyzer.blind;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.rewrite.BlindedColumns;
+import dev.tallymark.analyzer.rewrite.Feeds;
+import dev.tallymark.analyzer.rewrite.Namespace;
+import dev.tallymark.analyzer.rewrite.Points;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Splits a relation that has both listed and blinded values in one column, as a recursion has that
+ * starts from a constant parcel. A rule that read it then exists once for each part, and a negation
+ * of it becomes one of each part. An aggregate cannot be split, since the parts may overlap.
+ */
+final class SplitMixedRelation {
+  /** Each atom of the relation doubles a body. */
+  private static final int MOST_ATOMS_A_RULE = 3;
+
+  private final Namespace names;
+  private final BlindedColumns blinded;
+  private final String relation;
+  private final int column;
+  private final String openPart;
+  private final String blindedPart;
+
+  private SplitMixedRelation(String relation, int column, BlindedColumns blinded, Namespace names) {
+    this.names = names;
+    this.blinded = blinded;
+    this.relation = relation;
+    this.column = column;
+    openPart = names.declareLike(relation + "/listed", relation);
+    blindedPart = names.declareLike(relation + "/found", relation);
+    BitSet others = blinded.in(relation);
+    others.clear(column);
+    blinded.declare(openPart, others);
+    blinded.declare(blindedPart, blinded.in(relation));
+  }
+
+  /** Splits the first such relation, if there is one. */
+  static List<Rule> apply(List<Rule> rules, Namespace names) {
+    Program program = names.program(rules);
+    BlindedColumns blinded = BlindedColumns.of(program);
+    Feeds feeds = Feeds.of(program);
+    for (Rule rule : rules) {
+      String relation = rule.head().relation();
+      for (int column : blinded.in(relation).stream().toArray()) {
+        Term value = rule.head().arguments().get(column);
+        if (isOpen(rule, column, blinded)
+            && ListedValues.of(value, rule.body(), feeds, blinded, names).isPresent()
+            && rules.stream().anyMatch(reader -> atomsOf(relation, reader.body()) > 0)
+            && rules.stream().allMatch(reader -> canSplit(relation, reader))) {
+          return new SplitMixedRelation(relation, column, blinded, names).split(program);
+        }
+      }
+    }
+    return rules;
+  }
+
+  private static boolean isOpen(Rule rule, int column, BlindedColumns blinded) {
+    return Collections.disjoint(
+        Variables.of(rule.head().arguments().get(column)), blinded.variables(rule.body()));
+  }
+
+  private static long atomsOf(String relation, List<Literal> body) {
+    return Literals.atoms(body).stream().filter(atom -> atom.relation().equals(relation)).count();
+  }
+
+  private static boolean canSplit(String relation, Rule reader) {
+    return atomsOf(relation, reader.body()) <= MOST_ATOMS_A_RULE
+        && Literals.points(reader.body()).stream()
+            .noneMatch(p -> p instanceof Literal.Aggregate && atomsOf(relation, p.body()) > 0);
+  }
+
+  private List<Rule> split(Program program) {
+    var rules = new ArrayList<Rule>();
+    for (Rule rule : program.rules()) {
+      for (List<Literal> body : alternatives(rule.body())) {
+        var one = new Rule(rule.head(), body, rule.span());
+        String part = isOwn(rule) && isOpen(one, column, blinded) ? openPart : blindedPart;
+        rules.add(
+            isOwn(rule) ? new Rule(Steps.renamed(rule.head(), part), body, rule.span()) : one);
+      }
+    }
+    if (program.outputs().contains(relation)) {
+      rules.add(Steps.asRule(Steps.copy(relation, openPart, names)));
+      rules.add(Steps.asRule(Steps.copy(relation, blindedPart, names)));
+    }
+    return rules;
+  }
+
+  private boolean isOwn(Rule rule) {
+    return rule.head().relation().equals(relation);
+  }
+
+  /** The bodies over the two parts, of which one holds exactly if this body does. */
+  private List<List<Literal>> alternatives(List<Literal> body) {
+    List<List<Literal>> bodies = List.of(List.of());
+    for (Literal literal : body) {
+      List<List<Literal>> choices = choices(literal);
+      bodies =
+          bodies.stream()
+              .flatMap(
+                  start ->
+                      choices.stream().map(c -> Stream.concat(start.stream(), c.stream()).toList()))
+              .toList();
+    }
+    return bodies;
+  }
+
+  private List<List<Literal>> choices(Literal literal) {
+    if (atomsOf(relation, List.of(literal)) == 0) {
+      return List.of(List.of(literal));
+    }
+    if (literal instanceof Literal.Negation negation) {
+      return List.of(
+          alternatives(negation.body()).stream()
+              .map(body -> names.apart(negation.outer()).apply(Points.with(negation, body)))
+              .toList());
+    }
+    Atom atom = (Atom) literal;
+    return List.of(
+        List.of(Steps.renamed(atom, openPart)), List.of(Steps.renamed(atom, blindedPart)));
+  }
+}

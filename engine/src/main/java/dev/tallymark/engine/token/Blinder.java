@@ -1,0 +1,94 @@
+package dev.tallymark.engine.token;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Tuple;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Out;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts tokens in place of the blinded values of tuples that are about to leave a depot. A tuple is
+ * routed only afterwards, so that its shard tells nothing of the value. One thread may use it.
+ */
+public final class Blinder {
+  private final Optional<TokenCipher> shared;
+  private final Values.Reader reader = new Values.Reader();
+  private final Out out = new Out();
+
+  /** The latest value and its token. One fact often gives tuples for several programs in a row. */
+  private byte[] value = new byte[Token.SHORT_BYTES];
+
+  private int valueLength = -1;
+  private byte[] token = {};
+  private int tokenLength;
+  private @Nullable TokenCipher own;
+
+  /** Without a cipher it throws for any tuple that has a blinded column. */
+  public Blinder(Optional<TokenCipher> cipher) {
+    shared = cipher;
+  }
+
+  /** One for another thread. Any thread may call this, and it costs nothing until it is used. */
+  public Blinder copy() {
+    return new Blinder(shared);
+  }
+
+  /** For each send of a depots' stage, the columns that leave as tokens. */
+  public static int[][] columnsOf(Stage stage) {
+    var relations = new HashMap<String, Relation>();
+    stage.tables().forEach(table -> relations.put(table.relation().name(), table.relation()));
+    return stage.sends().stream()
+        .map(send -> requireNonNull(relations.get(send.relation())))
+        .map(relation -> relation.columnsWith(Column.Role.BLINDED))
+        .toArray(int[][]::new);
+  }
+
+  /** The columns are in ascending order. */
+  public Tuple blind(Tuple tuple, int[] columns) {
+    return columns.length == 0
+        ? tuple
+        : new Tuple(blind(tuple.values(), columns), tuple.stamp(), tuple.need());
+  }
+
+  /** The same for values alone. */
+  public byte[] blind(byte[] values, int[] columns) {
+    out.clear();
+    reader.open(values);
+    int copied = 0;
+    for (int column = 0, next = 0; next < columns.length; column++) {
+      int start = reader.position();
+      boolean isSymbol = reader.next();
+      if (column == columns[next]) {
+        Invariant.check(isSymbol, "only a symbol has a token");
+        out.raw(values, copied, start - copied);
+        writeToken(values, reader.start(), reader.length(), out);
+        copied = reader.position();
+        next++;
+      }
+    }
+    return out.raw(values, copied, values.length - copied).toBytes();
+  }
+
+  /** Writes the token of the text that lies here, in the form of {@link Values}. */
+  private void writeToken(byte[] utf8, int from, int length, Out target) {
+    if (length != valueLength || !Arrays.equals(utf8, from, from + length, value, 0, length)) {
+      if (token.length < TokenCipher.maxTokenBytes(length)) {
+        token = new byte[TokenCipher.maxTokenBytes(length)];
+        value = new byte[token.length];
+      }
+      own = own == null ? shared.orElseThrow().copy() : own;
+      tokenLength = own.blind(utf8, from, length, token, 0);
+      System.arraycopy(utf8, from, value, 0, length);
+      valueLength = length;
+    }
+    Values.writeSymbol(target, token, 0, tokenLength);
+  }
+}
