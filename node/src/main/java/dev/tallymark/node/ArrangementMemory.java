@@ -25,6 +25,7 @@ public final class ArrangementMemory {
   private final LongSupplier displacedBytes;
   private final Scratch scratch;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong storedBytes = new AtomicLong();
 
   private final @Nullable ArrangementMemory higher;
 
@@ -62,6 +63,15 @@ public final class ArrangementMemory {
     usedBytes.addAndGet(bytes);
   }
 
+  /** The same, of their rows in the store. */
+  public void addStored(long bytes) {
+    storedBytes.addAndGet(bytes);
+  }
+
+  long storedBytes() {
+    return storedBytes.get();
+  }
+
   public boolean mustSpill() {
     return usedWithHigher() + displacedBytes.getAsLong() > budgetBytes;
   }
@@ -78,11 +88,11 @@ public final class ArrangementMemory {
     return usedWithHigher() > limitBytes();
   }
 
-  /** Whether a twin that has so many bytes of rows in the store must stop adding to them. */
-  public boolean isDiskShort(LongSupplier storedBytes) {
+  /** Whether the lane must stop adding rows to the store. */
+  public boolean isDiskShort() {
     long free = scratch.freeDiskBytes();
     return free < (higher == null ? HIGHEST_DISK_RESERVE_BYTES : DISK_RESERVE_BYTES)
-        && free < storedBytes.getAsLong() / LEAST_STORED_RATIO;
+        && free < storedBytes() / LEAST_STORED_RATIO;
   }
 
   long usedWithHigher() {

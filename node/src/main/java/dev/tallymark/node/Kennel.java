@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * lane holds, and the lower lane gives way when a higher one grows.
  */
 public final class Kennel {
+  /**
+   * What the state of a node's programs may take in all, whatever it takes at present.
+   *
+   * @param spillBytes the most of {@code diskBytes} that may take the place of memory
+   * @param diskBytes for what spills, and for the rows in the store
+   */
+  public record Capacity(long heapBytes, long spillBytes, long diskBytes) {}
+
   /** {@code bytes} are on the heap. */
   private record Weight(long bytes, long onDisk, long unexplained) {
     long all() {
@@ -75,6 +83,8 @@ public final class Kennel {
   private final long maxBytes;
   private final Map<Leash, Weight> weights = new LinkedHashMap<>();
   private final Map<Leash, Long> swellings = new LinkedHashMap<>();
+  private final Scratch scratch;
+  private final QuotaScratch spilled;
   private final Lodging lodging;
   private final long jointBytes;
   private final ArrangementMemory arrangementMemory;
@@ -120,6 +130,8 @@ public final class Kennel {
     this.higher = higher;
     this.watchdog = watchdog;
     this.quotas = quotas;
+    this.scratch = scratch;
+    spilled = new QuotaScratch(scratch, quotas.diskBytes());
     maxBytes = heapBytes / 100 * quotas.heapPercent();
     maxQueued = heapBytes / 100 * QUEUE_PERCENT;
     long reserve = Math.min(RESERVE_BYTES, heapBytes / 100 * MAX_RESERVE_PERCENT);
@@ -136,9 +148,9 @@ public final class Kennel {
             heapBytes / 100 * ARRANGEMENT_PERCENT + bonus,
             arrangementLimit,
             () -> Math.max(0, bytesWithHigher() - leftForPrograms),
-            scratch,
+            spilled,
             higher == null ? null : higher.arrangementMemory);
-    lodging = new Lodging(scratch, maxBytes / 100 * SPILL_PERCENT, quotas.diskBytes());
+    lodging = new Lodging(spilled, maxBytes / 100 * SPILL_PERCENT);
   }
 
   /** {@code wake} is called, on any thread, when the program has to make room for the others. */
@@ -149,6 +161,21 @@ public final class Kennel {
   /** How much more this lane's programs could keep on the heap, once lower lanes had given way. */
   public long freeBytes() {
     return Math.max(0, maxBytes - bytesWithHigher());
+  }
+
+  /** Of the whole node. */
+  public Capacity capacity() {
+    if (higher != null) {
+      return higher.capacity();
+    }
+    long spillable = scratch.roomBytes();
+    long stored = 0;
+    for (Kennel pool = this; pool != null; pool = pool.lower) {
+      spillable += pool.spilled.takenBytes();
+      stored += pool.arrangementMemory.storedBytes();
+    }
+    return new Capacity(
+        jointBytes, Math.min(quotas.diskBytes(), spillable + stored), spillable + stored);
   }
 
   /** How much waiting input there is room for, beside the quota. */

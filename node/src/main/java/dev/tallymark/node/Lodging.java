@@ -17,20 +17,18 @@ import java.util.function.LongSupplier;
 final class Lodging {
   private final Scratch scratch;
   private final long heapBudget;
-  private final long diskQuota;
   private final AtomicLong onHeap = new AtomicLong();
   private final AtomicLong onDisk = new AtomicLong();
 
-  Lodging(Scratch scratch, long heapBudget, long diskQuota) {
+  Lodging(Scratch scratch, long heapBudget) {
     this.scratch = scratch;
     this.heapBudget = heapBudget;
-    this.diskQuota = diskQuota;
   }
 
   /** Whether the pages on the disk take more than this share of what they could. */
   boolean fillsDisk(int percent) {
     long bytes = onDisk.get();
-    return bytes > 0 && bytes > Math.min(diskQuota, bytes + scratch.roomBytes()) / 100 * percent;
+    return bytes > 0 && bytes > (bytes + scratch.roomBytes()) / 100 * percent;
   }
 
   /**
@@ -55,7 +53,6 @@ final class Lodging {
     @Override
     public MemorySegment take() {
       if (Math.max(onHeap.get(), allOnHeap.getAsLong()) >= heapBudget
-          && onDisk.get() < diskQuota
           && maySpill.getAsBoolean()
           && scratch.take().orElse(null) instanceof MemorySegment page) {
         spilled.add(page);

@@ -1,6 +1,7 @@
 package dev.tallymark.server;
 
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -18,8 +19,12 @@ import dev.tallymark.node.estimate.CostConstants;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.Estimator;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.Footprint;
+import dev.tallymark.node.estimate.Reservations;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.server.http.Examiner;
 import java.util.List;
@@ -52,19 +57,29 @@ public final class CompilingExaminer implements Examiner {
 
   private final Genesis genesis;
   private final FairExecutor threads;
+  private final Reservations reservations;
 
   CompilingExaminer(Genesis genesis) {
-    this(genesis, new FairExecutor("compile", THREADS, MAX_WAITING));
+    this(
+        genesis,
+        new FairExecutor("compile", THREADS, MAX_WAITING),
+        new Reservations(CostConstants.DEFAULT, () -> System.nanoTime() / 1_000_000));
   }
 
-  private CompilingExaminer(Genesis genesis, FairExecutor threads) {
+  private CompilingExaminer(Genesis genesis, FairExecutor threads, Reservations reservations) {
+    this.reservations = reservations;
     this.genesis = genesis;
     this.threads = threads;
   }
 
   @Override
   public CompilingExaminer atRevision(int schemaRevision) {
-    return new CompilingExaminer(genesis.atRevision(schemaRevision), threads);
+    return new CompilingExaminer(genesis.atRevision(schemaRevision), threads, reservations);
+  }
+
+  @Override
+  public void settled(String program, long version) {
+    reservations.settle(program, version);
   }
 
   @Override
@@ -98,17 +113,42 @@ public final class CompilingExaminer implements Examiner {
     try {
       var guard = new CompileGuard(abandoned);
       Verdict first = plan(source, startPoint, asked.orElse(LocalWork.AT_DEPOTS), fleet, guard);
-      return asked.isEmpty()
-              && first instanceof Accepted atDepots
-              && atDepots.estimate().crowdsADepot(fleet)
-              && plan(source, startPoint, LocalWork.ON_SHARDS, fleet, guard)
-                  instanceof Accepted onShards
-              && onShards.estimate().isFarBetterThan(atDepots.estimate())
-          ? onShards
-          : first;
+      Verdict best =
+          asked.isEmpty()
+                  && first instanceof Accepted atDepots
+                  && atDepots.estimate().crowdsADepot(fleet)
+                  && plan(source, startPoint, LocalWork.ON_SHARDS, fleet, guard)
+                      instanceof Accepted onShards
+                  && onShards.estimate().isFarBetterThan(atDepots.estimate())
+              ? onShards
+              : first;
+      return best instanceof Accepted accepted ? besideOthers(accepted, fleet) : best;
     } catch (CancellationException _) {
       return new Busy();
     }
+  }
+
+  private Accepted besideOthers(Accepted accepted, FleetProfile fleet) {
+    Estimate alone = accepted.estimate();
+    return alone.refusal().isPresent()
+        ? accepted
+        : reservations
+            .refusal(alone.footprint(), fleet, deployed -> footprintOf(deployed, fleet))
+            .map(reason -> accepted.with(alone.refused(reason)))
+            .orElse(accepted);
+  }
+
+  private static Footprint footprintOf(Planned deployed, FleetProfile fleet) {
+    Deployment program = deployed.program();
+    var source = new Source(program.name(), program.source());
+    return program
+        .options()
+        .lookBack()
+        .map(
+            lookBack ->
+                estimate(deployed.genesis(), source, deployed.plan(), lookBack, fleet, () -> {}))
+        .map(Estimate::footprint)
+        .orElse(Footprint.NONE);
   }
 
   private Verdict plan(
@@ -123,15 +163,24 @@ public final class CompilingExaminer implements Examiner {
         : verdict;
   }
 
-  /** An estimate that fails, or takes too long, must not keep a program from running. */
   private Estimate estimate(
       Source source, CompiledProgram compiled, FleetProfile fleet, Runnable poll) {
     Plan plan = compiled.plan().decode(genesis.schema()).orElseThrow();
+    return estimate(genesis, source, plan, compiled.lookBack(), fleet, poll);
+  }
+
+  /** An estimate that fails, or takes too long, must not keep a program from running. */
+  private static Estimate estimate(
+      Genesis genesis,
+      Source source,
+      Plan plan,
+      LookBack lookBack,
+      FleetProfile fleet,
+      Runnable poll) {
     Supplier<Result<Estimate>> work =
         () ->
             Result.of(
-                Estimator.estimate(
-                    genesis, fleet, CostConstants.DEFAULT, plan, compiled.lookBack()),
+                Estimator.estimate(genesis, fleet, CostConstants.DEFAULT, plan, lookBack),
                 List.of());
     try {
       return new CompileBudget(CompileBudget.STEPS / 100 * SMALL_PERCENT, poll)

@@ -22,6 +22,7 @@ import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -92,8 +93,7 @@ class CopyTest {
     var fleet = new ScriptedFleet(1, 2, 1);
     fleet.deploy("missing", example("missing"));
     for (int batch = 0; batch < 20; batch++) {
-      String name = batch + " is part of a long name. ".repeat(1_000);
-      fleet.scans(IntStream.range(0, 10).mapToObj(i -> name + i).toList(), "d000", 1, "arrive");
+      fleet.scans(IntStream.range(0, 10).mapToObj(_ -> noise(fleet)).toList(), "d000", 1, "arrive");
     }
     fleet.world.run(SAVED);
     var firstPulls = new HashSet<Long>();
@@ -346,6 +346,13 @@ class CopyTest {
             && LaneShard.read(new In(message.body())).equals(new LaneShard(Lane.NORMAL, 0))
         ? Moves.noteIn(message)
         : null;
+  }
+
+  /** A long name that stays long when it is compressed. */
+  private static String noise(ScriptedFleet fleet) {
+    byte[] bytes = new byte[24_000];
+    fleet.world.random().nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   private static boolean isDataFromADepot(Envelope message) {

@@ -10,15 +10,19 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Kennel;
 import dev.tallymark.node.estimate.CostConstants;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.Estimator;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.Reservations;
+import dev.tallymark.node.estimate.TallyRoom;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.seal.Time;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,29 @@ class EstimateTest {
   }
 
   @Test
+  void aProgramThatFitsAloneIsRefusedBesideOneThatHasYetToTakeItsRoom() {
+    var reservations = new Reservations(CostConstants.DEFAULT, () -> 0);
+    assertThat(refusalOf(EVER_TWICE, "second", Lane.CRITICAL, reservations)).isEmpty();
+    assertThat(refusalOf(EVER_TWICE, "first", Lane.NORMAL, reservations))
+        .get()
+        .asString()
+        .contains("beside those that are deployed", "for ever");
+
+    reservations.settle("second", fleet.catalog.fleet().version());
+    assertThat(refusalOf(EVER_TWICE, "first", Lane.NORMAL, reservations)).isEmpty();
+  }
+
+  @Test
+  void anArrangementIsReservedOnceAndLowerLanesDoNotCount() {
+    var reservations = new Reservations(CostConstants.DEFAULT, () -> 0);
+    fleet.deploy("first", EVER_TWICE);
+
+    assertThat(refusalOf(EVER_TWICE, "second", Lane.BACKGROUND, reservations)).isPresent();
+    assertThat(refusalOf(EVER_TWICE, "second", Lane.NORMAL, reservations)).isEmpty();
+    assertThat(refusalOf(EVER_TWICE, "second", Lane.CRITICAL, reservations)).isEmpty();
+  }
+
+  @Test
   void theRatesComeBackAfterRestartsAndOneClockInTheFutureDoesNotHideThem() {
     Estimate before = estimate(example("missing"), NOW, profile());
     fleet.scan("odd", "d000", 1_000_000 * HOUR, "arrive");
@@ -122,6 +149,26 @@ class EstimateTest {
     fleet.close(NOW, "d000", "d001");
     fleet.world.run(12_000);
     return fleet;
+  }
+
+  /** On a node with room for one arrangement of all scans, but not for two. */
+  private Optional<String> refusalOf(
+      String text, String name, Lane lane, Reservations reservations) {
+    FleetProfile real = fleet.tally("t0").node().profile(lane);
+    TallyRoom room = real.room().orElseThrow();
+    long half = 2 * SCANS_PER_DAY * 30;
+    var small =
+        new TallyRoom(
+            new Kennel.Capacity(half, half, half),
+            room.fleet(),
+            lane,
+            room.suspended(),
+            room.plans(),
+            Optional.of(name));
+    return reservations.refusal(
+        estimate(text, NOW, real).footprint(),
+        new FleetProfile(real.depots(), 1, real.roomBytes(), real.freeBytes(), Optional.of(small)),
+        deployed -> estimate(deployed.program().source(), NOW, real).footprint());
   }
 
   private FleetProfile profile() {

@@ -69,7 +69,7 @@ class OutOfRoomTest {
     scan(fleet, "large", 30);
     scan(fleet, "small", 15);
 
-    fleet.tally("t0").disk().setFreeBytes(64 << 10);
+    fleet.tally("t0").disk().setFreeBytes(1 << 10);
     scan(fleet, "small", 5);
     fleet.settle();
 

@@ -7,6 +7,7 @@ import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.TallyRoom;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -41,8 +42,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A tally node: a twin for each lane of the shards that the catalog places on it, and a copy of all
@@ -187,11 +190,19 @@ public final class TallyNode implements Tally {
             .max()
             .orElseThrow();
     long disk = Math.min(diskQuotaBytes, host.disk().scratch().roomBytes());
+    Kennel pool = requireNonNull(pools.get(lane));
+    Set<Long> suspended =
+        fleet.programs().values().stream()
+            .filter(program -> suspended(program).isPresent())
+            .map(Deployment::id)
+            .collect(Collectors.toSet());
     return new FleetProfile(
         sites.profiles(),
         (double) mostShards / fleet.shards().size(),
         heapBytes + disk,
-        requireNonNull(pools.get(lane)).freeBytes() + disk);
+        pool.freeBytes() + disk,
+        Optional.of(
+            new TallyRoom(pool.capacity(), fleet, lane, suspended, plans::of, Optional.empty())));
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param growthBytesPerDay what it adds each day to the state that it keeps for ever
  * @param backfillFacts how many stored facts the depots must read before it is live
  * @param refusal why it cannot fit and what to do, if even a cautious estimate says so
+ * @param footprint the room that is reserved for it
  */
 public record Estimate(
     long memoryBytes,
@@ -22,12 +23,27 @@ public record Estimate(
     long growthBytesPerDay,
     long backfillFacts,
     long backfillMillis,
-    Optional<String> refusal) {
+    Optional<String> refusal,
+    Footprint footprint) {
   /** Of the room that all programs have at a depot. */
   private static final int CROWDING_PERCENT = 2;
 
   /** For a fleet of whose traffic nothing is known. */
-  public static final Estimate NOTHING = new Estimate(0, 0, 0, 0, 0, 0, 0, Optional.empty());
+  public static final Estimate NOTHING =
+      new Estimate(0, 0, 0, 0, 0, 0, 0, Optional.empty(), Footprint.NONE);
+
+  public Estimate refused(String reason) {
+    return new Estimate(
+        memoryBytes,
+        sharedBytes,
+        depotBytes,
+        copiedBytes,
+        growthBytesPerDay,
+        backfillFacts,
+        backfillMillis,
+        Optional.of(reason),
+        footprint);
+  }
 
   /** Whether it would take so much of a depot's memory that the shards might do better. */
   public boolean crowdsADepot(FleetProfile fleet) {

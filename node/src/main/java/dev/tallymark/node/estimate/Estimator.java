@@ -9,6 +9,7 @@ import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -52,7 +54,13 @@ public final class Estimator {
    * result} is kept only to tell a repeat.
    */
   private record Kept(
-      String relation, String group, Place place, RowRate rate, double days, boolean result) {}
+      String relation,
+      String group,
+      Place place,
+      OptionalInt home,
+      RowRate rate,
+      double days,
+      boolean result) {}
 
   private final Genesis genesis;
   private final FleetProfile fleet;
@@ -196,18 +204,26 @@ public final class Estimator {
     known.ifPresent(
         rate -> {
           Optional<String> arrangement = arrangementOf(table);
+          OptionalInt home =
+              table.arranged().map(ArrangementSpec::home).orElse(OptionalInt.empty());
           double least = sure ? rate.least() : 0;
           var part = new RowRate(rate.likely() * share, least, rate.depotShare(), rate.columns());
           kept.add(
               arrangement.isPresent()
                   ? new Kept(
-                      relation.name(), arrangement.get(), Place.ARRANGEMENT, rate, days, false)
-                  : new Kept(relation.name(), "#" + kept.size(), place, part, days, result));
+                      relation.name(),
+                      arrangement.get(),
+                      Place.ARRANGEMENT,
+                      home,
+                      rate,
+                      days,
+                      false)
+                  : new Kept(relation.name(), "#" + kept.size(), place, home, part, days, result));
         });
   }
 
   private static Optional<String> arrangementOf(Table table) {
-    return table.arranged().map(spec -> spec.stream() + " by " + spec.key());
+    return table.arranged().map(spec -> spec.stream() + " by " + spec.key() + " at " + spec.home());
   }
 
   /** How long after a row's own time all these waits are met. */
@@ -246,7 +262,30 @@ public final class Estimator {
         Math.round(growth),
         Math.round(sum(factsToRead)),
         Math.round(1000 * backfillSeconds()),
-        refusal());
+        refusal(),
+        new Footprint(
+            kept.stream()
+                .filter(one -> one.place != Place.DEPOT && bytes(one, one.rate.least(), 1) > 0)
+                .map(this::claimOf)
+                .toList()));
+  }
+
+  private Footprint.Claim claimOf(Kept one) {
+    boolean arranged = one.place == Place.ARRANGEMENT;
+    return new Footprint.Claim(
+        Optional.of(one.group).filter(_ -> arranged),
+        one.home,
+        sureSize(one, historyDays),
+        sureSize(one, historyDays + 1),
+        advice(one));
+  }
+
+  /** A window may be longer than the days of traffic that it has had. */
+  private Footprint.Size sureSize(Kept one, double days) {
+    double rows = one.rate.least();
+    double memory = Math.min(bytes(one, rows, days), rows * days * rowBytes(one));
+    double stored = memory / rowBytes(one) * costs.storedRowBytes();
+    return new Footprint.Size(memory, one.place == Place.ARRANGEMENT ? stored : 0);
   }
 
   private double backfillSeconds() {
@@ -337,7 +376,7 @@ public final class Estimator {
     return values.values().stream().mapToDouble(value -> value).sum();
   }
 
-  private static String size(double bytes) {
+  static String size(double bytes) {
     return String.format(Locale.ROOT, "%,.0f MiB", Math.ceil(bytes / (1 << 20)));
   }
 }

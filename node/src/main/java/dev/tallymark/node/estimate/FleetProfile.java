@@ -1,6 +1,7 @@
 package dev.tallymark.node.estimate;
 
 import java.util.Collections;
+import java.util.Optional;
 import java.util.SortedMap;
 
 /**
@@ -11,15 +12,38 @@ import java.util.SortedMap;
  * @param busiestNodeShare the share of the shards that runs on the tally node which has most
  * @param roomBytes for the state of all programs at one tally node, in memory and on disk
  * @param freeBytes the part of that room which a new program could have for rows of its own
+ * @param room empty if no other program is to be taken into account
  */
 public record FleetProfile(
     SortedMap<String, DepotProfile> depots,
     double busiestNodeShare,
     long roomBytes,
-    long freeBytes) {
+    long freeBytes,
+    Optional<TallyRoom> room) {
+  public FleetProfile(
+      SortedMap<String, DepotProfile> depots,
+      double busiestNodeShare,
+      long roomBytes,
+      long freeBytes) {
+    this(depots, busiestNodeShare, roomBytes, freeBytes, Optional.empty());
+  }
+
   /** With no traffic, every estimate is zero and nothing is refused. */
   public static final FleetProfile UNKNOWN =
       new FleetProfile(Collections.emptySortedMap(), 1, 0, 0);
+
+  /** If this program fits, its room is reserved at once. */
+  public FleetProfile appliedForBy(String program) {
+    return new FleetProfile(
+        depots, busiestNodeShare, roomBytes, freeBytes, room.map(it -> it.appliedForBy(program)));
+  }
+
+  long factsStored() {
+    return depots.values().stream()
+        .flatMap(depot -> depot.streams().stream())
+        .mapToLong(StreamProfile::stored)
+        .sum();
+  }
 
   /** For the state of all programs at the depot that has most room. */
   long depotRoomBytes() {

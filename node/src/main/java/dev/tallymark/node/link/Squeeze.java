@@ -81,6 +81,15 @@ public final class Squeeze {
     return body;
   }
 
+  /** For a node's own disk, so of any length. */
+  public static byte[] packToStore(byte[] items) {
+    return items.length < WORTHWHILE_BYTES ? plain(items) : compress(items);
+  }
+
+  public static byte[] unpackStored(byte[] body) {
+    return unpackOne(body, Integer.MAX_VALUE);
+  }
+
   /** One body for the items of several, in their order. None of them may be joined itself. */
   public static byte[] join(List<byte[]> bodies) {
     if (bodies.size() == 1) {

@@ -37,6 +37,12 @@ public interface Examiner {
   }
 
   /**
+   * The catalog of this version has the program that was examined last under this name, or has
+   * refused it.
+   */
+  default void settled(String program, long version) {}
+
+  /**
    * Calls back once, on any thread. It gives up as {@link Busy} once the work is abandoned.
    *
    * @param localWork empty if the estimates are to choose

@@ -126,7 +126,7 @@ final class ProgramCalls {
           FleetProfile fleet =
               known.isPresent()
                   ? FleetProfile.UNKNOWN
-                  : profile(exchange, priority.orElse(Lane.NORMAL));
+                  : profile(exchange, priority.orElse(Lane.NORMAL)).appliedForBy(name);
           examine(
               exchange,
               new Source(name + ".dl", change.source()),
@@ -231,6 +231,8 @@ final class ProgramCalls {
           if (outcome == Catalog.Outcome.UNKNOWN) {
             throw Problem.noQuorum();
           }
+          examiner.settled(
+              change.name(), session.ask(machines -> machines.catalog().current()).version());
           Deployment program = programs(session).get(change.name());
           if (outcome == Catalog.Outcome.REFUSED && program == null) {
             RetentionCalls.requireFactsSince(session, change.since(), adviceOnExpiry(change));

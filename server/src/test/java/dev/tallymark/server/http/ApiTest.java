@@ -16,6 +16,7 @@ import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.estimate.Estimate;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.estimate.Footprint;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -271,7 +272,8 @@ class ApiTest {
                     LocalWork.AT_DEPOTS,
                     fleet.equals(FleetProfile.UNKNOWN) || !source.text().equals("x")
                         ? Estimate.NOTHING
-                        : new Estimate(9, 0, 0, 0, 0, 0, 0, Optional.of("Too large."))));
+                        : new Estimate(
+                            9, 0, 0, 0, 0, 0, 0, Optional.of("Too large."), Footprint.NONE)));
     this.<Tally>serve(
         new EndlessTally(), it -> Api.tally(loop, "n", genesis(), it, lenient, access()));
   }

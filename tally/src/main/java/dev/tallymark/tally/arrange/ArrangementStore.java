@@ -55,6 +55,7 @@ final class ArrangementStore {
   private KeyFilter earlyKeys = new KeyFilter(1);
   private long nextId;
   private long accountedBytes;
+  private long accountedStoredBytes;
 
   /** The store owns every key that starts with the prefix. */
   ArrangementStore(
@@ -173,7 +174,7 @@ final class ArrangementStore {
 
   /** Whether the logs of its rows are about to fill the disk, which would end the node. */
   boolean isOutOfDisk() {
-    return memory.isDiskShort(() -> live.values().stream().mapToLong(one -> one.log.bytes()).sum());
+    return memory.isDiskShort();
   }
 
   long limitBytes() {
@@ -261,7 +262,9 @@ final class ArrangementStore {
     dismantling.clear();
     values.abandon();
     memory.add(-accountedBytes);
+    memory.addStored(-accountedStoredBytes);
     accountedBytes = 0;
+    accountedStoredBytes = 0;
   }
 
   private SharedArrangement open(long id, ArrangementSpec spec, long floor) {
@@ -277,14 +280,18 @@ final class ArrangementStore {
 
   private void account() {
     long bytes = values.heapBytes();
+    long stored = 0;
     for (SharedArrangement one : live.values()) {
       bytes += one.rows.heapBytes();
+      stored += one.log.bytes();
     }
     for (DiscardedRows rows : dismantling) {
       bytes += rows.heapBytes();
     }
     memory.add(bytes - accountedBytes);
     accountedBytes = bytes;
+    memory.addStored(stored - accountedStoredBytes);
+    accountedStoredBytes = stored;
   }
 
   private byte[] prefixOf(long id) {

@@ -2,6 +2,7 @@ package dev.tallymark.tally.arrange;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -12,6 +13,9 @@ import java.util.function.Function;
 /**
  * An arrangement's rows on disk, as numbered pieces that are written once and in order. A
  * checkpoint names the pieces that it relies on, so its cost does not grow with the window.
+ *
+ * <p>A piece is compressed here, to between a third and a half. The store would do that too, but it
+ * would write and merge the whole first, and a copy of the twin would send the whole.
  */
 final class RowLog {
   /** Of some rows: their latest clock, and the position in the arrangement that follows them. */
@@ -53,7 +57,7 @@ final class RowLog {
     this.pieceBytes = pieceBytes;
   }
 
-  /** Of the pieces on the disk, before the store has compressed them. */
+  /** Of the pieces on the disk. */
   long bytes() {
     return bytes;
   }
@@ -113,7 +117,7 @@ final class RowLog {
       if (rows == null) {
         throw new In.Malformed("an arrangement lacks a piece");
       }
-      add(load.apply(rows), rows.length);
+      add(load.apply(Squeeze.unpackStored(rows)), rows.length);
     }
     deleteIfAny(disk, keyOf(0), keyOf(first));
     deleteIfAny(disk, keyOf(end), keyOf(Long.MAX_VALUE));
@@ -144,8 +148,9 @@ final class RowLog {
 
   private void flush() {
     if (unwritten.size() > 0) {
-      disk.write(new Batch().put(keyOf(end()), unwritten.toBytes()));
-      add(unwrittenExtent, unwritten.size());
+      byte[] piece = Squeeze.packToStore(unwritten.toBytes());
+      disk.write(new Batch().put(keyOf(end()), piece));
+      add(unwrittenExtent, piece.length);
       unwritten.clear();
       unwrittenExtent = NO_ROWS;
     }

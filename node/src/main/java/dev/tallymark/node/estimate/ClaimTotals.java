@@ -1,0 +1,61 @@
+package dev.tallymark.node.estimate;
+
+import dev.tallymark.node.estimate.Footprint.Claim;
+import dev.tallymark.node.estimate.Footprint.Size;
+import dev.tallymark.node.fleet.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The claims of many programs. Of those on one arrangement of a lane, only the largest counts. */
+final class ClaimTotals {
+  /** Equal claims that were estimated at different times may differ by up to this factor. */
+  private static final double SAME_RATIO = 1.3;
+
+  private final List<Claim> own = new ArrayList<>();
+  private final Map<String, Claim> shared = new TreeMap<>();
+
+  /** Returns the claims that ask for more than was claimed already. */
+  List<Claim> add(Lane lane, Footprint footprint) {
+    var added = new ArrayList<Claim>();
+    for (Claim claim : footprint.claims()) {
+      if (claim.arrangement().isEmpty()) {
+        own.add(claim);
+        added.add(claim);
+        continue;
+      }
+      String name = lane.word() + " " + claim.arrangement().get();
+      double known = shared.get(name) instanceof Claim other ? other.dayLater().memoryBytes() : 0;
+      if (claim.dayLater().memoryBytes() > known) {
+        shared.put(name, claim);
+      }
+      if (claim.dayLater().memoryBytes() > known * SAME_RATIO) {
+        added.add(claim);
+      }
+    }
+    return added;
+  }
+
+  List<Claim> claims() {
+    return Stream.concat(own.stream(), shared.values().stream()).toList();
+  }
+
+  /** What one tally node has to hold of these claims. */
+  static Size sumAt(
+      String node, List<List<String>> shards, List<Claim> claims, Function<Claim, Size> size) {
+    double spread =
+        (double) shards.stream().filter(on -> on.contains(node)).count() / shards.size();
+    Size sum = Size.ZERO;
+    for (Claim claim : claims) {
+      double share = spread;
+      if (claim.home().isPresent()) {
+        share = shards.get(claim.home().getAsInt() % shards.size()).contains(node) ? 1 : 0;
+      }
+      sum = sum.plus(size.apply(claim), share);
+    }
+    return sum;
+  }
+}
