@@ -54,6 +54,13 @@ public final class RowIntake {
   private final ArrangementStore store;
   private final RowFrontier frontier = new RowFrontier();
   private final Set<SharedArrangement> grown = new LinkedHashSet<>();
+
+  /**
+   * These have gained rows of their first backfill, which their readers have not been told of. So
+   * their cuts must stay as they are (I4). Looking at those rows at each live close would delay it.
+   */
+  private final Set<SharedArrangement> withheld = new LinkedHashSet<>();
+
   private final HistoryRows history = new HistoryRows();
 
   /** By depot, the last seal of its flow, if rows that it counts are still to be appended. */
@@ -64,6 +71,7 @@ public final class RowIntake {
 
   private long generation;
   private RowReaders readers = RowReaders.of(List.of());
+  private boolean appended;
 
   RowIntake(ArrangementStore store) {
     this.store = store;
@@ -116,7 +124,7 @@ public final class RowIntake {
           if (frontier.backfillingAt(depot).contains(target.id)) {
             history.add(new HistoryRows.Batch(depot, target.id, rows.toBytes()));
           } else {
-            append(target, rows.toBytes());
+            append(target, rows.toBytes(), grown);
           }
         });
     appendHistoryBeyond(MAX_HISTORY_BYTES);
@@ -143,7 +151,7 @@ public final class RowIntake {
     while (!history.isEmpty() && history.bytes() > bytes) {
       HistoryRows.Batch batch = history.remove();
       if (store.get(batch.arrangement()) instanceof SharedArrangement target) {
-        append(target, batch.rows());
+        append(target, batch.rows(), target.hasCaughtUp ? grown : withheld);
       }
       if (!history.waitingAt(batch.depot()).contains(batch.arrangement())) {
         relieved.add(batch.depot());
@@ -151,13 +159,20 @@ public final class RowIntake {
     }
   }
 
-  private void append(SharedArrangement target, byte[] rows) {
+  private void append(SharedArrangement target, byte[] rows, Set<SharedArrangement> noted) {
     target.append(rows);
-    grown.add(target);
+    appended = true;
+    noted.add(target);
+  }
+
+  /** The next cuts will cover all rows so far, and the readers will first be shown those. */
+  public void releaseHistory() {
+    grown.addAll(withheld);
+    withheld.clear();
   }
 
   public boolean hasNewRows() {
-    return !grown.isEmpty();
+    return appended || !grown.isEmpty();
   }
 
   public void sealed(String depot, DepotClaim claim, long nowMillis) {
@@ -211,8 +226,7 @@ public final class RowIntake {
     Map<Cut, Map<Cut, Cut>> meets = new IdentityHashMap<>();
     Map<Cut, Boolean> holdsBack = new IdentityHashMap<>();
     for (SharedArrangement one : store.all()) {
-      Cut reached = arrangements.of(one.id);
-      one.cut = reached;
+      Cut reached = cutOf(one, arrangements.of(one.id));
       if (holdsBack.computeIfAbsent(
           reached, _ -> !programs.values().stream().allMatch(reached::includes))) {
         Map<Cut, Cut> known = meets.computeIfAbsent(reached, _ -> new IdentityHashMap<>());
@@ -227,6 +241,19 @@ public final class RowIntake {
       }
     }
     return programs.with(lowered);
+  }
+
+  private Cut cutOf(SharedArrangement one, Cut newest) {
+    one.hasCaughtUp |= !frontier.backfilling().contains(one.id);
+    if (withheld.contains(one)) {
+      if (one.cut instanceof Cut before && !one.hasCaughtUp) {
+        return before;
+      }
+      withheld.remove(one);
+      grown.add(one);
+    }
+    one.cut = newest;
+    return newest;
   }
 
   /**
@@ -365,6 +392,7 @@ public final class RowIntake {
   List<SharedArrangement> takeGrown() {
     var taken = new ArrayList<>(grown);
     grown.clear();
+    appended = false;
     return taken;
   }
 

@@ -29,6 +29,9 @@ final class SharedArrangement {
   /** The longest window among the readers that have no more guards than it has. */
   long windowMillis;
 
+  /** Whether there has been a cut at which no depot was far behind with it. */
+  boolean hasCaughtUp;
+
   /** By the steady clock. */
   long orderedMillis;
 

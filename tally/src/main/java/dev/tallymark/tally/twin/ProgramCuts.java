@@ -25,6 +25,11 @@ final class ProgramCuts {
   /** It also visits every program that is behind, so it waits a millisecond more for so many. */
   private static final int PROGRAMS_A_MILLI = 8;
 
+  /** Cuts that only bring history are spaced by this many times what one costs, up to a limit. */
+  private static final int HISTORY_REST = 40;
+
+  private static final long LONGEST_REST_MILLIS = 1_000;
+
   private final DepotSource.Context context;
   private final Collection<DepotSource> sources;
   private final Supplier<Roster> roster;
@@ -34,6 +39,8 @@ final class ProgramCuts {
   private final Set<String> writtenOff = new HashSet<>();
   private @Nullable Mostly<Cut> cuts;
   private boolean old;
+  private boolean releasedHistory;
+  private long historyRestMillis;
 
   /** {@code sources} is a live view, in the order of the roster. */
   ProgramCuts(
@@ -43,7 +50,7 @@ final class ProgramCuts {
     this.roster = roster;
     ofPrograms = new DepotCuts(context::streams);
     ofRows = new DepotCuts(context::streams);
-    historyDue = new Alarm(context.host().clock(), context.receiver()::moved);
+    historyDue = new Alarm(context.host().clock(), this::releaseHistory);
   }
 
   Mostly<Cut> current() {
@@ -78,7 +85,8 @@ final class ProgramCuts {
     old = true;
     if (onlyHistory) {
       int behind = cuts == null ? 0 : cuts.listed().size();
-      historyDue.within(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI);
+      historyDue.within(
+          Math.max(HISTORY_CUT_MILLIS + behind / PROGRAMS_A_MILLI, historyRestMillis));
     } else {
       context.receiver().moved();
     }
@@ -87,6 +95,15 @@ final class ProgramCuts {
   /** The programs or the depots have changed, so the last cuts must not be used again. */
   void discard() {
     cuts = null;
+    context.rows().releaseHistory();
+  }
+
+  /** It took this long to make the last cuts, and to show the programs what those cover. */
+  void took(long millis) {
+    if (releasedHistory) {
+      releasedHistory = false;
+      historyRestMillis = Math.min(HISTORY_REST * millis, LONGEST_REST_MILLIS);
+    }
   }
 
   void closeForEver(List<String> depots) {
@@ -100,6 +117,13 @@ final class ProgramCuts {
 
   void stop() {
     historyDue.stop();
+  }
+
+  private void releaseHistory() {
+    context.rows().releaseHistory();
+    releasedHistory = true;
+    old = true;
+    context.receiver().moved();
   }
 
   /** Every later program is listed at a depot that is written off, to no purpose. */

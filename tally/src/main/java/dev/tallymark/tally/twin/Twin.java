@@ -377,6 +377,7 @@ public final class Twin {
           .forEach(one -> evaluations.suspend(one.program(), one.reason()));
       evaluations.sealed(neighbours.inputs(frontier.cuts().current()));
       notary.retry();
+      frontier.cuts().took(now() - start);
       cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
     }
     boolean more =

@@ -16,9 +16,14 @@ import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.RowClaim;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.tally.exchange.Mostly;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +40,7 @@ class HistoryRowsTest {
           new ArrangementMemory(Long.MAX_VALUE, Long.MAX_VALUE, host.disk().scratch()),
           ArrangementLimits.DEFAULT);
   private final RowIntake intake = arrangements.intake();
+  private final BusyReaderTest.BusyOwner reader = new BusyReaderTest.BusyOwner();
   private long id;
 
   @BeforeEach
@@ -44,11 +50,7 @@ class HistoryRowsTest {
     var planned = Planned.of(new Deployment(1, "p", BusyReaderTest.SILENT, 0), genesis);
     var _ =
         arrangements.engine(
-            planned,
-            1,
-            new BusyReaderTest.BusyOwner(),
-            setup -> Optional.of(Engines.create(setup, (_, _) -> {})),
-            false);
+            planned, 1, reader, setup -> Optional.of(Engines.create(setup, (_, _) -> {})), false);
     id = intake.order(DEPOT).arrangements().getFirst().id();
     var _ =
         intake.take(DEPOT, List.of(new Item.Rows(id, 0, 0, 1, Values.encode(List.of("P1", 3L)))));
@@ -74,6 +76,46 @@ class HistoryRowsTest {
 
     assertThat(arrangements.census().rows()).isEqualTo(1);
     assertThat(position()).isEqualTo(5);
+  }
+
+  @Test
+  void aCutCoversRowsOfABackfillOnlyOnceTheirReadersAreTold() {
+    var reach = new Reach(5, 0, List.of(), 9, List.of());
+    var unfinished = new RowClaim(new TreeMap<>(), List.of(id));
+    intake.sealed(DEPOT, claimWith(reach, unfinished), 0);
+    assertThat(cutIfRowsReach(1)).isEqualTo(level(1));
+    intake.appendHistory(0);
+
+    assertThat(cutIfRowsReach(9)).isEqualTo(level(1));
+    assertThat(reader.woken).isFalse();
+
+    intake.releaseHistory();
+    assertThat(cutIfRowsReach(9)).isEqualTo(level(9));
+    assertThat(reader.woken).isTrue();
+  }
+
+  @Test
+  void theCutThatEndsABackfillIsNotHeldBack() {
+    assertThat(cutIfRowsReach(1)).isEqualTo(level(1));
+    intake.appendHistory(0);
+
+    assertThat(cutIfRowsReach(9)).isEqualTo(level(9));
+    assertThat(reader.woken).isTrue();
+  }
+
+  private Cut cutIfRowsReach(long time) {
+    Cut cut = intake.restrict(new Mostly<>(level(100)), new Mostly<>(level(time))).of(1);
+    arrangements.poll();
+    return cut;
+  }
+
+  private static Cut level(long time) {
+    return Cut.level(new Roster(List.of(DEPOT)), BusyReaderTest.SCHEMA.streams().size(), time);
+  }
+
+  private static DepotClaim claimWith(Reach reach, RowClaim rows) {
+    return new DepotClaim(
+        Coverage.level(reach), 0, true, false, List.of(), List.of(), List.of(), List.of(), rows);
   }
 
   private long position() {
