@@ -112,6 +112,7 @@ public final class Simulation {
   private void play() {
     tell(shape + ", " + cluster.genesis().fleet().retention());
     Residency.watch(cluster);
+    var ledgers = new Ledgers(cluster);
     cluster.machines().forEach(machine -> world.after(dice.upToOneOf(0, 300), machine::start));
     cluster.depots().values().forEach(this::open);
 
@@ -148,6 +149,7 @@ public final class Simulation {
     var auditor = new Auditor();
     cluster.depots().values().forEach(auditor::ask);
     await("every depot counts its facts again", 0, auditor::unanswered);
+    await("every depot shows its ledger", 0, ledgers::unchecked);
   }
 
   private void open(DepotRecord depot) {

@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.engine.token.TokenCipher;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,6 +69,7 @@ final class ScriptedFleet {
   private final ToLongFunction<String> tallyHeapBytes;
   private final Map<String, Machine<DepotNode>> members = new TreeMap<>();
   private final Map<String, Machine<TallyNode>> tallies = new TreeMap<>();
+  private final Map<String, Optional<TokenCipher>> keys = new TreeMap<>();
   private final Map<String, Network> networks = new TreeMap<>();
 
   /** Every depot is a stop of route {@code r}. */
@@ -92,15 +94,18 @@ final class ScriptedFleet {
       Quotas quotas,
       ToLongFunction<String> tallyHeapBytes,
       boolean realCatalog) {
+    this(SCHEMA, seed, depots, tallyNodes, shards, quotas, tallyHeapBytes, realCatalog);
+  }
+
+  private ScriptedFleet(Schema schema, long seed, int depots, int tallyNodes, int shards, Quotas quotas, ToLongFunction<String> tallyHeapBytes, boolean realCatalog) {
     world = new World(seed);
     this.realCatalog = realCatalog;
     this.tallyHeapBytes = tallyHeapBytes;
-    Fleet fleet = SmallFleet.genesis(SCHEMA, depots, 0, tallyNodes, shards).fleet();
+    Fleet fleet = SmallFleet.genesis(schema, depots, 0, tallyNodes, shards).fleet();
     List<byte[]> stops =
         fleet.sites().keySet().stream().map(depot -> Values.encode(List.of("r", depot))).toList();
     genesis =
-        new Genesis(
-            SCHEMA,
+        new Genesis(schema,
             Map.of("route_stop", stops, "region", List.of()),
             OptionalLong.empty(),
             fleet,
@@ -114,6 +119,21 @@ final class ScriptedFleet {
   /** It is changed through {@link #propose}, and {@link #catalog} is idle. */
   static ScriptedFleet withRealCatalog(int depots, int tallyNodes) {
     return new ScriptedFleet(1, depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, true);
+  }
+
+  /** Parcel numbers are blinded, whether or not the example's schema says so. */
+  static ScriptedFleet blinded(int depots, int tallyNodes, int shards) {
+    String text = read("schema.dl").replaceAll("(parcel|item|container): symbol(?! blinded)", "$0 blinded");
+    Schema schema = Language.schema(new Source("schema.dl", text)).orElseThrow();
+    return new ScriptedFleet(schema, 1, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
+  }
+
+  /** Restarts a depot's node with another blinding key, or with none. */
+  void restartWithKey(String node, Optional<TokenCipher> key) {
+    keys.put(node, key);
+    member(node).crash();
+    member(node).start();
+    settle();
   }
 
   static ScriptedFleet seeded(long seed, int depots, int tallyNodes, int shards) {
@@ -163,8 +183,7 @@ final class ScriptedFleet {
                             new DepotNode(
                                 host,
                                 genesis.atRevision(0),
-                                catalogAt(host),
-                                SmallFleet.cipher()))));
+                                catalogAt(host), keys.getOrDefault(name, SmallFleet.cipher())))));
   }
 
   Machine<TallyNode> tally(String name) {

@@ -142,12 +142,17 @@ final class LedgerReplication {
         page -> {
           store.merge(page.entries());
           if (page.entries().isEmpty()) {
-            caughtUp = true;
-            listener.pulled();
+            // The partner's disk may be the next to fail.
+            host.disk().sync(this::pulled);
           } else {
             pullAfter(List.of(page.entries().getLast()));
           }
         });
+  }
+
+  private void pulled() {
+    caughtUp = true;
+    listener.pulled();
   }
 
   private void reply(
