@@ -27,6 +27,8 @@ final class Help {
               "schema",
               "depot",
               "token",
+              "residency",
+              "cap",
               "add-tally",
               "move-shard",
               "backup",

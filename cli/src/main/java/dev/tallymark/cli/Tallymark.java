@@ -1,5 +1,8 @@
 package dev.tallymark.cli;
 
+import dev.tallymark.cli.fleet.BlindingKeyCommand;
+import dev.tallymark.cli.remote.CapCommand;
+import dev.tallymark.cli.remote.ResidencyCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AddDepotCommand;
@@ -59,12 +62,15 @@ import picocli.CommandLine.Model.CommandSpec;
       SchemaCommand.class,
       DepotCommand.class,
       TokenCommand.class,
+      ResidencyCommand.class,
+      CapCommand.class,
       EvalCommand.class,
       ExplainCommand.class,
       UpCommand.class,
       DownCommand.class,
       ConfigureCommand.class,
       CertifyCommand.class,
+      BlindingKeyCommand.class,
       AddDepotCommand.class,
       AddTallyCommand.class,
       MoveShardCommand.class,

@@ -123,6 +123,11 @@ public final class DepotClient {
     }
   }
 
+  /** The depot's ledger of what has left it, by program and by author. For the admin. */
+  public JsonNode disclosures() throws IOException, InterruptedException {
+    return nodes.call("GET", "/v1/disclosures", "");
+  }
+
   /**
    * Promises that no new fact of these streams, or of any if none is named, has so early a clock.
    */

@@ -1,5 +1,7 @@
 package dev.tallymark.client;
 
+import tools.jackson.databind.json.JsonMapper;
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -113,6 +115,22 @@ public final class TallyClient {
    */
   public JsonNode extendSchema(String source) throws IOException, InterruptedException {
     return nodes.call("PUT", "/v1/schema", source);
+  }
+
+  /** Caps the blinded values that are disclosed for a program. Empty lifts the cap. For the admin. */
+  public void capProgram(String program, OptionalLong values) throws IOException, InterruptedException {
+    cap("program", program, values);
+  }
+
+  /** The same for all that one person asks for. */
+  public void capAuthor(String author, OptionalLong values) throws IOException, InterruptedException {
+    cap("author", author, values);
+  }
+
+  private void cap(String kind, String name, OptionalLong values) throws IOException, InterruptedException {
+    var body = JsonMapper.shared().createObjectNode().put(kind, name).putNull("values");
+    values.ifPresent(most -> body.put("values", most));
+    nodes.call("PUT", "/v1/blinding/caps", body.toString());
   }
 
   public List<String> programs() throws IOException, InterruptedException {
