@@ -1,13 +1,11 @@
 package dev.tallymark.cli;
 
-import dev.tallymark.cli.fleet.BlindingKeyCommand;
-import dev.tallymark.cli.remote.CapCommand;
-import dev.tallymark.cli.remote.ResidencyCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AddDepotCommand;
 import dev.tallymark.cli.fleet.AddTallyCommand;
 import dev.tallymark.cli.fleet.BackupCommand;
+import dev.tallymark.cli.fleet.BlindingKeyCommand;
 import dev.tallymark.cli.fleet.CertifyCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
@@ -18,11 +16,13 @@ import dev.tallymark.cli.fleet.RestoreCommand;
 import dev.tallymark.cli.fleet.SalvageCommand;
 import dev.tallymark.cli.fleet.UpCommand;
 import dev.tallymark.cli.lsp.LspCommand;
+import dev.tallymark.cli.remote.CapCommand;
 import dev.tallymark.cli.remote.DeployCommand;
 import dev.tallymark.cli.remote.DepotCommand;
 import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
+import dev.tallymark.cli.remote.ResidencyCommand;
 import dev.tallymark.cli.remote.SchemaCommand;
 import dev.tallymark.cli.remote.SealCommand;
 import dev.tallymark.cli.remote.StatusCommand;

@@ -1,22 +1,24 @@
 package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import dev.tallymark.node.Topic;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Map;
-import dev.tallymark.fakes.Machine;
-import java.util.List;
-import dev.tallymark.depot.disclose.LedgerTotals;
-import java.util.HashSet;
-import java.util.HashMap;
-import dev.tallymark.node.Envelope;
-import dev.tallymark.node.link.DisclosureRequests;
-import dev.tallymark.node.link.DisclosureReplies;
-import java.nio.ByteBuffer;
+
 import dev.tallymark.depot.disclose.Account;
+import dev.tallymark.depot.disclose.LedgerTotals;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.link.DisclosureReplies;
+import dev.tallymark.node.link.DisclosureRequests;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /** Notes the values that each site sends to the tally nodes, and holds its ledger to them. */
 final class Ledgers {
   private final Cluster cluster;
@@ -45,7 +47,9 @@ final class Ledgers {
       return;
     }
     if (!(cluster.depotOf(message.from()).orElse(null) instanceof DepotRecord site)) {
-      DisclosureRequests.decode(message.body()).requests().forEach(one -> requests.put(one.id(), Account.of(one.program(), one.author())));
+      DisclosureRequests.decode(message.body())
+          .requests()
+          .forEach(one -> requests.put(one.id(), Account.of(one.program(), one.author())));
       return;
     }
     for (DisclosureReplies.Reply reply : DisclosureReplies.decode(message.body()).replies()) {
@@ -60,9 +64,12 @@ final class Ledgers {
 
   private void ask(String depot) {
     var least = new TreeMap<Account, Integer>();
-    requireNonNull(disclosed.get(depot)).forEach((account, values) -> least.put(account, values.size()));
+    requireNonNull(disclosed.get(depot))
+        .forEach((account, values) -> least.put(account, values.size()));
     for (Machine<Node.AtDepot> machine : requireNonNull(cluster.depots().get(depot)).machines()) {
-      machine.call(node -> node.depot().ledger(read -> read.ifPresent(ledger -> check(depot, least, ledger))));
+      machine.call(
+          node ->
+              node.depot().ledger(read -> read.ifPresent(ledger -> check(depot, least, ledger))));
     }
   }
 
@@ -73,6 +80,9 @@ final class Ledgers {
             Violation.check(
                 ledger.get(account) instanceof LedgerTotals totals && totals.values() >= values,
                 "a ledger counts every value that its depot has disclosed",
-                depot, account, values, ledger));
+                depot,
+                account,
+                values,
+                ledger));
   }
 }

@@ -1,29 +1,31 @@
 package dev.tallymark.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.tallymark.node.Topic;
-import dev.tallymark.engine.token.TokenCipher;
-import dev.tallymark.seal.Time;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.tally.Tally;
-import dev.tallymark.node.Space;
-import dev.tallymark.fakes.SmallFleet;
-import dev.tallymark.tally.view.SiteTrouble;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.List;
-import dev.tallymark.node.link.LinkText;
-import java.util.stream.IntStream;
-import dev.tallymark.node.Envelope;
-import dev.tallymark.node.fleet.DisclosureCap;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Change;
-import dev.tallymark.node.Batch;
-import java.util.ArrayList;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
-import org.junit.jupiter.params.provider.ValueSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.token.TokenCipher;
+import dev.tallymark.fakes.SmallFleet;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Space;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
+import dev.tallymark.node.link.LinkText;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.view.SiteTrouble;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The twins work on tokens, and depots turn those in answers back into parcel numbers. */
 class DisclosureTest {
   private static final List<Object> ALERT = List.of("lost-parcel", "d000", HOUR);
@@ -37,7 +39,15 @@ class DisclosureTest {
   @Test
   void onlyTheParcelInAnAlertLeavesItsDepot() {
     var seen = new StringBuilder();
-    fleet.world.network().tap(message -> seen.append(message.topic() == Topic.PAIR ? "" : LinkText.describe(message.topic(), message.body())));
+    fleet
+        .world
+        .network()
+        .tap(
+            message ->
+                seen.append(
+                    message.topic() == Topic.PAIR
+                        ? ""
+                        : LinkText.describe(message.topic(), message.body())));
     loseOneParcel();
 
     assertThat(fleet.answers("t0", missing)).containsExactly(ALERT);
@@ -59,7 +69,14 @@ class DisclosureTest {
   @ParameterizedTest
   @ValueSource(strings = {"d000", "d001", "d002", "d003"})
   void anyOneDepotIsEnough(String depot) {
-    fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE && message.to().startsWith("d") && !message.to().startsWith(depot));
+    fleet
+        .world
+        .network()
+        .lose(
+            message ->
+                message.topic() == Topic.DISCLOSURE
+                    && message.to().startsWith("d")
+                    && !message.to().startsWith(depot));
     loseOneParcel();
 
     assertThat(fleet.answers("t0", missing)).containsExactly(ALERT);
@@ -81,15 +98,26 @@ class DisclosureTest {
   @Test
   void theAnswersOfAProgramThatStopsDuringACheckpointAreSavedWithIt() {
     fleet.tally("t1").crash();
-    IntStream.range(0, 8).forEach(i -> fleet.deploy("other" + i, ScriptedFleet.example("late_per_route")));
+    IntStream.range(0, 8)
+        .forEach(i -> fleet.deploy("other" + i, ScriptedFleet.example("late_per_route")));
     fleet.catalog.apply(new Change.CapDisclosures(DisclosureCap.FLEET, OptionalLong.of(0)));
     var refusals = new ArrayList<Envelope>();
-    fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE && message.to().equals("t0") && refusals.add(message));
+    fleet
+        .world
+        .network()
+        .lose(
+            message ->
+                message.topic() == Topic.DISCLOSURE
+                    && message.to().equals("t0")
+                    && refusals.add(message));
     loseOneParcel();
     fleet.world.run(4 * CHECKPOINT_MILLIS);
     fleet.close(31 * HOUR, "d000");
     var saving = new ArrayList<Batch>();
-    fleet.tally("t0").disk().observe(batch -> saving.addAll(isCheckpoint(batch) ? List.of(batch) : List.of()));
+    fleet
+        .tally("t0")
+        .disk()
+        .observe(batch -> saving.addAll(isCheckpoint(batch) ? List.of(batch) : List.of()));
     assertThat(fleet.world.runUntil(() -> !saving.isEmpty(), 4 * CHECKPOINT_MILLIS)).isTrue();
     fleet.world.network().heal();
     refusals.forEach(fleet.world.network()::replay);
@@ -119,7 +147,10 @@ class DisclosureTest {
   @Test
   void aDepotDisclosesNothingForAProgramThatTheCatalogLacks() {
     var requests = new ArrayList<Envelope>();
-    fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE && requests.add(message));
+    fleet
+        .world
+        .network()
+        .lose(message -> message.topic() == Topic.DISCLOSURE && requests.add(message));
     loseOneParcel();
     fleet.catalog.apply(new Change.RemoveProgram(missing.origin()));
     fleet.deploy("missing", ScriptedFleet.example("late_per_route"));
@@ -142,7 +173,10 @@ class DisclosureTest {
     assertThat(fleet.answers("t0", missing)).isEmpty();
     assertThat(fleet.tally("t0").node().troubles())
         .singleElement()
-        .matches(trouble -> trouble.cause() == SiteTrouble.Cause.WRONG_KEY && trouble.detail().contains("d001-a"));
+        .matches(
+            trouble ->
+                trouble.cause() == SiteTrouble.Cause.WRONG_KEY
+                    && trouble.detail().contains("d001-a"));
 
     fleet.restartWithKey("d001-a", SmallFleet.cipher());
     assertThat(fleet.answers("t0", missing)).containsExactly(ALERT);
@@ -170,7 +204,8 @@ class DisclosureTest {
   }
 
   private static boolean isCheckpoint(Batch batch) {
-    return batch.edits().stream().anyMatch(edit -> edit instanceof Batch.Put put && Space.SHARD.has(put.key()));
+    return batch.edits().stream()
+        .anyMatch(edit -> edit instanceof Batch.Put put && Space.SHARD.has(put.key()));
   }
 
   private long work(Deployment program) {

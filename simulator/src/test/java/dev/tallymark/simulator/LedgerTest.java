@@ -1,27 +1,29 @@
 package dev.tallymark.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.engine.Values;
-import java.util.TreeSet;
-import dev.tallymark.node.Topic;
-import dev.tallymark.engine.token.Token;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.tally.Tally;
-import java.util.SortedMap;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import dev.tallymark.depot.disclose.LedgerTotals;
-import dev.tallymark.depot.disclose.LedgerMessage;
-import java.util.stream.IntStream;
-import dev.tallymark.node.link.DisclosureReplies;
-import dev.tallymark.node.fleet.DisclosureCap;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Change;
-import java.util.ArrayList;
-import dev.tallymark.depot.disclose.Account;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.depot.disclose.Account;
+import dev.tallymark.depot.disclose.LedgerMessage;
+import dev.tallymark.depot.disclose.LedgerTotals;
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.token.Token;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
+import dev.tallymark.node.link.DisclosureReplies;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** The depots count what leaves them, and keep to the operator's caps. */
 class LedgerTest {
   private static final List<String> DEPOTS = List.of("d000", "d001", "d002");
@@ -73,14 +75,21 @@ class LedgerTest {
     fleet.scans(List.of("a", "b", "c"), "d000", HOUR, "arrive");
     fleet.close(30 * HOUR, "d000", "d001");
     fleet.settle();
-    List<String> members = DEPOTS.stream().flatMap(depot -> ScriptedFleet.site(depot).stream()).toList();
+    List<String> members =
+        DEPOTS.stream().flatMap(depot -> ScriptedFleet.site(depot).stream()).toList();
     members.forEach(node -> fleet.member(node).disk().setSyncMillis(50, 50));
     var disclosers = new TreeSet<String>();
-    fleet.world.network().tap(message -> {
-      if (message.topic() == Topic.DISCLOSURE && message.from().startsWith("d") && !DisclosureReplies.decode(message.body()).replies().isEmpty()) {
-        disclosers.add(message.from());
-      }
-    });
+    fleet
+        .world
+        .network()
+        .tap(
+            message -> {
+              if (message.topic() == Topic.DISCLOSURE
+                  && message.from().startsWith("d")
+                  && !DisclosureReplies.decode(message.body()).replies().isEmpty()) {
+                disclosers.add(message.from());
+              }
+            });
     fleet.close(30 * HOUR, "d002");
     assertThat(fleet.world.runUntil(() -> !disclosers.isEmpty(), 5_000)).isTrue();
     fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
@@ -95,7 +104,17 @@ class LedgerTest {
   void aMemberWithAnEmptyDiskGoesOnFromItsPartnersCopy() {
     lose(40);
     assertThat(disclosed("missing")).isEqualTo(80);
-    Runnable mend = fleet.world.network().lose(message -> message.topic() == Topic.LEDGER && LedgerMessage.decode(message.body()).entries().stream().findAny().isPresent() && message.to().endsWith("-a"));
+    Runnable mend =
+        fleet
+            .world
+            .network()
+            .lose(
+                message ->
+                    message.topic() == Topic.LEDGER
+                        && LedgerMessage.decode(message.body()).entries().stream()
+                            .findAny()
+                            .isPresent()
+                        && message.to().endsWith("-a"));
     for (String depot : DEPOTS) {
       fleet.member(depot + "-a").wipe();
       fleet.member(depot + "-a").start();
@@ -125,7 +144,9 @@ class LedgerTest {
     lose(30);
     assertThat(fleet.answers("t0", missing)).hasSize(30);
     lose(200);
-    assertThat(fleet.tally("t0").node().suspended(missing)).hasValueSatisfying(reason -> assertThat(reason).contains("the cap of 100 on program missing"));
+    assertThat(fleet.tally("t0").node().suspended(missing))
+        .hasValueSatisfying(
+            reason -> assertThat(reason).contains("the cap of 100 on program missing"));
     assertThat(disclosed("missing")).isBetween(60L, 100L);
 
     cap(DisclosureCap.ofProgram("missing"), 1_000);
@@ -137,7 +158,8 @@ class LedgerTest {
   void anAuthorsCapCoversAllOfTheirProgramsAndNobodyElses() {
     cap(DisclosureCap.ofAuthor("ann"), 50);
     List<String> names = List.of("a", "b", "c");
-    names.forEach(name -> fleet.catalog.apply(new Change.AddProgram(name, missing.source(), 0, true, "ann")));
+    names.forEach(
+        name -> fleet.catalog.apply(new Change.AddProgram(name, missing.source(), 0, true, "ann")));
     lose(20);
 
     assertThat(names.stream().mapToLong(this::disclosed).sum()).isBetween(20L, 50L);
@@ -165,15 +187,25 @@ class LedgerTest {
     cap(DisclosureCap.ofAuthor("eve"), 0);
 
     assertThat(held("eve").capped()).isPresent();
-    assertThat(held("ann").rows()).singleElement().matches(row -> Values.decode(row.values()).contains("held-parcel"));
-    assertThat(DEPOTS.stream().flatMap(depot -> ledger(depot + "-a").entrySet().stream()).filter(entry -> entry.getValue().values() > 0).map(Map.Entry::getKey))
+    assertThat(held("ann").rows())
+        .singleElement()
+        .matches(row -> Values.decode(row.values()).contains("held-parcel"));
+    assertThat(
+            DEPOTS.stream()
+                .flatMap(depot -> ledger(depot + "-a").entrySet().stream())
+                .filter(entry -> entry.getValue().values() > 0)
+                .map(Map.Entry::getKey))
         .containsOnly(new Account("missing", "ann"));
   }
 
   /** So many parcels are scanned once, and a day later every depot has closed. */
   private void lose(int parcels) {
     long start = 30 * HOUR * day++;
-    fleet.scans(IntStream.range(0, parcels).mapToObj(i -> day + "-" + i).toList(), "d000", start + HOUR, "arrive");
+    fleet.scans(
+        IntStream.range(0, parcels).mapToObj(i -> day + "-" + i).toList(),
+        "d000",
+        start + HOUR,
+        "arrive");
     fleet.close(start + 30 * HOUR, DEPOTS.toArray(String[]::new));
     fleet.settle();
   }

@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.engine.token.TokenCipher;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.fakes.FakeCatalog;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
@@ -97,7 +97,15 @@ final class ScriptedFleet {
     this(SCHEMA, seed, depots, tallyNodes, shards, quotas, tallyHeapBytes, realCatalog);
   }
 
-  private ScriptedFleet(Schema schema, long seed, int depots, int tallyNodes, int shards, Quotas quotas, ToLongFunction<String> tallyHeapBytes, boolean realCatalog) {
+  private ScriptedFleet(
+      Schema schema,
+      long seed,
+      int depots,
+      int tallyNodes,
+      int shards,
+      Quotas quotas,
+      ToLongFunction<String> tallyHeapBytes,
+      boolean realCatalog) {
     world = new World(seed);
     this.realCatalog = realCatalog;
     this.tallyHeapBytes = tallyHeapBytes;
@@ -105,7 +113,8 @@ final class ScriptedFleet {
     List<byte[]> stops =
         fleet.sites().keySet().stream().map(depot -> Values.encode(List.of("r", depot))).toList();
     genesis =
-        new Genesis(schema,
+        new Genesis(
+            schema,
             Map.of("route_stop", stops, "region", List.of()),
             OptionalLong.empty(),
             fleet,
@@ -123,9 +132,11 @@ final class ScriptedFleet {
 
   /** Parcel numbers are blinded, whether or not the example's schema says so. */
   static ScriptedFleet blinded(int depots, int tallyNodes, int shards) {
-    String text = read("schema.dl").replaceAll("(parcel|item|container): symbol(?! blinded)", "$0 blinded");
+    String text =
+        read("schema.dl").replaceAll("(parcel|item|container): symbol(?! blinded)", "$0 blinded");
     Schema schema = Language.schema(new Source("schema.dl", text)).orElseThrow();
-    return new ScriptedFleet(schema, 1, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
+    return new ScriptedFleet(
+        schema, 1, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
   }
 
   /** Restarts a depot's node with another blinding key, or with none. */
@@ -183,7 +194,8 @@ final class ScriptedFleet {
                             new DepotNode(
                                 host,
                                 genesis.atRevision(0),
-                                catalogAt(host), keys.getOrDefault(name, SmallFleet.cipher())))));
+                                catalogAt(host),
+                                keys.getOrDefault(name, SmallFleet.cipher())))));
   }
 
   Machine<TallyNode> tally(String name) {

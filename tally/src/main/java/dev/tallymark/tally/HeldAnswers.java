@@ -111,11 +111,13 @@ final class HeldAnswers {
   }
 
   private static List<Tally.HeldRow> withValues(List<Tally.HeldRow> held, List<byte[]> values) {
-        // A token may turn out to stand for a constant that the program gives in the clear too.
+    // A token may turn out to stand for a constant that the program gives in the clear too.
     var distinct = new LinkedHashMap<List<Object>, Tally.HeldRow>();
     for (int i = 0; i < held.size(); i++) {
       Tally.HeldRow row = held.get(i);
-      distinct.putIfAbsent(List.of(row.relation().name(), ByteBuffer.wrap(values.get(i))), new Tally.HeldRow(row.relation(), values.get(i), row.awaits()));
+      distinct.putIfAbsent(
+          List.of(row.relation().name(), ByteBuffer.wrap(values.get(i))),
+          new Tally.HeldRow(row.relation(), values.get(i), row.awaits()));
     }
     return List.copyOf(distinct.values());
   }

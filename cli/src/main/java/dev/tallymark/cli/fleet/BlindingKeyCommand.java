@@ -1,17 +1,19 @@
 package dev.tallymark.cli.fleet;
 
 import dev.tallymark.server.Json;
-import java.io.IOException;
-import java.util.HexFormat;
-import dev.tallymark.server.config.FleetDir;
-import java.nio.file.Files;
-import picocli.CommandLine.Command;
-import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.BlindingKeys;
+import dev.tallymark.server.config.FleetDir;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import picocli.CommandLine.Command;
+
 /** {@code tallymark blinding-key}. It writes the key first, so it is safe to run again. */
 @Command(
     name = "blinding-key",
-    description = "Makes a blinding key for a running fleet that an earlier version founded without one.")
+    description =
+        "Makes a blinding key for a running fleet that an earlier version founded without one.")
 public final class BlindingKeyCommand extends FleetCommand {
   @Override
   void run(FleetDir dir) throws IOException, InterruptedException {

@@ -1,15 +1,16 @@
 package dev.tallymark.cli.remote;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import tools.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import dev.tallymark.server.Json;
 import java.io.IOException;
-import picocli.CommandLine.Command;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** {@code tallymark cap}. */
 @Command(
     name = "cap",
@@ -21,7 +22,10 @@ public final class CapCommand extends RemoteCommand {
     @Option(names = "--program", paramLabel = "NAME", description = "Caps one program.")
     @Nullable String program;
 
-    @Option(names = "--author", paramLabel = "NAME", description = "Caps all that one person asks for.")
+    @Option(
+        names = "--author",
+        paramLabel = "NAME",
+        description = "Caps all that one person asks for.")
     @Nullable String author;
 
     @Option(names = "--fleet", description = "Caps all programs together.")
@@ -62,10 +66,13 @@ public final class CapCommand extends RemoteCommand {
     if (scope == null || values == null || !values.matches("none|\\d{1,18}")) {
       throw Failure.usage("Give --program NAME, --author NAME or --fleet, and a number or `none`.");
     }
-    ObjectNode body = Json.object().put("values", values.equals("none") ? null : Long.valueOf(values));
+    ObjectNode body =
+        Json.object().put("values", values.equals("none") ? null : Long.valueOf(values));
     if (scope.fleet) {
       return body;
     }
-    return scope.program != null ? body.put("program", scope.program) : body.put("author", scope.author);
+    return scope.program != null
+        ? body.put("program", scope.program)
+        : body.put("author", scope.author);
   }
 }

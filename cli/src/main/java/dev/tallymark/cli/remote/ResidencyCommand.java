@@ -1,21 +1,26 @@
 package dev.tallymark.cli.remote;
 
-import java.util.Optional;
-import picocli.CommandLine.Option;
-import java.util.List;
-import tools.jackson.databind.JsonNode;
-import java.io.IOException;
-import picocli.CommandLine.Command;
-import java.util.stream.Collectors;
-import dev.tallymark.client.Refused;
 import dev.tallymark.client.Calls;
+import dev.tallymark.client.Refused;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
 /** {@code tallymark residency}. */
 @Command(
     name = "residency",
-    description = "Shows what leaves the depots, in which form, for how long, and what their ledgers count.",
-    footer = "%nIt takes the admin's token. It exits with 5 if some depot's ledger could not be read.")
+    description =
+        "Shows what leaves the depots, in which form, for how long, and what their ledgers count.",
+    footer =
+        "%nIt takes the admin's token. It exits with 5 if some depot's ledger could not be read.")
 public final class ResidencyCommand extends RemoteCommand {
-  @Option(names = "--ledgers-only", description = "Leaves out each program's analysis, which is slow for thousands.")
+  @Option(
+      names = "--ledgers-only",
+      description = "Leaves out each program's analysis, which is slow for thousands.")
   private boolean ledgersOnly;
 
   @Override
@@ -27,7 +32,8 @@ public final class ResidencyCommand extends RemoteCommand {
     var report = new ResidencyReport(tally.get("/v1/schema"), tally.get("/v1/blinding"));
     if (!ledgersOnly) {
       List<String> names = namesIn(tally.get("/v1/programs").path("programs"), "name");
-      Together.each(names, name -> analysisOf(tally, name)).forEach(one -> one.ifPresent(report::addProgram));
+      Together.each(names, name -> analysisOf(tally, name))
+          .forEach(one -> one.ifPresent(report::addProgram));
     }
     // The catalog's list, so that a depot which cluster.json lacks is not left out in silence.
     List<String> depots = namesIn(tally.get("/v1/depots").path("depots"), "depot");
@@ -46,7 +52,8 @@ public final class ResidencyCommand extends RemoteCommand {
   }
 
   /** Empty if the program has been removed meanwhile. */
-  private static Optional<JsonNode> analysisOf(Calls tally, String name) throws IOException, InterruptedException {
+  private static Optional<JsonNode> analysisOf(Calls tally, String name)
+      throws IOException, InterruptedException {
     try {
       return Optional.of(tally.get(program(name)));
     } catch (Refused e) {
@@ -57,7 +64,8 @@ public final class ResidencyCommand extends RemoteCommand {
     }
   }
 
-  private static Optional<JsonNode> ledgerOf(Fleet fleet, String depot) throws InterruptedException {
+  private static Optional<JsonNode> ledgerOf(Fleet fleet, String depot)
+      throws InterruptedException {
     try {
       return fleet.depots().contains(depot)
           ? Optional.of(fleet.asAdminAt(depot).get("/v1/disclosures"))
@@ -68,21 +76,26 @@ public final class ResidencyCommand extends RemoteCommand {
   }
 
   private void print(JsonNode report) {
-    var streams = new Table("STREAM", "NEVER LEAVES", "ONLY AS TOKENS", "MAY LEAVE IN THE CLEAR", "OFFSITE LIMIT");
+    var streams =
+        new Table(
+            "STREAM", "NEVER LEAVES", "ONLY AS TOKENS", "MAY LEAVE IN THE CLEAR", "OFFSITE LIMIT");
     for (JsonNode stream : report.path("streams")) {
       streams.row(
           stream.path("name").asString(),
           words(stream.path("private")),
           words(stream.path("blinded")),
           words(stream.path("open")),
-          stream.hasNonNull("offsite_ms") ? Times.exactly(stream.get("offsite_ms").asLong()) : "none");
+          stream.hasNonNull("offsite_ms")
+              ? Times.exactly(stream.get("offsite_ms").asLong())
+              : "none");
     }
     streams.print(out());
     report.path("programs").forEachEntry(this::printProgram);
     printCounts("PROGRAM", report.path("programs"));
     printCounts("AUTHOR", report.path("authors"));
-    say("\nThese are the sums of %s. Two depots count each value, and what programs share counts for each.\n"
-        .formatted(Table.count(report.path("depots").size(), "ledger")));
+    say(
+        "\nThese are the sums of %s. Two depots count each value, and what programs share counts for each.\n"
+            .formatted(Table.count(report.path("depots").size(), "ledger")));
     out().println();
     CapCommand.print(report.path("caps"), out());
   }
@@ -91,12 +104,20 @@ public final class ResidencyCommand extends RemoteCommand {
     if (program.has("leaves")) {
       say("\n" + name);
       for (JsonNode sent : program.path("leaves")) {
-        say("  sends %s: in the clear %s; as tokens %s"
-            .formatted(sent.path("relation").asString(), words(sent.path("clear")), words(sent.path("tokens"))));
+        say(
+            "  sends %s: in the clear %s; as tokens %s"
+                .formatted(
+                    sent.path("relation").asString(),
+                    words(sent.path("clear")),
+                    words(sent.path("tokens"))));
       }
       for (JsonNode kept : program.path("kept")) {
-        say("  keeps %s (%s) off site %s"
-            .formatted(kept.path("relation").asString(), words(kept.path("columns")), kept.path("until").asString()));
+        say(
+            "  keeps %s (%s) off site %s"
+                .formatted(
+                    kept.path("relation").asString(),
+                    words(kept.path("columns")),
+                    kept.path("until").asString()));
       }
     }
   }
@@ -104,7 +125,12 @@ public final class ResidencyCommand extends RemoteCommand {
   private void printCounts(String heading, JsonNode entries) {
     var table = new Table(heading, "VALUES DISCLOSED", "TUPLES SENT", "BYTES SENT");
     entries.forEachEntry(
-        (name, one) -> table.row(name, one.path("values").asLong(), one.path("tuples").asLong(), one.path("bytes").asLong()));
+        (name, one) ->
+            table.row(
+                name,
+                one.path("values").asLong(),
+                one.path("tuples").asLong(),
+                one.path("bytes").asLong()));
     out().println();
     table.print(out());
   }
@@ -114,6 +140,8 @@ public final class ResidencyCommand extends RemoteCommand {
   }
 
   private static String words(JsonNode list) {
-    return list.isEmpty() ? "-" : list.valueStream().map(JsonNode::asString).collect(Collectors.joining(", "));
+    return list.isEmpty()
+        ? "-"
+        : list.valueStream().map(JsonNode::asString).collect(Collectors.joining(", "));
   }
 }

@@ -1,15 +1,18 @@
 package dev.tallymark.cli.remote;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.function.Predicate;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Map;
-import java.util.List;
-import tools.jackson.databind.JsonNode;
 import dev.tallymark.server.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
-/** Puts together what the schema, the running programs and the depots' ledgers say about residency. */
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Puts together what the schema, the running programs and the depots' ledgers say about residency.
+ */
 final class ResidencyReport {
   private static final List<String> COUNTS = List.of("values", "tuples", "bytes");
 
@@ -45,7 +48,8 @@ final class ResidencyReport {
           .addAll(export.path("columns").valueStream().filter(it -> !tokens.contains(it)).toList());
       sent.putArray("tokens").addAll(tokens);
     }
-    one.putArray("kept").addAll(program.path("state").valueStream().filter(ResidencyReport::isOffsite).toList());
+    one.putArray("kept")
+        .addAll(program.path("state").valueStream().filter(ResidencyReport::isOffsite).toList());
   }
 
   /** Takes the reply to {@code GET /v1/disclosures}. */
@@ -57,7 +61,8 @@ final class ResidencyReport {
               depot,
               entry(programs, account.path("program").asString()),
               entry(authors, account.path("author").asString()))) {
-        COUNTS.forEach(count -> sum.put(count, sum.path(count).asLong() + account.path(count).asLong()));
+        COUNTS.forEach(
+            count -> sum.put(count, sum.path(count).asLong() + account.path(count).asLong()));
       }
     }
   }
@@ -78,12 +83,15 @@ final class ResidencyReport {
   }
 
   private static ObjectNode entry(Map<String, ObjectNode> entries, String name) {
-    return entries.computeIfAbsent(name, _ -> Json.object().put("values", 0L).put("tuples", 0L).put("bytes", 0L));
+    return entries.computeIfAbsent(
+        name, _ -> Json.object().put("values", 0L).put("tuples", 0L).put("bytes", 0L));
   }
 
   private static JsonNode columnsOf(JsonNode stream, Predicate<String> role) {
     return Json.tree(
-        stream.path("columns").valueStream()
+        stream
+            .path("columns")
+            .valueStream()
             .filter(column -> role.test(column.path("role").asString()))
             .map(column -> column.path("name").asString())
             .toList());

@@ -1,17 +1,19 @@
 package dev.tallymark.cli.northgate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.nio.file.Path;
+
 import java.io.IOException;
-import java.util.HashSet;
 import java.nio.file.Files;
-import java.util.stream.Collectors;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
 /** Finds the numbers of known parcels and containers in bytes, by their digits alone. */
 record Barcodes(Set<String> known) {
   private static final int DIGITS = 14;

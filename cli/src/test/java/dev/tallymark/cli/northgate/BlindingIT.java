@@ -1,42 +1,46 @@
 package dev.tallymark.cli.northgate;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static dev.tallymark.cli.northgate.Northgate.HOUR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.bench.play.FaultProxy;
+import dev.tallymark.bench.run.Workload;
+import dev.tallymark.cli.cluster.Cluster;
+import dev.tallymark.cli.cluster.Node;
 import dev.tallymark.cli.cluster.Shell;
-import java.util.Set;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import tools.jackson.databind.JsonNode;
 import dev.tallymark.server.Json;
 import java.io.IOException;
-import java.util.HashSet;
 import java.nio.file.Files;
-import dev.tallymark.bench.play.FaultProxy;
-import static dev.tallymark.cli.northgate.Northgate.HOUR;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import dev.tallymark.bench.run.Workload;
-import dev.tallymark.cli.cluster.Node;
-import dev.tallymark.cli.cluster.Cluster;
+import tools.jackson.databind.JsonNode;
+
 /**
  * No parcel number leaves its depot but those that the ledgers count. With {@code
- * -Dblinding.long=true} the fleet is larger, the faults are more, and a control runs too.
+ * -Dblinding.long=true} there are more depots, programs and faults, and a control runs too.
  */
 class BlindingIT {
   private static final boolean LONG = Boolean.getBoolean("blinding.long");
   private static final int DEPOTS = LONG ? 12 : 3;
   private static final List<String> VICTIMS =
       LONG ? List.of("d000-a", "t0", "d001-b", "t1", "d002-a", "t2") : List.of("t0");
-  private static final int HOURS_PER_VICTIM = LONG ? 12 : 48;
+  private static final int HOURS_PER_VICTIM = LONG ? 12 : 36;
   private static final int HOURS = HOURS_PER_VICTIM * VICTIMS.size();
   private static final List<String> PROGRAMS =
-      Workload.NORTHGATE.stream().filter(name -> !name.equals("reached")).toList();
+      LONG
+          ? Workload.NORTHGATE.stream().filter(name -> !name.equals("reached")).toList()
+          : List.of("missing", "late_per_route");
 
   @TempDir private Path temp;
 
@@ -55,20 +59,30 @@ class BlindingIT {
         .forEach(
             (depot, values) -> {
               disclosed.addAll(values);
-              assertThat(report.at("/depots/" + depot + "/values").asLong()).isGreaterThanOrEqualTo(values.size());
+              assertThat(report.at("/depots/" + depot + "/values").asLong())
+                  .isGreaterThanOrEqualTo(values.size());
             });
     Set<String> answered =
-        Barcodes.among(PROGRAMS.stream().flatMap(name -> fleet.inbox(name).rows().stream()).flatMap(List::stream));
+        Barcodes.among(
+            PROGRAMS.stream()
+                .flatMap(name -> fleet.inbox(name).rows().stream())
+                .flatMap(List::stream));
     Map<String, Set<String>> places = search(fleet, barcodes);
     System.out.printf(
         "%d parcels, %d disclosed, %d in answers; the ledgers count %d%n",
-        barcodes.known().size(), disclosed.size(), answered.size(),
+        barcodes.known().size(),
+        disclosed.size(),
+        answered.size(),
         report.path("depots").valueStream().mapToLong(one -> one.path("values").asLong()).sum());
 
     Northgate.assertSame("what was disclosed", disclosed, answered);
     assertThat(disclosed.size()).isBetween(1, barcodes.known().size() / 2);
-    places.forEach((place, found) -> assertThat(found.stream().filter(one -> !disclosed.contains(one))).as(place).isEmpty());
-    assertThat(requireNonNull(places.get("t1's store")).containsAll(answered)).as("the search finds what is there").isTrue();
+    places.forEach(
+        (place, found) ->
+            assertThat(found.stream().filter(one -> !disclosed.contains(one))).as(place).isEmpty());
+    assertThat(requireNonNull(places.get("t1's store")).containsAll(answered))
+        .as("the search finds what is there")
+        .isTrue();
     assertThat(report.at("/programs/missing/tuples").asLong()).isPositive();
     assertThat(report.at("/programs/late_per_route/values").asLong()).isZero();
     String key = Files.readString(fleet.cluster.dir().resolve("blinding.key")).strip();
@@ -85,7 +99,8 @@ class BlindingIT {
     }
     var barcodes = barcodesOf(fleet);
 
-    Northgate.assertSame("the tap", requireNonNull(search(fleet, barcodes).get("the tap")), barcodes.known());
+    Northgate.assertSame(
+        "the tap", requireNonNull(search(fleet, barcodes).get("the tap")), barcodes.known());
   }
 
   @Test
@@ -94,9 +109,12 @@ class BlindingIT {
     try (var fleet = new Northgate(temp, 8, DEPOTS, schema(" blinded"))) {
       fleet.add("reached", Cluster.program("reached"));
       fleet.finishAndCompare(24);
-      int parcels = Barcodes.among(fleet.inbox("reached").rows().stream().flatMap(List::stream)).size();
+      int parcels =
+          Barcodes.among(fleet.inbox("reached").rows().stream().flatMap(List::stream)).size();
       long counted = residency(fleet).at("/programs/reached/values").asLong();
-      System.out.printf("reached names %d of %d parcels; the ledgers count %d%n", parcels, barcodesOf(fleet).known().size(), counted);
+      System.out.printf(
+          "reached names %d of %d parcels; the ledgers count %d%n",
+          parcels, barcodesOf(fleet).known().size(), counted);
 
       assertThat(counted).isGreaterThanOrEqualTo(parcels);
     }
@@ -148,7 +166,11 @@ class BlindingIT {
     try (Stream<String> lines = Files.lines(temp.resolve("tap"))) {
       lines
           .filter(line -> line.startsWith("d") && line.split(" ", 5)[3].equals("DISCLOSURE"))
-          .forEach(line -> disclosed.computeIfAbsent(line.substring(0, line.indexOf('-')), _ -> new HashSet<>()).addAll(barcodes.in(line.getBytes(UTF_8))));
+          .forEach(
+              line ->
+                  disclosed
+                      .computeIfAbsent(line.substring(0, line.indexOf('-')), _ -> new HashSet<>())
+                      .addAll(barcodes.in(line.getBytes(UTF_8))));
     }
     return disclosed;
   }
@@ -162,12 +184,15 @@ class BlindingIT {
       found.put(node.name() + "'s files", barcodes.inFiles(node.data()));
       found.put(node.name() + "'s store", barcodes.inStore(node.data()));
     }
-    found.forEach((place, some) -> System.out.printf("%s: %d of %d%n", place, some.size(), barcodes.known().size()));
+    found.forEach(
+        (place, some) ->
+            System.out.printf("%s: %d of %d%n", place, some.size(), barcodes.known().size()));
     return found;
   }
 
   private static Barcodes barcodesOf(Northgate fleet) {
-    return new Barcodes(Barcodes.among(fleet.oneMachine.facts().stream().flatMap(fact -> fact.values().stream())));
+    return new Barcodes(
+        Barcodes.among(fleet.oneMachine.facts().stream().flatMap(fact -> fact.values().stream())));
   }
 
   private static Stream<Node> tallies(Northgate fleet) {

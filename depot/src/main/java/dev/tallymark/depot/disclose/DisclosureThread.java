@@ -145,7 +145,7 @@ public final class DisclosureThread {
 
     Parts(Fleet fleet) {
       ledger = new Ledger(host, siteIn(fleet), this::collectTraffic, this::retry);
-      traffic = new TrafficCollector(host.clock(), fleet, ledger);
+      traffic = new TrafficCollector(host.clock(), genesis, fleet, ledger);
       discloser =
           new Discloser(
               host,

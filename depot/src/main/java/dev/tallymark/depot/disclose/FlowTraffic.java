@@ -1,6 +1,7 @@
 package dev.tallymark.depot.disclose;
 
 import dev.tallymark.analyzer.share.Extract;
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.RowOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -8,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,15 +71,15 @@ public final class FlowTraffic {
   }
 
   /** Hands over all that it has counted since the last time. */
-  void collect(Map<Long, Deployment> runs, Charges charges) {
+  void collect(
+      Map<Long, Deployment> runs, Function<Deployment, Outline> outlines, Charges charges) {
     if (!(take() instanceof Counts taken)) {
       return;
     }
     for (long id : programs) {
       if (runs.get(id) instanceof Deployment program) {
         charge(program, taken.byProgram.get(id), charges);
-        program.outline().stream()
-            .flatMap(outline -> outline.extracts().stream())
+        outlines.apply(program).extracts().stream()
             .mapToLong(Extract::id)
             .distinct()
             .forEach(extract -> charge(program, taken.byExtract.get(extract), charges));

@@ -1,14 +1,18 @@
 package dev.tallymark.depot.disclose;
 
+import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Planned;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Moves what the flows have counted into the ledger, every few seconds and when it is read. */
@@ -19,9 +23,13 @@ final class TrafficCollector {
   /** Each program that has had traffic costs a write on both members. */
   private static final long PERIOD_MILLIS_PER_PROGRAM = 20;
 
+  private final Genesis genesis;
   private final Ledger ledger;
   private final Alarm alarm;
   private final List<FlowTraffic> uncollected = new ArrayList<>();
+
+  /** For the programs that an earlier version stored without an outline. */
+  private final Map<Long, Outline> compiled = new HashMap<>();
 
   /** Programs that have gone from the catalog lately. A flow may still have counts for them. */
   private List<Deployment> departed = new ArrayList<>();
@@ -29,7 +37,8 @@ final class TrafficCollector {
   private List<Deployment> departedBefore = List.of();
   private Fleet fleet;
 
-  TrafficCollector(Clock clock, Fleet fleet, Ledger ledger) {
+  TrafficCollector(Clock clock, Genesis genesis, Fleet fleet, Ledger ledger) {
+    this.genesis = genesis;
     this.fleet = fleet;
     this.ledger = ledger;
     alarm = new Alarm(clock, this::collect);
@@ -57,10 +66,12 @@ final class TrafficCollector {
         .flatMap(Collection::stream)
         .flatMap(Deployment::runs)
         .forEach(run -> runs.put(run.id(), run));
+    compiled.keySet().retainAll(runs.keySet());
     var totals = new LinkedHashMap<Account, LedgerTotals>();
     for (FlowTraffic flow : uncollected) {
       flow.collect(
           runs,
+          this::outlineOf,
           (program, tuples, bytes) ->
               totals.merge(
                   Account.of(program.name(), program.author()),
@@ -71,6 +82,15 @@ final class TrafficCollector {
     uncollected.clear();
     departedBefore = departed;
     departed = new ArrayList<>();
+  }
+
+  private Outline outlineOf(Deployment program) {
+    return program
+        .outline()
+        .orElseGet(
+            () ->
+                compiled.computeIfAbsent(
+                    program.id(), _ -> Planned.of(program, genesis).outline()));
   }
 
   private void schedule() {
