@@ -1,15 +1,15 @@
 package dev.tallymark.client;
 
-import tools.jackson.databind.json.JsonMapper;
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What an analyst does, at whichever tally node answers. Threads may share it. */
 public final class TallyClient {
@@ -117,17 +117,22 @@ public final class TallyClient {
     return nodes.call("PUT", "/v1/schema", source);
   }
 
-  /** Caps the blinded values that are disclosed for a program. Empty lifts the cap. For the admin. */
-  public void capProgram(String program, OptionalLong values) throws IOException, InterruptedException {
+  /**
+   * Caps the blinded values that are disclosed for a program. Empty lifts the cap. For the admin.
+   */
+  public void capProgram(String program, OptionalLong values)
+      throws IOException, InterruptedException {
     cap("program", program, values);
   }
 
   /** The same for all that one person asks for. */
-  public void capAuthor(String author, OptionalLong values) throws IOException, InterruptedException {
+  public void capAuthor(String author, OptionalLong values)
+      throws IOException, InterruptedException {
     cap("author", author, values);
   }
 
-  private void cap(String kind, String name, OptionalLong values) throws IOException, InterruptedException {
+  private void cap(String kind, String name, OptionalLong values)
+      throws IOException, InterruptedException {
     var body = JsonMapper.shared().createObjectNode().put(kind, name).putNull("values");
     values.ifPresent(most -> body.put("values", most));
     nodes.call("PUT", "/v1/blinding/caps", body.toString());

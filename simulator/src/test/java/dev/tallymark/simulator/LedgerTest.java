@@ -94,8 +94,11 @@ class LedgerTest {
     assertThat(fleet.world.runUntil(() -> !disclosers.isEmpty(), 5_000)).isTrue();
     fleet.world.network().lose(message -> message.topic() == Topic.DISCLOSURE);
     String first = disclosers.first();
-    members.forEach(node -> fleet.member(node).powerCut());
-    members.forEach(node -> fleet.member(node).start());
+    for (String node : members) {
+      // A power cut that keeps nothing which was not synced.
+      fleet.member(node).restore(fleet.member(node).disk().durableCopy());
+      fleet.member(node).start();
+    }
 
     assertThat(totals(first, "missing").values()).isPositive();
   }
