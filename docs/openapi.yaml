@@ -745,10 +745,11 @@ components:
         needs: {type: array, items: {type: object}}
     Export:
       type: object
-      required: [relation, columns, to]
+      required: [relation, columns, tokens, to]
       properties:
         relation: {type: string}
         columns: {type: array, items: {type: string}}
+        tokens: {type: array, items: {type: string}, description: 'Those of the columns that leave only as tokens.'}
         to: {type: string}
     Priority: {type: string, enum: [critical, normal, background]}
     ProgramSummary:
@@ -803,6 +804,7 @@ components:
         leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
         guesses: {type: object, additionalProperties: {type: integer, format: int64}, description: 'For each private column, how many constants the program compares it with.'}
         state: {type: array, items: {type: object}}
+        offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
         source: {type: string}
         quotas: {type: integer, format: int64}
@@ -854,6 +856,7 @@ components:
         name: {type: string}
         columns: {type: array, items: {$ref: '#/components/schemas/Column'}}
         late: {type: boolean}
+        offsite_ms: {type: integer, format: int64, description: 'The `offsite` limit of a stream that has one.'}
         rows: {type: integer, format: int64}
         reads: {type: array, items: {type: string}}
     Token:
@@ -1167,6 +1170,7 @@ components:
         leaves: {type: array, items: {$ref: '#/components/schemas/Export'}}
         guesses: {type: object, additionalProperties: {type: integer, format: int64}, description: 'For each private column, how many constants the program compares it with.'}
         state: {type: array, items: {type: object}}
+        offsite: {type: array, items: {type: object}, description: 'How long the shards keep rows for single facts, for each stream with a blinded column or an `offsite` limit.'}
         warnings: {type: array}
     TrialAnswer:
       type: object

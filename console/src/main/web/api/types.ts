@@ -1,6 +1,10 @@
 // The shapes of docs/api.md. A close that was never made is null.
 
-export type Column = { name: string; type: string; role: "plain" | "owner" | "clock" | "private" };
+export type Column = {
+  name: string;
+  type: string;
+  role: "plain" | "owner" | "clock" | "private" | "blinded";
+};
 export type Relation = { name: string; columns: Column[] };
 export type Schema = {
   clock: "wall" | "manual";
@@ -43,7 +47,8 @@ export type Accepted = {
   outputs: Record<string, { coordination: Coordination; needs: RuleNeed[] }>;
   rules: Rule[];
   guesses?: Record<string, number>;
-  leaves: { relation: string; columns: string[]; to: string }[];
+  leaves: { relation: string; columns: string[]; tokens: string[]; to: string }[];
+  offsite: { stream: string; kept: string; unbounded: boolean }[];
   state: { relation: string; columns: string[]; where: string; until: string; forEver: boolean }[];
   relations: (Relation & { reads: string[] })[];
 };

@@ -40,7 +40,11 @@ export function Deploy({
       go(`/watch/${name}`);
     },
   });
-  const leaving = [...new Set(analysis.leaves.flatMap((one) => one.columns))];
+  const inTheClear = analysis.leaves.flatMap(({ columns, tokens }) =>
+    columns.filter((column) => !tokens.includes(column)),
+  );
+  const leaving = [...new Set(inTheClear)];
+  const asTokens = [...new Set(analysis.leaves.flatMap((one) => one.tokens))];
   return (
     <Dialog title="Deploy to the fleet" onClose={onClose} onSubmit={deploy.mutate}>
       <label>
@@ -80,9 +84,15 @@ export function Deploy({
               These columns leave the depots: <code>{leaving.join(", ")}</code>.
             </>
           ) : (
-            "No column leaves the depots."
+            `No column leaves the depots${asTokens.length > 0 ? " in the clear" : ""}.`
           )}
         </li>
+        {asTokens.length > 0 && (
+          <li>
+            These leave only as tokens, unless an answer has them:{" "}
+            <code>{asTokens.join(", ")}</code>.
+          </li>
+        )}
         {Object.entries(analysis.guesses ?? {}).map(([column, constants]) => (
           <li key={column}>
             It compares the private <code>{column}</code> with {constants} constant

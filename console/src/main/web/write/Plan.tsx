@@ -148,7 +148,10 @@ function Contents({ box }: { box: Box }) {
               <code key={i}>{column}</code>
             ))}
           </p>
-          <small>of {box.relation.split("/")[0]}</small>
+          <small>
+            of {box.relation.split("/")[0]}
+            {box.tokens.length > 0 && `; ${box.tokens.join(", ")} only as a token`}
+          </small>
         </>
       );
     case "output":

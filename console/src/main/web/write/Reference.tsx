@@ -7,6 +7,7 @@ const ROLES = {
   owner: "the depot that holds the fact",
   clock: "the time that depots close",
   private: "never leaves its depot",
+  blinded: "leaves its depot only as a token",
 };
 
 export function RulesPanel({ analysis }: { analysis: Accepted }) {
@@ -46,6 +47,16 @@ export function RulesPanel({ analysis }: { analysis: Accepted }) {
               <span className={kept.forEver ? "late" : "muted"}>
                 {kept.where}, {kept.until}
               </span>
+            </p>
+          ))}
+        </article>
+      )}
+      {analysis.offsite.length > 0 && (
+        <article className="card">
+          <h4>How long rows for single facts stay away from their depots</h4>
+          {analysis.offsite.map(({ stream, kept, unbounded }) => (
+            <p key={stream}>
+              <code>{stream}</code> <span className={unbounded ? "late" : "muted"}>{kept}</span>
             </p>
           ))}
         </article>

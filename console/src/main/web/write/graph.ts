@@ -7,7 +7,7 @@ const AT_SUBSCRIBERS = "at the subscribers";
 export type Task = { relation: string; line: number; seals: string[] };
 export type Box = { id: string } & (
   | { kind: "place"; title: string; tasks: Task[]; streams: Relation[] }
-  | { kind: "leaves"; relation: string; columns: string[] }
+  | { kind: "leaves"; relation: string; columns: string[]; tokens: string[] }
   | { kind: "output"; relation: string; coordination: Coordination }
 );
 export type Graph = { boxes: Box[]; arrows: [string, string][] };
@@ -53,10 +53,10 @@ export function graphOf(analysis: Accepted, schema: Schema): Graph {
       .filter((where) => where !== AT_DEPOTS || !direct)
       .forEach((where) => link(where, id));
   }
-  for (const { relation, columns, to } of analysis.leaves) {
+  for (const { relation, columns, tokens, to } of analysis.leaves) {
     const id = `leaves ${relation}`;
     const output = `output ${relation}`;
-    boxes.set(id, { id, kind: "leaves", relation, columns });
+    boxes.set(id, { id, kind: "leaves", relation, columns, tokens });
     link(AT_DEPOTS, id);
     if (to !== AT_SUBSCRIBERS) link(id, place(to).id);
     if (

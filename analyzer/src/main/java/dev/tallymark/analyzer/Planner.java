@@ -1,5 +1,8 @@
 package dev.tallymark.analyzer;
 
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.analyzer.offsite.OffsiteStay;
+
 import dev.tallymark.analyzer.blind.Blinding;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
 import dev.tallymark.analyzer.place.Placement;
@@ -44,8 +47,16 @@ public final class Planner {
   private Planner() {}
 
   public static Result<Plan> plan(Analysis analysis, Layout layout) {
-    return Result.of(analysis, files(analysis.program(), layout))
-        .then(_ -> Blinding.plan(analysis, layout, Planner::planOnValues));
+    Result<Plan> plan =
+        Result.of(analysis, files(analysis.program(), layout))
+            .then(_ -> Blinding.plan(analysis, layout, Planner::planOnValues))
+            .then(OffsiteStay::check);
+    // A depot's own work stays there if the shards may not do it.
+    return plan.value().isEmpty()
+            && layout instanceof Layout.Fleet(int shards, LocalWork asked)
+            && asked == LocalWork.ON_SHARDS
+        ? plan(analysis, new Layout.Fleet(shards))
+        : plan;
   }
 
   private static Result<Plan> planOnValues(Analysis analysis, Layout layout) {

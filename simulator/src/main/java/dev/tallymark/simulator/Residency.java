@@ -16,7 +16,7 @@ final class Residency {
   private Residency() {}
 
   /** Compression must not hide a value from this check. */
-  private static byte[] expanded(Envelope message) {
+  static byte[] expanded(Envelope message) {
     return message.topic() == Topic.FLOW
         ? LinkText.describe(Topic.FLOW, message.body()).getBytes(UTF_8)
         : new byte[0];
@@ -51,9 +51,12 @@ final class Residency {
   }
 
   private static boolean hasSecret(byte[] bytes) {
-    for (int at = 0; at + SECRET.length <= bytes.length; at++) {
-      if (bytes[at] == SECRET[0]
-          && Arrays.equals(bytes, at, at + SECRET.length, SECRET, 0, SECRET.length)) {
+    return contains(bytes, SECRET);
+  }
+
+  static boolean contains(byte[] bytes, byte[] part) {
+    for (int at = 0; at + part.length <= bytes.length; at++) {
+      if (bytes[at] == part[0] && Arrays.equals(bytes, at, at + part.length, part, 0, part.length)) {
         return true;
       }
     }

@@ -71,13 +71,13 @@ public final class Simulation {
     dice = new Dice(world.random());
     shape = Shape.draw(dice.split(), depots);
     world.limitSteps(MAX_OTHER_STEPS + MAX_STEPS_A_DEPOT * shape.depots());
-    workload = new Workload(shape, dice.split());
+    workload = new Workload(shape, dice.split(), seed >= Workload.FIRST_BLINDED_SEED);
     cluster = new Cluster(world, workload.genesis(Expiries.draw(seed, shape)));
     operator = new Operator(cluster, dice.split());
     sharing = new Sharing(cluster);
     moves = new Moves(cluster);
     upgrades =
-        new Upgrades(seed, operator, shape, cluster.genesis().fleet().retention().isReplayable());
+        new Upgrades(seed, operator, shape, workload.schema(), cluster.genesis().fleet().retention().isReplayable());
     growth =
         new SchemaGrowth(
             seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);
@@ -125,7 +125,11 @@ public final class Simulation {
     addFamilies();
     addLateStarters();
     addOffloaded();
-    growth.start();
+    if (workload.isBlinded()) {
+      BlindedValues.watch(cluster, seen);
+    } else {
+      growth.start();
+    }
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(

@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.language.core.Schema;
+
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
@@ -19,12 +21,14 @@ final class Upgrades {
   private final Dice dice;
   private final Operator operator;
   private final Shape shape;
+  private final Schema schema;
   private final boolean mixed;
   private final boolean keepsAllFacts;
   private final Set<String> withoutPlan = new HashSet<>();
   private long replanned;
 
-  Upgrades(long seed, Operator operator, Shape shape, boolean keepsAllFacts) {
+  Upgrades(long seed, Operator operator, Shape shape, Schema schema, boolean keepsAllFacts) {
+ this.schema = schema;
     dice = new Dice(new SplittableRandom(seed ^ 0x91A25));
     this.operator = operator;
     this.shape = shape;
@@ -68,6 +72,6 @@ final class Upgrades {
 
   private CompiledProgram planOtherwise(String name, String text, StartPoint startPoint) {
     return OtherPlanner.compile(
-        Workload.SCHEMA, shape.shards(), new Source(name, text), startPoint);
+        schema, shape.shards(), new Source(name, text), startPoint);
   }
 }

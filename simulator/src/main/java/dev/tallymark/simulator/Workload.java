@@ -48,6 +48,14 @@ final class Workload {
       RandomCases.SCHEMA + ".stream probe(depot: symbol owner, at: time clock)\n";
   static final Schema SCHEMA = Language.schema(new Source("schema", SCHEMA_TEXT)).orElseThrow();
 
+  /** Runs of this seed and later ones blind every column that holds parcels. */
+  static final long FIRST_BLINDED_SEED = 1_000_000;
+
+  private static final Schema BLINDED_SCHEMA =
+      Language.schema(
+              new Source("schema", SCHEMA_TEXT.replace(RandomCases.SCHEMA, RandomCases.BLINDED_SCHEMA)))
+          .orElseThrow();
+
   /** The naive evaluator is slow, so in a large fleet most depots only close. */
   private static final int BUSY_DEPOTS = 8;
 
@@ -61,11 +69,13 @@ final class Workload {
 
   private final Shape shape;
   private final Dice dice;
+  private final boolean blinded;
   private final Map<String, List<List<Object>>> statics;
 
   private final Optional<String> theme;
 
-  Workload(Shape shape, Dice dice) {
+  Workload(Shape shape, Dice dice, boolean blinded) {
+    this.blinded = blinded;
     this.shape = shape;
     this.dice = dice;
     long seed = dice.random().nextLong();
@@ -86,7 +96,15 @@ final class Workload {
             .or(() -> sometimes(Variants.KEYED, own))
             // Under a wall clock no program with a tick is taken, so such a theme would be drawn
             // for ever.
-            .filter(one -> !(shape.wallClock() && one.contains("tick(")));
+            .filter(one -> !(shape.wallClock() && one.contains("tick(")))
+            // So would one that cannot be done on tokens.
+            .filter(one -> !blinded || isAccepted(Variants.member(one, 6, own)));
+  }
+
+  private boolean isAccepted(String program) {
+    return compile(new Source("theme", program), StartPoint.BEGINNING, LocalWork.AT_DEPOTS)
+        .value()
+        .isPresent();
   }
 
   /** Some of the runs that have no other theme run variants of one of these shapes. */
@@ -95,14 +113,23 @@ final class Workload {
         .filter(_ -> random.nextInt(100) < RARE_THEME_PERCENT);
   }
 
+  boolean isBlinded() {
+    return blinded;
+  }
+
+  /** The schema that the fleet is founded with. */
+  Schema schema() {
+    return blinded ? BLINDED_SCHEMA : SCHEMA;
+  }
+
   Genesis genesis(OptionalLong factsKept) {
     var tuples = new TreeMap<String, List<byte[]>>();
     statics.forEach((name, rows) -> tuples.put(name, rows.stream().map(Values::encode).toList()));
     return new Genesis(
-        SCHEMA,
+        schema(),
         tuples,
         shape.wallClock() ? OptionalLong.of(dice.between(0, 5_000)) : OptionalLong.empty(),
-        SmallFleet.genesis(SCHEMA, shape.depots(), shape.spares(), shape.tallies(), shape.shards())
+        SmallFleet.genesis(schema(), shape.depots(), shape.spares(), shape.tallies(), shape.shards())
             .fleet()
             .with(0, Retention.FOR_EVER.keeping(factsKept, shape.answersKept())));
   }
@@ -117,7 +144,7 @@ final class Workload {
               .map(one -> Variants.member(one, 6, new SplittableRandom(seed)))
               .orElse(drawn.program());
       if (!(shape.wallClock() && text.contains("tick("))
-          && Compiler.compile(SCHEMA, new Source(name, text), new Layout.Fleet(shape.shards()))
+          && Compiler.compile(schema(), new Source(name, text), new Layout.Fleet(shape.shards()))
               .value()
               .isPresent()) {
         return new Change.AddProgram(name, text, eventTime(drawn.since()), true);
@@ -135,7 +162,7 @@ final class Workload {
   private Result<CompiledProgram> compile(
       Source source, StartPoint startPoint, LocalWork localWork) {
     return CompiledProgram.compile(
-        SCHEMA, new Layout.Fleet(shape.shards(), localWork), source, startPoint);
+        schema(), new Layout.Fleet(shape.shards(), localWork), source, startPoint);
   }
 
   /** One that the depots could run alone, but which leaves its joins or counts to the shards. */
@@ -217,8 +244,8 @@ final class Workload {
         values.set(i, (Long) values.get(i) + shift);
       } else if (values.get(i).equals(RandomCases.PRIVATE + "y")) {
         values.set(i, SECRET + "y");
-      } else if (shape.bulky() && values.get(i).equals("c")) {
-        values.set(i, BULKY);
+      } else if (values.get(i).equals("c")) {
+        values.set(i, (shape.bulky() ? BULKY : "c") + (blinded ? "-" + RandomCases.BLINDED : ""));
       }
     }
     return new Fact(fact.stream(), fact.depot(), fact.clock() + shift, List.copyOf(values));

@@ -53,18 +53,15 @@ public final class Blinding {
   private static Result<Plan> forFleet(
       Result<Plan> plain, Analysis analysis, Layout.Fleet fleet, Planning planning) {
     Result<Plan> result = plain.then(Blinding::markAndCheck);
-    if (result.value().isEmpty()) {
-      result =
+    if (result.value().isPresent()) {
+      return result;
+    }
+      return
           Analyzer.analyze(rewritten(analysis.program()))
               .value()
               .flatMap(pushed -> planning.plan(pushed, fleet).value())
               .map(Blinding::markAndCheck)
               .orElse(result);
-    }
-    // A depot's own work stays there if it cannot be done on tokens.
-    return result.value().isEmpty() && fleet.localWork() == LocalWork.ON_SHARDS
-        ? plan(analysis, new Layout.Fleet(fleet.shards()), planning)
-        : result;
   }
 
   private static Result<Plan> markAndCheck(Plan plan) {

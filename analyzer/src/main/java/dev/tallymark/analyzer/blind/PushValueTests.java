@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.blind;
 
+import dev.tallymark.language.core.Span;
+
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
@@ -81,7 +83,7 @@ final class PushValueTests {
     Set<Variable> secrets = blinded.variables(rule.body());
     var body = new ArrayList<>(rule.body());
     List<Term> arguments =
-        rule.head().arguments().stream().map(term -> named(term, secrets, body)).toList();
+        rule.head().arguments().stream().map(term -> named(term, secrets, body, rule.head().span())).toList();
     var head = new Atom(rule.head().relation(), arguments, rule.head().span());
     return new Rule(head, rewrite(body, Variables.of(head), blinded::variables), rule.span());
   }
@@ -138,7 +140,7 @@ final class PushValueTests {
         var arguments = new ArrayList<>(atom.arguments());
         blinded.in(atom.relation()).stream()
             .filter(column -> !(arguments.get(column) instanceof Variable))
-            .forEach(column -> arguments.set(column, define(arguments.get(column), body)));
+            .forEach(column -> arguments.set(column, define(arguments.get(column), body, atom.span())));
         body.add(new Atom(atom.relation(), List.copyOf(arguments), atom.span()));
       } else if (literal instanceof Comparison(var operator, var left, var right, var span)
           && (operator == Operator.NOT_EQUAL
@@ -149,7 +151,7 @@ final class PushValueTests {
           && !Collections.disjoint(Variables.of(right), secrets)) {
         body.add(
             new Comparison(
-                operator, named(left, secrets, body), named(right, secrets, body), span));
+                operator, named(left, secrets, body, span), named(right, secrets, body, span), span));
       } else {
         body.add(literal);
       }
@@ -157,15 +159,15 @@ final class PushValueTests {
     return body;
   }
 
-  private Term named(Term term, Set<Variable> secrets, List<Literal> body) {
+  private Term named(Term term, Set<Variable> secrets, List<Literal> body, Span span) {
     return term instanceof Term.Call && !Collections.disjoint(Variables.of(term), secrets)
-        ? define(term, body)
+        ? define(term, body, span)
         : term;
   }
 
-  private Variable define(Term term, List<Literal> body) {
+  private Variable define(Term term, List<Literal> body, Span span) {
     Variable variable = names.fresh("value", term.type());
-    body.add(Literals.equal(variable, term));
+    body.add(new Comparison(Operator.EQUAL, variable, term, span));
     return variable;
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param leaves all that leaves a depot
  * @param guesses for each private column, how many constants the program compares it with
  * @param state all that is kept
+ * @param offsite for each stream that it reads, if that has a blinded column or an `offsite` limit
  */
 public record Explanation(
     Map<String, Output> outputs,
@@ -17,6 +18,7 @@ public record Explanation(
     List<Export> leaves,
     Map<String, Integer> guesses,
     List<Kept> state,
+    List<Offsite> offsite,
     List<String> warnings) {
 
   /**
@@ -47,8 +49,19 @@ public record Explanation(
   public record Need(
       String stream, String coordination, String depots, String through, String because) {}
 
-  /** Derived tuples that leave a depot, and where they go. */
-  public record Export(String relation, List<String> columns, String to) {}
+  /**
+   * Derived tuples that leave a depot, and where they go.
+   *
+   * @param tokens those of the columns that leave only as tokens
+   */
+  public record Export(String relation, List<String> columns, List<String> tokens, String to) {}
+
+  /**
+   * How long the shards keep rows for single facts of a stream, in words.
+   *
+   * @param unbounded whether no constant bounds that time
+   */
+  public record Offsite(String stream, String kept, boolean unbounded) {}
 
   /** One table, where it is, and until when a row stays in it. */
   public record Kept(

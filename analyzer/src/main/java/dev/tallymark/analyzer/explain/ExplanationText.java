@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.explain;
 
+import java.util.ArrayList;
+
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Need;
@@ -30,6 +32,12 @@ public final class ExplanationText {
           "What it tests private values for", explanation.guesses().entrySet(), text::guess);
     }
     text.section("What is kept", explanation.state(), text::kept);
+    if (!explanation.offsite().isEmpty()) {
+      text.section(
+          "How long rows for single facts stay away from their depots",
+          explanation.offsite(),
+          stay -> text.line(1, stay.stream() + ": " + stay.kept()));
+    }
     if (!explanation.warnings().isEmpty()) {
       text.section("Warnings", explanation.warnings(), warning -> text.line(1, warning));
     }
@@ -86,6 +94,16 @@ public final class ExplanationText {
         signature(export.relation(), export.columns())
             + ", for use "
             + export.to().replace("gathered ", ""));
+    if (!export.tokens().isEmpty()) {
+      var clear = new ArrayList<>(export.columns());
+      clear.removeAll(export.tokens());
+      line(
+          2,
+          "as tokens: %s; in the clear: %s"
+              .formatted(
+                  String.join(", ", export.tokens()),
+                  clear.isEmpty() ? "nothing" : String.join(", ", clear)));
+    }
   }
 
   private void guess(Map.Entry<String, Integer> column) {

@@ -1,5 +1,14 @@
 package dev.tallymark.analyzer.explain;
 
+import java.util.Arrays;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.analyzer.offsite.OffsiteStay;
+import java.util.OptionalLong;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.language.core.Relation;
+
+import dev.tallymark.analyzer.explain.Explanation.Offsite;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.bound.Linear;
@@ -61,9 +70,42 @@ final class PlanReports {
       if (isCoveredByAnother(send.relation())) {
         continue;
       }
-      leaves.add(new Export(send.relation(), columns(table), destination(send, table)));
+      leaves.add(new Export(send.relation(), columns(table), tokens(table), destination(send, table)));
     }
     return leaves.stream().distinct().toList();
+  }
+
+  private static List<String> tokens(Table table) {
+    return Arrays.stream(table.relation().columnsWith(Column.Role.BLINDED))
+        .mapToObj(columns(table)::get)
+        .toList();
+  }
+
+  List<Offsite> offsite() {
+    return plan.schema().streams().stream()
+        .filter(stream -> fleet && plan.streams().contains(stream.name()))
+        .filter(
+            stream ->
+                stream.indexOf(Column.Role.BLINDED) >= 0 || OffsiteStay.limitOf(stream).isPresent())
+        .map(this::offsite)
+        .toList();
+  }
+
+  private Offsite offsite(Relation stream) {
+    Optional<Long> millis = OffsiteStay.of(plan, stream).map(OffsiteStay::millis);
+    boolean unbounded = millis.equals(Optional.of(Order.UNBOUNDED));
+    String kept =
+        millis
+            .map(
+                most ->
+                    unbounded
+                        ? "without a bound"
+                        : "at most " + Printer.duration(most) + " after the fact's time")
+            .orElse("not at all, except as answers");
+    OptionalLong limit = OffsiteStay.limitOf(stream);
+    String allowed =
+        limit.isPresent() ? "; the schema allows " + Printer.duration(limit.getAsLong()) : "";
+    return new Offsite(stream.name(), kept + allowed, unbounded);
   }
 
   List<Kept> state() {

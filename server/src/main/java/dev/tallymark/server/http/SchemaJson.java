@@ -53,6 +53,9 @@ final class SchemaJson {
   static ObjectNode relation(Relation relation, Schema schema) {
     ColumnLayout layout = schema.layout(relation);
     ObjectNode json = Json.object().put("name", relation.name());
+    if (relation.kind() instanceof Relation.Stream stream) {
+      stream.offsite().ifPresent(millis -> json.put("offsite_ms", millis));
+    }
     ArrayNode columns = json.putArray("columns");
     for (int number : layout.written()) {
       Column column = relation.columns().get(number);

@@ -1,0 +1,205 @@
+package dev.tallymark.analyzer.offsite;
+
+import java.util.Arrays;
+import dev.tallymark.language.core.Literal.Atom;
+import java.util.BitSet;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Functor;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.tallymark.analyzer.bound.Linear;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.tallymark.language.core.Literal;
+import java.util.Map;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.language.core.Relation;
+import java.util.Set;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.plan.Wait;
+
+/**
+ * Follows the facts of one stream through a plan. A table has rows for single facts if a column
+ * tells facts apart: it comes from a blinded column, from the stream's first ordinary symbol, or
+ * from a time that has not been rounded. An aggregate's result tells none apart.
+ */
+final class FactColumns {
+  /** A recursion whose bounds still grow after so many rounds has none. */
+  private static final int MOST_ROUNDS = 4;
+
+  /** For each table that has rows for single facts, the columns that tell them apart. */
+  private final Map<String, BitSet> telling = new HashMap<>();
+
+  /**
+   * For each table that the facts feed, and each column: how far at most its value lies after the
+   * clock of the latest fact behind the row, or {@link Order#UNBOUNDED}.
+   */
+  private final Map<String, long[]> leads = new HashMap<>();
+
+  FactColumns(Plan plan, Relation stream) {
+    var columns = new BitSet();
+    long[] lead = unbounded(stream.columns().size());
+    lead[stream.indexOf(Column.Role.CLOCK)] = 0;
+    boolean hasSubject = false;
+    for (int i = 0; i < lead.length; i++) {
+      Column column = stream.columns().get(i);
+      boolean isSubject = !hasSubject && column.isOrdinary() && column.type() == Type.SYMBOL;
+      hasSubject |= isSubject;
+      columns.set(
+          i, isSubject || column.role() == Column.Role.BLINDED || column.type() == Type.TIME);
+    }
+    telling.put(stream.name(), columns);
+    leads.put(stream.name(), lead);
+    for (Stage stage : plan.stages()) {
+      for (List<Step> stratum : stage.strata()) {
+        for (int round = 0; follow(stratum, round >= MOST_ROUNDS); round++) {
+          // Each round after the last ordinary one gives up a bound, so this ends.
+        }
+      }
+    }
+  }
+
+  boolean hasSingleFacts(String table) {
+    return telling.get(table) instanceof BitSet columns && !columns.isEmpty();
+  }
+
+  /** How long after its latest fact's clock all these waits of a row are met, at most. */
+  long lag(Atom row, List<Wait> waits) {
+    Map<Variable, Long> known = leadsIn(List.of(row));
+    long longest = 0;
+    for (Wait wait : waits) {
+      long own =
+          wait.through().stream().mapToLong(time -> lead(time, known)).min().orElse(Order.UNBOUNDED);
+      longest = Math.max(longest, own);
+    }
+    return longest;
+  }
+
+  /** Says whether it learned anything. */
+  private boolean follow(List<Step> steps, boolean givingUp) {
+    boolean changed = false;
+    for (Step step : steps) {
+      List<Literal> body = Steps.asRule(step).body();
+      if (body.stream().noneMatch(l -> l instanceof Atom atom && leads.containsKey(atom.relation()))) {
+        continue;
+      }
+      Set<Variable> tellers = tellingIn(body);
+      Map<Variable, Long> known = leadsIn(body);
+      List<Term> head = step.head().arguments();
+      BitSet columns = telling.computeIfAbsent(step.head().relation(), _ -> new BitSet());
+      long[] before = leads.get(step.head().relation());
+      long[] after = new long[head.size()];
+      for (int i = 0; i < after.length; i++) {
+        if (!columns.get(i) && tells(head.get(i), tellers)) {
+          columns.set(i);
+          changed = true;
+        }
+        long lead = lead(head.get(i), known);
+        long earlier = before == null ? lead : before[i];
+        after[i] = givingUp && lead > earlier ? Order.UNBOUNDED : Math.max(lead, earlier);
+      }
+      leads.put(step.head().relation(), after);
+      changed |= !Arrays.equals(before, after);
+    }
+    return changed;
+  }
+
+  private Set<Variable> tellingIn(List<Literal> body) {
+    var found = new HashSet<Variable>();
+    for (int before = -1; before != found.size(); ) {
+      before = found.size();
+      for (Literal literal : body) {
+        if (literal instanceof Atom atom && telling.get(atom.relation()) instanceof BitSet some) {
+          some.stream().forEach(column -> found.addAll(Variables.of(atom.arguments().get(column))));
+        } else if (literal instanceof Comparison test && test.operator() == Operator.EQUAL) {
+          if (test.left() instanceof Variable left && tells(test.right(), found)) {
+            found.add(left);
+          } else if (test.right() instanceof Variable right && tells(test.left(), found)) {
+            found.add(right);
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private static boolean tells(Term term, Set<Variable> tellers) {
+    return term instanceof Term.Call call
+        ? call.functor() != Functor.BUCKET
+            && !call.functor().readsCalendar()
+            && call.functor() != Functor.SHARD_OF
+            && call.arguments().stream().anyMatch(argument -> tells(argument, tellers))
+        : term instanceof Variable variable && tellers.contains(variable);
+  }
+
+  private Map<Variable, Long> leadsIn(List<Literal> body) {
+    var known = new LinkedHashMap<Variable, Long>();
+    for (Literal literal : body) {
+      if (literal instanceof Atom atom && leads.get(atom.relation()) instanceof long[] own) {
+        for (int i = 0; i < own.length; i++) {
+          limit(atom.arguments().get(i), own[i], known);
+        }
+      }
+    }
+    for (int round = 0; round < MOST_ROUNDS; round++) {
+      for (Literal literal : body) {
+        if (literal instanceof Comparison(Operator operator, Term left, Term right, _)) {
+          if (isAtMost(operator)) {
+            limit(left, lead(right, known), known);
+          }
+          if (isAtMost(operator.turned())) {
+            limit(right, lead(left, known), known);
+          }
+        }
+      }
+    }
+    return known;
+  }
+
+  private static boolean isAtMost(Operator operator) {
+    return operator == Operator.EQUAL
+        || operator == Operator.LESS
+        || operator == Operator.LESS_OR_EQUAL;
+  }
+
+  private static void limit(Term term, long lead, Map<Variable, Long> known) {
+    if (term instanceof Variable variable && lead != Order.UNBOUNDED) {
+      known.merge(variable, lead, Math::min);
+    }
+  }
+
+  private static long lead(Term term, Map<Variable, Long> known) {
+    long least = Order.UNBOUNDED;
+    if (Linear.isInteger(term.type())) {
+      for (Variable variable : Variables.of(term)) {
+        if (known.get(variable) instanceof Long lead) {
+          long excess = Order.excess(Linear.of(term), Linear.of(variable));
+          least = Math.min(least, sum(excess, lead));
+        }
+      }
+    }
+    return least;
+  }
+
+  private static long sum(long some, long more) {
+    long half = Order.UNBOUNDED / 2;
+    return some >= half || more >= half
+        ? Order.UNBOUNDED
+        : Math.max(some, -half) + Math.max(more, -half);
+  }
+
+  private static long[] unbounded(int columns) {
+    long[] leads = new long[columns];
+    Arrays.fill(leads, Order.UNBOUNDED);
+    return leads;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tallymark.analyzer.offsite;
+
+import dev.tallymark.analyzer.arrange.ArrangedReads;
+import java.util.ArrayList;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.analyzer.plan.Compaction;
+import java.util.Comparator;
+import dev.tallymark.language.core.Diagnostic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.analyzer.plan.Table;
+
+/**
+ * The longest time for which the shards keep a row for a single fact of a stream, counted in event
+ * time from the fact's clock. Answers are not counted: they have a retention of their own.
+ *
+ * @param millis {@link Order#UNBOUNDED} if no constant bounds it
+ * @param table the one that keeps its rows longest
+ * @param place a rule that makes it do so
+ */
+public record OffsiteStay(Relation stream, long millis, String table, Span place) {
+
+  /** Empty if no such row leaves a depot, but for answers. */
+  public static Optional<OffsiteStay> of(Plan plan, Relation stream) {
+    var columns = new FactColumns(plan, stream);
+    return plan.stages().stream()
+        .skip(1)
+        .flatMap(stage -> in(stage, plan, stream, columns).stream())
+        .max(Comparator.comparingLong(OffsiteStay::millis));
+  }
+
+  public static OptionalLong limitOf(Relation stream) {
+    return ((Relation.Stream) stream.kind()).offsite();
+  }
+
+  /** Refuses a plan that would keep rows for longer than their stream's {@code offsite} allows. */
+  public static Result<Plan> check(Plan plan) {
+    var refusals = new ArrayList<Diagnostic>();
+    for (Relation stream : plan.schema().streams()) {
+      if (limitOf(stream).isPresent() && plan.streams().contains(stream.name())) {
+        of(plan, stream)
+            .filter(stay -> stay.millis > limitOf(stream).getAsLong())
+            .ifPresent(stay -> refusals.add(stay.refusal()));
+      }
+    }
+    return Result.of(plan, refusals);
+  }
+
+  private static List<OffsiteStay> in(Stage stage, Plan plan, Relation stream, FactColumns columns) {
+    List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
+    var readers = new HashMap<String, Span>();
+    steps.forEach(
+        step -> Steps.atoms(step).forEach(atom -> readers.put(atom.relation(), step.head().span())));
+    var windows = new HashMap<String, Long>();
+    ArrangedReads.of(plan.schema(), stage)
+        .forEach(read -> windows.put(read.relation(), read.windowMillis()));
+    var stays = new ArrayList<OffsiteStay>();
+    for (Table table : stage.tables()) {
+      String name = table.relation().name();
+      if (!columns.hasSingleFacts(name)
+          || isRecomputed(name, stage)
+          || (isAnswered(name, stage) && !readers.containsKey(name))) {
+        continue;
+      }
+      var row = new Atom(name, List.copyOf(table.row()), table.relation().span());
+      long millis =
+          windows.get(name) instanceof Long window
+              ? window
+              : Math.max(columns.lag(row, table.complete()), columns.lag(row, table.spent()));
+      stays.add(new OffsiteStay(stream, millis, name, readers.getOrDefault(name, row.span())));
+    }
+    for (Step step : steps) {
+      if (step instanceof Step.Decide(_, Atom candidate, var point, _, var need, _)
+          && columns.hasSingleFacts(candidate.relation())) {
+        long millis = columns.lag(candidate, need);
+        stays.add(new OffsiteStay(stream, millis, candidate.relation(), point.span()));
+      }
+    }
+    // Of equal stays the first counts, and a point says most about the cause.
+    return stays.reversed();
+  }
+
+  private static boolean isRecomputed(String table, Stage stage) {
+    return stage.compactions().stream()
+        .anyMatch(one -> one instanceof Compaction.Recomputed some && some.tables().contains(table));
+  }
+
+  private static boolean isAnswered(String table, Stage stage) {
+    return stage.sends().stream()
+        .anyMatch(send -> send instanceof Send.Answer && send.relation().equals(table));
+  }
+
+  private Diagnostic refusal() {
+    String limit = Printer.duration(limitOf(stream).getAsLong());
+    boolean bounded = millis != Order.UNBOUNDED;
+    return Diagnostic.error(
+            "offsite-limit",
+            "rows for single facts of `%s` would be kept away from their depot %s"
+                .formatted(
+                    stream.name(), bounded ? "for " + Printer.duration(millis) : "without a bound"),
+            place,
+            "this needs the rows of `%s` for that long".formatted(table))
+        .note("the schema allows at most %s, by `offsite %s`".formatted(limit, limit))
+        .help(
+            bounded
+                ? "shorten its windows, or give the atoms the same owner so that one depot does"
+                    + " the work, as in `scan{depot: d}, scan{depot: d}`"
+                : "keep the fact's time in every relation, and join rows only within a bounded time"
+                    + " of each other, as in `t < u, u <= t + %s`".formatted(limit));
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tallymark.analyzer.offsite;
+
+import dev.tallymark.analyzer.Compiler;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.analyzer.explain.Explanation;
+import dev.tallymark.analyzer.explain.ExplanationText;
+import dev.tallymark.language.Language;
+import dev.tallymark.analyzer.plan.Layout;
+import java.util.List;
+import dev.tallymark.analyzer.plan.LocalWork;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.Plans;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Span;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class OffsiteStayTest {
+  private static final Schema SCHEMA =
+      Language.schema(
+              new Source(
+                  "schema.dl",
+                  """
+                  .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock,
+                               route: symbol, due: time) offsite 3d
+                  .stream hold(parcel: symbol blinded, depot: symbol owner, at: time clock)
+                  """))
+          .orElseThrow();
+
+  private static Result<Plan> compile(String rules, Layout layout) {
+    String declared =
+        ".decl r(x: symbol, t: time) .output r .decl a(p: symbol, x: symbol, t: time)\n";
+    return Compiler.compile(SCHEMA, new Source("test.dl", declared + rules), layout);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          24h  | r(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+          72h  | r(p, t) :- scan{parcel: p, at: t}, !{ hold{parcel: p, at: u}, t < u, u <= t + 3d }.
+          48h  | r(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x, u <= t + 2d }.
+          12h  | r(p, u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t <= u, u <= t + 12h.
+          none | r(p, 0) :- scan{parcel: p, route: "r1"}.
+          none | r(x, w) :- scan{route: x, at: t}, w = bucket(t, 30d), !{ hold{at: w} }.
+          none | r(d, n) :- scan{depot: d, at: t}, w = bucket(t, 7d), n = count : { scan{depot: d, at: u}, bucket(u, 7d) = w }.
+          none | r(p, t) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, depot: d, at: u}, t < u, u <= t + 9d }.
+          none | r(p, t) :- hold{parcel: p, at: t}, !{ hold{parcel: p, at: u}, t < u, u <= t + 9d }.
+          """)
+  void aProgramWithinTheLimitIsAccepted(String longest, String rules) {
+    for (int shards : List.of(1, 4)) {
+      Plan plan = compile(rules, new Layout.Fleet(shards)).orElseThrow();
+      assertThat(
+              OffsiteStay.of(plan, SCHEMA.streams().getFirst())
+                  .map(stay -> Math.ceilDiv(stay.millis(), 3_600_000) + "h")
+                  .orElse("none"))
+          .isEqualTo(longest);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "r(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 73h }.",
+        "r(p, t) :- hold{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t - 4d < u, u <= t }.",
+        "r(p, t) :- scan{parcel: p, at: t, due: x}, !{ scan{parcel: p, at: u}, t < u, u <= x }.",
+        "r(p, t) :- scan{parcel: p}, hold{parcel: p, at: t}.",
+        "r(p, t) :- scan_late{parcel: p}, hold{parcel: p, at: t}.",
+        "a(p, x, bucket(t, 7d)) :- scan{parcel: p, route: x, at: t}. r(x, n) :- a(_, x, w), n = count : { a(_, x, w) }.",
+        "a(p, x, t - 2d) :- scan{parcel: p, route: x, at: t}. r(p, t) :- a(p, _, t), !{ hold{parcel: p, at: t + 6d} }.",
+        "a(p, x, t + 2d) :- scan{parcel: p, route: x, at: t}. r(p, t) :- a(p, _, t), !{ hold{parcel: p, at: t + 2d} }.",
+        ".state s(p: symbol) +s(p) @ t :- scan{parcel: p, at: t}. r(p, t) :- hold{parcel: p, at: t}, s(p) @ t."
+      })
+  void aProgramThatWouldKeepRowsLongerIsRefusedByAFleet(String rules) {
+    assertThat(compile(rules, Plans.ONE_PROCESS).value()).isPresent();
+    for (int shards : List.of(1, 4)) {
+      Result<Plan> result = compile(rules, new Layout.Fleet(shards));
+      assertThat(result.value()).isEmpty();
+      assertThat(result.diagnostics()).extracting(Diagnostic::code).containsExactly("offsite-limit");
+      assertThat(result.diagnostics().getFirst().labels().getFirst().span()).isNotEqualTo(Span.NOWHERE);
+    }
+  }
+
+  @Test
+  void aDepotKeepsItsOwnWorkIfTheShardsWouldKeepTheRowsTooLong() {
+    String rule =
+        "r(p, t) :- scan{parcel: p, depot: d, at: t}, scan{parcel: p, depot: d, at: u}, t < u, u <= t + 9d.";
+    assertThat(compile(rule, new Layout.Fleet(2, LocalWork.ON_SHARDS)).orElseThrow())
+        .isEqualTo(compile(rule, new Layout.Fleet(2)).orElseThrow());
+  }
+
+  @Test
+  void explainSaysWhatLeavesAsATokenAndForHowLong() {
+    String missing =
+        """
+        .decl r(p: symbol, t: time) .output r
+        r(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+        """;
+    Explanation explanation = Compiler.explain(SCHEMA, new Source("r.dl", missing)).orElseThrow();
+    assertThat(ExplanationText.render(explanation))
+        .contains("as tokens: parcel; in the clear: at")
+        .contains("scan: at most 24h after the fact's time; the schema allows 72h");
+  }
+}

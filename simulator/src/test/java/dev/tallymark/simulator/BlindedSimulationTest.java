@@ -1,0 +1,21 @@
+package dev.tallymark.simulator;
+
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
+class BlindedSimulationTest {
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  @Test
+  void withParcelsBlindedEveryPromiseIsKeptUnderEveryFault() throws InterruptedException {
+    Campaign campaign =
+        Campaign.run(Workload.FIRST_BLINDED_SEED, 60, OptionalInt.empty(), THREADS, _ -> {});
+    assertThat(
+            campaign.failures().stream()
+                .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))
+        .isEmpty();
+    assertThat(campaign.seen()).containsKeys(BlindedValues.DISCLOSURES, BlindedValues.TOKENS_SENT);
+  }
+}
