@@ -1,12 +1,11 @@
 package dev.tallymark.analyzer;
 
-import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.analyzer.offsite.OffsiteStay;
-
 import dev.tallymark.analyzer.blind.Blinding;
 import dev.tallymark.analyzer.blind.CompareWithMatchedValue;
+import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.place.Placement;
 import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;

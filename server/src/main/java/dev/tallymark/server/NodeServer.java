@@ -11,6 +11,7 @@ import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;
 import dev.tallymark.server.config.Keys;
 import dev.tallymark.server.host.Machines;
+import dev.tallymark.server.host.PurgeSchedule;
 import dev.tallymark.server.host.RocksPlace;
 import dev.tallymark.server.host.RocksSettings;
 import dev.tallymark.server.host.SamplingWatchdog;
@@ -84,7 +85,10 @@ final class NodeServer {
         loop.execute(() -> config.tallies().forEach(transport::stayReachableBy));
       }
     } else {
-      var supervisor = supervise(RocksSettings.TALLY, host -> Roles.tally(host, genesis));
+      var supervisor =
+          supervise(
+              RocksSettings.TALLY.purgedEvery(() -> PurgeSchedule.periodFor(genesis.schema())),
+              host -> Roles.tally(host, genesis));
       var examiner = new CompilingExaminer(genesis);
       Routes routes = Api.tally(loop, self.name(), genesis, supervisor, examiner, access);
       Api.addWriteOff(routes, supervisor, access, new HealthProbe(loop, config, tls));

@@ -1,11 +1,12 @@
 package dev.tallymark.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
+import dev.tallymark.oracle.random.RandomCases;
 import java.util.Map;
 import java.util.Optional;
-import dev.tallymark.oracle.random.RandomCases;
-import dev.tallymark.node.Topic;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Watches the network for a parcel that only facts name (I1). It may leave its site only in a

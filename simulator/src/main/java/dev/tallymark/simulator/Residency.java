@@ -56,7 +56,8 @@ final class Residency {
 
   static boolean contains(byte[] bytes, byte[] part) {
     for (int at = 0; at + part.length <= bytes.length; at++) {
-      if (bytes[at] == part[0] && Arrays.equals(bytes, at, at + part.length, part, 0, part.length)) {
+      if (bytes[at] == part[0]
+          && Arrays.equals(bytes, at, at + part.length, part, 0, part.length)) {
         return true;
       }
     }

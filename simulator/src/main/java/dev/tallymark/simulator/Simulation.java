@@ -77,7 +77,12 @@ public final class Simulation {
     sharing = new Sharing(cluster);
     moves = new Moves(cluster);
     upgrades =
-        new Upgrades(seed, operator, shape, workload.schema(), cluster.genesis().fleet().retention().isReplayable());
+        new Upgrades(
+            seed,
+            operator,
+            shape,
+            workload.schema(),
+            cluster.genesis().fleet().retention().isReplayable());
     growth =
         new SchemaGrowth(
             seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);

@@ -1,8 +1,7 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.language.core.Schema;
-
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -28,7 +27,7 @@ final class Upgrades {
   private long replanned;
 
   Upgrades(long seed, Operator operator, Shape shape, Schema schema, boolean keepsAllFacts) {
- this.schema = schema;
+    this.schema = schema;
     dice = new Dice(new SplittableRandom(seed ^ 0x91A25));
     this.operator = operator;
     this.shape = shape;
@@ -71,7 +70,6 @@ final class Upgrades {
   }
 
   private CompiledProgram planOtherwise(String name, String text, StartPoint startPoint) {
-    return OtherPlanner.compile(
-        schema, shape.shards(), new Source(name, text), startPoint);
+    return OtherPlanner.compile(schema, shape.shards(), new Source(name, text), startPoint);
   }
 }

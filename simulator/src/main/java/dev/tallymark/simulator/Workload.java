@@ -53,7 +53,8 @@ final class Workload {
 
   private static final Schema BLINDED_SCHEMA =
       Language.schema(
-              new Source("schema", SCHEMA_TEXT.replace(RandomCases.SCHEMA, RandomCases.BLINDED_SCHEMA)))
+              new Source(
+                  "schema", SCHEMA_TEXT.replace(RandomCases.SCHEMA, RandomCases.BLINDED_SCHEMA)))
           .orElseThrow();
 
   /** The naive evaluator is slow, so in a large fleet most depots only close. */
@@ -129,7 +130,8 @@ final class Workload {
         schema(),
         tuples,
         shape.wallClock() ? OptionalLong.of(dice.between(0, 5_000)) : OptionalLong.empty(),
-        SmallFleet.genesis(schema(), shape.depots(), shape.spares(), shape.tallies(), shape.shards())
+        SmallFleet.genesis(
+                schema(), shape.depots(), shape.spares(), shape.tallies(), shape.shards())
             .fleet()
             .with(0, Retention.FOR_EVER.keeping(factsKept, shape.answersKept())));
   }

@@ -1,8 +1,9 @@
 package dev.tallymark.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A failing seed tells its story under {@code bin/tallymark simulate --seed N}. */
 class BlindedSimulationTest {

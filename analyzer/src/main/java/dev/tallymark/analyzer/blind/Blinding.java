@@ -3,7 +3,6 @@ package dev.tallymark.analyzer.blind;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.plan.Layout;
-import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.rewrite.Clause;
 import dev.tallymark.analyzer.rewrite.Namespace;
@@ -56,12 +55,11 @@ public final class Blinding {
     if (result.value().isPresent()) {
       return result;
     }
-      return
-          Analyzer.analyze(rewritten(analysis.program()))
-              .value()
-              .flatMap(pushed -> planning.plan(pushed, fleet).value())
-              .map(Blinding::markAndCheck)
-              .orElse(result);
+    return Analyzer.analyze(rewritten(analysis.program()))
+        .value()
+        .flatMap(pushed -> planning.plan(pushed, fleet).value())
+        .map(Blinding::markAndCheck)
+        .orElse(result);
   }
 
   private static Result<Plan> markAndCheck(Plan plan) {

@@ -1,7 +1,5 @@
 package dev.tallymark.analyzer.blind;
 
-import dev.tallymark.language.core.Span;
-
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
@@ -19,6 +17,7 @@ import dev.tallymark.language.core.Literal.Point;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -83,7 +82,9 @@ final class PushValueTests {
     Set<Variable> secrets = blinded.variables(rule.body());
     var body = new ArrayList<>(rule.body());
     List<Term> arguments =
-        rule.head().arguments().stream().map(term -> named(term, secrets, body, rule.head().span())).toList();
+        rule.head().arguments().stream()
+            .map(term -> named(term, secrets, body, rule.head().span()))
+            .toList();
     var head = new Atom(rule.head().relation(), arguments, rule.head().span());
     return new Rule(head, rewrite(body, Variables.of(head), blinded::variables), rule.span());
   }
@@ -140,7 +141,8 @@ final class PushValueTests {
         var arguments = new ArrayList<>(atom.arguments());
         blinded.in(atom.relation()).stream()
             .filter(column -> !(arguments.get(column) instanceof Variable))
-            .forEach(column -> arguments.set(column, define(arguments.get(column), body, atom.span())));
+            .forEach(
+                column -> arguments.set(column, define(arguments.get(column), body, atom.span())));
         body.add(new Atom(atom.relation(), List.copyOf(arguments), atom.span()));
       } else if (literal instanceof Comparison(var operator, var left, var right, var span)
           && (operator == Operator.NOT_EQUAL
@@ -151,7 +153,10 @@ final class PushValueTests {
           && !Collections.disjoint(Variables.of(right), secrets)) {
         body.add(
             new Comparison(
-                operator, named(left, secrets, body, span), named(right, secrets, body, span), span));
+                operator,
+                named(left, secrets, body, span),
+                named(right, secrets, body, span),
+                span));
       } else {
         body.add(literal);
       }

@@ -55,7 +55,8 @@ public final class Explainer {
               .formatted(String.join(", ", growing), growing.size() == 1 ? "is" : "are"));
     }
     Map<String, Integer> guesses = PrivateGuesses.of(analysis.program()).counts();
-    return new Explanation(outputs, rules(), places.leaves(), guesses, state, places.offsite(), warnings);
+    return new Explanation(
+        outputs, rules(), places.leaves(), guesses, state, places.offsite(), warnings);
   }
 
   /** A point beneath another is part of that one's need, so all beneath the output may count. */

@@ -1,13 +1,12 @@
 package dev.tallymark.analyzer.explain;
 
-import java.util.ArrayList;
-
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
 import dev.tallymark.analyzer.explain.Explanation.Need;
 import dev.tallymark.analyzer.explain.Explanation.Output;
 import dev.tallymark.analyzer.explain.Explanation.RuleReport;
 import dev.tallymark.analyzer.explain.Explanation.Subgoal;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -1,20 +1,15 @@
 package dev.tallymark.analyzer.explain;
 
-import java.util.Arrays;
-import dev.tallymark.language.core.Column;
-import dev.tallymark.analyzer.offsite.OffsiteStay;
-import java.util.OptionalLong;
-import dev.tallymark.analyzer.bound.Order;
-import dev.tallymark.analyzer.ir.Printer;
-import dev.tallymark.language.core.Relation;
-
-import dev.tallymark.analyzer.explain.Explanation.Offsite;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedReads;
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.bound.Order;
 import dev.tallymark.analyzer.explain.Explanation.Export;
 import dev.tallymark.analyzer.explain.Explanation.Kept;
+import dev.tallymark.analyzer.explain.Explanation.Offsite;
 import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.offsite.OffsiteStay;
 import dev.tallymark.analyzer.place.Whereabouts;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Compaction;
@@ -24,14 +19,18 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -70,7 +69,8 @@ final class PlanReports {
       if (isCoveredByAnother(send.relation())) {
         continue;
       }
-      leaves.add(new Export(send.relation(), columns(table), tokens(table), destination(send, table)));
+      leaves.add(
+          new Export(send.relation(), columns(table), tokens(table), destination(send, table)));
     }
     return leaves.stream().distinct().toList();
   }

@@ -1,31 +1,31 @@
 package dev.tallymark.analyzer.offsite;
 
-import java.util.Arrays;
-import dev.tallymark.language.core.Literal.Atom;
-import java.util.BitSet;
-import dev.tallymark.language.core.Column;
-import dev.tallymark.language.core.Literal.Comparison;
-import dev.tallymark.language.core.Functor;
-import java.util.HashMap;
-import java.util.HashSet;
 import dev.tallymark.analyzer.bound.Linear;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.tallymark.language.core.Literal;
-import java.util.Map;
-import dev.tallymark.language.core.Literal.Operator;
 import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.language.core.Relation;
-import java.util.Set;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.language.core.Term.Variable;
-import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.plan.Wait;
+import dev.tallymark.analyzer.rewrite.Steps;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Functor;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Literal.Comparison;
+import dev.tallymark.language.core.Literal.Operator;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Follows the facts of one stream through a plan. A table has rows for single facts if a column
@@ -78,7 +78,10 @@ final class FactColumns {
     long longest = 0;
     for (Wait wait : waits) {
       long own =
-          wait.through().stream().mapToLong(time -> lead(time, known)).min().orElse(Order.UNBOUNDED);
+          wait.through().stream()
+              .mapToLong(time -> lead(time, known))
+              .min()
+              .orElse(Order.UNBOUNDED);
       longest = Math.max(longest, own);
     }
     return longest;
@@ -89,7 +92,8 @@ final class FactColumns {
     boolean changed = false;
     for (Step step : steps) {
       List<Literal> body = Steps.asRule(step).body();
-      if (body.stream().noneMatch(l -> l instanceof Atom atom && leads.containsKey(atom.relation()))) {
+      if (body.stream()
+          .noneMatch(l -> l instanceof Atom atom && leads.containsKey(atom.relation()))) {
         continue;
       }
       Set<Variable> tellers = tellingIn(body);

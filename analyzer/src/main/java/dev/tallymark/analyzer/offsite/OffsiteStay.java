@@ -1,26 +1,26 @@
 package dev.tallymark.analyzer.offsite;
 
 import dev.tallymark.analyzer.arrange.ArrangedReads;
-import java.util.ArrayList;
-import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.analyzer.bound.Order;
+import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.plan.Compaction;
-import java.util.Comparator;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.rewrite.Steps;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Literal.Atom;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import dev.tallymark.analyzer.bound.Order;
-import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.ir.Printer;
-import dev.tallymark.language.core.Relation;
-import dev.tallymark.language.core.Result;
-import dev.tallymark.analyzer.plan.Send;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.analyzer.plan.Step;
-import dev.tallymark.analyzer.rewrite.Steps;
-import dev.tallymark.analyzer.plan.Table;
 
 /**
  * The longest time for which the shards keep a row for a single fact of a stream, counted in event
@@ -58,11 +58,13 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
     return Result.of(plan, refusals);
   }
 
-  private static List<OffsiteStay> in(Stage stage, Plan plan, Relation stream, FactColumns columns) {
+  private static List<OffsiteStay> in(
+      Stage stage, Plan plan, Relation stream, FactColumns columns) {
     List<Step> steps = stage.strata().stream().flatMap(List::stream).toList();
     var readers = new HashMap<String, Span>();
     steps.forEach(
-        step -> Steps.atoms(step).forEach(atom -> readers.put(atom.relation(), step.head().span())));
+        step ->
+            Steps.atoms(step).forEach(atom -> readers.put(atom.relation(), step.head().span())));
     var windows = new HashMap<String, Long>();
     ArrangedReads.of(plan.schema(), stage)
         .forEach(read -> windows.put(read.relation(), read.windowMillis()));
@@ -94,7 +96,8 @@ public record OffsiteStay(Relation stream, long millis, String table, Span place
 
   private static boolean isRecomputed(String table, Stage stage) {
     return stage.compactions().stream()
-        .anyMatch(one -> one instanceof Compaction.Recomputed some && some.tables().contains(table));
+        .anyMatch(
+            one -> one instanceof Compaction.Recomputed some && some.tables().contains(table));
   }
 
   private static boolean isAnswered(String table, Stage stage) {

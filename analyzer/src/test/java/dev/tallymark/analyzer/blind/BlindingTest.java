@@ -101,6 +101,12 @@ class BlindingTest {
   }
 
   @Test
+  void aPrefixOfABlindedValueLeavesAsAToken() {
+    whatIsComputedFromABlindedValueLeavesAsAToken(
+        "r(x, t) :- scan{parcel: p, at: t}, x = substr(p, 0, 3).");
+  }
+
+  @Test
   void whatATestSelectsOrAStaticRelationListsIsOpen() {
     assertThat(plan("r(s, t) :- scan{parcel: \"P1\", at: t, status: s}.").tokenColumns(0))
         .isEmpty();

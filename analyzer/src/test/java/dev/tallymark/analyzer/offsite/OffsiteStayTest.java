@@ -1,24 +1,25 @@
 package dev.tallymark.analyzer.offsite;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallymark.analyzer.Compiler;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.analyzer.Plans;
 import dev.tallymark.analyzer.explain.Explanation;
 import dev.tallymark.analyzer.explain.ExplanationText;
-import dev.tallymark.language.Language;
 import dev.tallymark.analyzer.plan.Layout;
-import java.util.List;
 import dev.tallymark.analyzer.plan.LocalWork;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.tallymark.analyzer.plan.Plan;
-import dev.tallymark.analyzer.Plans;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Span;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class OffsiteStayTest {
   private static final Schema SCHEMA =
@@ -82,9 +83,18 @@ class OffsiteStayTest {
     for (int shards : List.of(1, 4)) {
       Result<Plan> result = compile(rules, new Layout.Fleet(shards));
       assertThat(result.value()).isEmpty();
-      assertThat(result.diagnostics()).extracting(Diagnostic::code).containsExactly("offsite-limit");
-      assertThat(result.diagnostics().getFirst().labels().getFirst().span()).isNotEqualTo(Span.NOWHERE);
+      assertThat(result.diagnostics())
+          .extracting(Diagnostic::code)
+          .containsExactly("offsite-limit");
+      assertThat(result.diagnostics().getFirst().labels().getFirst().span())
+          .isNotEqualTo(Span.NOWHERE);
     }
+  }
+
+  @Test
+  void aCandidateThatWaitsTooLongIsRefusedThoughNoTableKeepsIt() {
+    aProgramThatWouldKeepRowsLongerIsRefusedByAFleet(
+        "r(p, t) :- scan{parcel: p, at: t, due: x}, x < t, !{ hold{at: u}, t < u, u <= t + 4d }.");
   }
 
   @Test
@@ -105,6 +115,6 @@ class OffsiteStayTest {
     Explanation explanation = Compiler.explain(SCHEMA, new Source("r.dl", missing)).orElseThrow();
     assertThat(ExplanationText.render(explanation))
         .contains("as tokens: parcel; in the clear: at")
-        .contains("scan: at most 24h after the fact's time; the schema allows 72h");
+        .contains("scan: at most 24h after the fact's time; the schema allows 3d");
   }
 }

@@ -1,11 +1,14 @@
 package dev.tallymark.engine.arrange;
 
+import dev.tallymark.engine.Values;
+import dev.tallymark.engine.token.Token;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Gives each byte string a small number, its id, and keeps a word of 56 bits beside it for the
@@ -27,6 +30,12 @@ final class SymbolTable {
   private static final int LONGEST_INLINE = 64;
 
   private static final int KEPT_APART = 0x7F;
+
+  /** The form of an encoded short token, which is kept without the bytes that all begin with. */
+  private static final int TOKEN = 0x7E;
+
+  private static final byte[] TOKEN_START = tokenStart();
+  private static final int TOKEN_BYTES = 2 * Long.BYTES;
 
   /** Added to the length of a string that is kept as {@link DigitPairs}. */
   private static final int PACKED = 0x80;
@@ -197,6 +206,13 @@ final class SymbolTable {
   }
 
   boolean matches(int id, byte[] text, int from, int length) {
+    if (isToken(text, from, length)) {
+      byte[] entry = entries.arrayOf(id);
+      int own = entries.offsetOf(id) + HEADER_BYTES;
+      int given = from + TOKEN_START.length;
+      return entry[own - 1] == TOKEN
+          && Arrays.equals(entry, own, own + TOKEN_BYTES, text, given, given + TOKEN_BYTES);
+    }
     byte[] own = isApart(id) ? readApart(id) : scratch;
     return Arrays.equals(
         own, 0, isApart(id) ? own.length : readInline(id), text, from, from + length);
@@ -209,7 +225,7 @@ final class SymbolTable {
           && other.isApart(otherId)
           && Arrays.equals(readApart(id), other.readApart(otherId));
     }
-    int length = formOf(id) & ~PACKED;
+    int length = formOf(id) == TOKEN ? TOKEN_BYTES : formOf(id) & ~PACKED;
     int from = entries.offsetOf(id) + HEADER_BYTES;
     int otherFrom = other.entries.offsetOf(otherId) + HEADER_BYTES;
     return Arrays.equals(
@@ -226,6 +242,11 @@ final class SymbolTable {
       int at = beginEntry(id, REFERENCE_BYTES, KEPT_APART);
       LONGS.set(entries.arrayOf(id), at, longStrings.add(text, from, length));
       LONGS.set(entries.arrayOf(id), at + Long.BYTES, (long) length);
+      return;
+    }
+    if (isToken(text, from, length)) {
+      int at = beginEntry(id, TOKEN_BYTES, TOKEN);
+      System.arraycopy(text, from + TOKEN_START.length, entries.arrayOf(id), at, TOKEN_BYTES);
       return;
     }
     int packed = DigitPairs.pack(text, from, length, scratch);
@@ -271,11 +292,30 @@ final class SymbolTable {
   private int readInline(int id) {
     int form = formOf(id);
     int from = entries.offsetOf(id) + HEADER_BYTES;
+    if (form == TOKEN) {
+      System.arraycopy(TOKEN_START, 0, scratch, 0, TOKEN_START.length);
+      System.arraycopy(entries.arrayOf(id), from, scratch, TOKEN_START.length, TOKEN_BYTES);
+      return TOKEN_START.length + TOKEN_BYTES;
+    }
     if (form >= PACKED) {
       return DigitPairs.unpack(entries.arrayOf(id), from, form - PACKED, scratch);
     }
     System.arraycopy(entries.arrayOf(id), from, scratch, 0, form);
     return form;
+  }
+
+  private static boolean isToken(byte[] text, int from, int length) {
+    return length == TOKEN_START.length + TOKEN_BYTES
+        && text[from + 1] == TOKEN_START[1]
+        && text[from] == TOKEN_START[0];
+  }
+
+  /** The length of a short token in the form of {@link Values}, and its mark. */
+  private static byte[] tokenStart() {
+    byte[] token = new byte[Token.SHORT_BYTES];
+    token[0] = Token.MARK;
+    byte[] encoded = Values.encode(List.of(new Token(token)));
+    return Arrays.copyOf(encoded, encoded.length - TOKEN_BYTES);
   }
 
   private static long mix(long value) {

@@ -28,6 +28,10 @@ final class Extent {
   private final Arena arena = Arena.ofShared();
   private final MemorySegment mapped;
   private final BitSet taken = new BitSet();
+
+  /** The free pages that still hold what their last user wrote. */
+  private final BitSet freed = new BitSet();
+
   private int written;
 
   Extent(Path directory) throws IOException {
@@ -71,6 +75,7 @@ final class Extent {
       file.write(zeros, offset + zeros.position());
     }
     taken.set(page);
+    freed.clear(page);
     if (page == written) {
       written++;
       ALL_BYTES.addAndGet(Pages.pageBytes());
@@ -82,6 +87,17 @@ final class Extent {
     int number = (int) ((page.address() - address()) / Pages.pageBytes());
     Invariant.check(taken.get(number), "a page is given back once");
     taken.clear(number);
+    freed.set(number);
+  }
+
+  /** Overwrites one page that has been given back, and says whether there was one. */
+  boolean wipeFreedPage() {
+    int number = freed.nextSetBit(0);
+    if (number >= 0) {
+      mapped.asSlice(number * Pages.pageBytes(), Pages.pageBytes()).fill((byte) 0);
+      freed.clear(number);
+    }
+    return number >= 0;
   }
 
   void close() throws IOException {

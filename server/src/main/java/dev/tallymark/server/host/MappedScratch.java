@@ -100,6 +100,11 @@ public final class MappedScratch implements Scratch, AutoCloseable {
     }
   }
 
+  /** Overwrites one page that has been given back, and says whether there was one. */
+  synchronized boolean wipeFreedPage() {
+    return !closed && extents.stream().anyMatch(Extent::wipeFreedPage);
+  }
+
   @Override
   public synchronized long roomBytes() {
     lookIfDue();

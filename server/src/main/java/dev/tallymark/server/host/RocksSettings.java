@@ -3,6 +3,8 @@ package dev.tallymark.server.host;
 import static java.util.Collections.nCopies;
 
 import java.util.ArrayList;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -19,9 +21,19 @@ import org.rocksdb.WALRecoveryMode;
  * How much memory and how many threads RocksDB may use.
  *
  * @param busyMemtableBytes takes the place of {@code memtableBytes} while much is being written
+ * @param purgeMillis how often all that has been deleted must leave the files, if it must
  */
 public record RocksSettings(
-    long memtableBytes, long busyMemtableBytes, long cacheBytes, int backgroundJobs) {
+    long memtableBytes,
+    long busyMemtableBytes,
+    long cacheBytes,
+    int backgroundJobs,
+    Supplier<OptionalLong> purgeMillis) {
+  public RocksSettings(
+      long memtableBytes, long busyMemtableBytes, long cacheBytes, int backgroundJobs) {
+    this(memtableBytes, busyMemtableBytes, cacheBytes, backgroundJobs, OptionalLong::empty);
+  }
+
   /** There are more than a thousand of these, and most are quiet. */
   public static final RocksSettings DEPOT = new RocksSettings(1 << 20, 32 << 20, 8 << 20, 2);
 
@@ -35,6 +47,10 @@ public record RocksSettings(
 
   /** A key's first bytes are its space and its kind in that space. */
   private static final int KIND_BYTES = 2;
+
+  public RocksSettings purgedEvery(Supplier<OptionalLong> millis) {
+    return new RocksSettings(memtableBytes, busyMemtableBytes, cacheBytes, backgroundJobs, millis);
+  }
 
   Options options() {
     // The options keep their own references to the cache and the filter.

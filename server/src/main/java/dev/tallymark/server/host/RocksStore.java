@@ -7,6 +7,7 @@ import dev.tallymark.node.Format;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -41,6 +43,7 @@ final class RocksStore implements Store {
 
   private final WriteCounter counter;
   private final MappedScratch scratch;
+  private final PurgeSchedule purges;
   private final Pace pace = new Pace();
   private final Litter litter = new Litter();
   private final AtomicLong written = new AtomicLong();
@@ -49,6 +52,7 @@ final class RocksStore implements Store {
   private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
     scratch = new MappedScratch(directory);
+    purges = new PurgeSchedule(directory, settings.purgeMillis());
     this.options = options;
     this.db = db;
     counter = new WriteCounter(db);
@@ -224,8 +228,23 @@ final class RocksStore implements Store {
 
     try {
       litter.clear(db, this::bytes, writtenWhenTidied - before > BUSY_BYTES);
+      if (purges.isDue()) {
+        purge();
+      }
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  private void purge() throws RocksDBException {
+    try (var all = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+      db.compactRange(db.getDefaultColumnFamily(), null, null, all);
+      while (scratch.wipeFreedPage()) {
+        // Others may take and give pages in between.
+      }
+      purges.done();
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
     }
   }
 

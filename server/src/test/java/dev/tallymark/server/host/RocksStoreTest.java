@@ -8,14 +8,19 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
 import dev.tallymark.seal.Out;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -155,6 +160,42 @@ class RocksStoreTest {
       store.tidy();
       assertThat(store.bytes()).isBetween(500_000L, 550_000L);
     }
+  }
+
+  @Test
+  void underAnOffsiteLimitNoFileKeepsWhatWasDeleted() throws IOException {
+    var random = new SplittableRandom(1);
+    byte[] deleted = new byte[64];
+    random.nextBytes(deleted);
+    var purged =
+        new RocksPlace(data, RocksSettings.TALLY.purgedEvery(() -> OptionalLong.of(1 << 30)));
+    try (Store store = purged.open()) {
+      store.write(new Batch().put(bytes(9, 1), deleted).put(bytes(9, 2), bytes(7)));
+    }
+    try (Store store = purged.open()) {
+      store.write(new Batch().put(bytes(9, 3), deleted));
+      store.write(new Batch().delete(bytes(9, 1)).deleteRange(bytes(9, 3), bytes(9, 4)));
+      MemorySegment page = store.scratch().take().orElseThrow();
+      store.scratch().give(page.copyFrom(MemorySegment.ofArray(deleted)));
+      assertThat(filesWith(deleted)).hasSize(2);
+      store.tidy();
+      assertThat(filesWith(deleted)).isEmpty();
+      assertThat(page.asSlice(0, deleted.length).toArray(ValueLayout.JAVA_BYTE)).containsOnly(0);
+      assertThat(store.get(bytes(9, 2))).containsExactly(7);
+    }
+  }
+
+  private List<Path> filesWith(byte[] value) throws IOException {
+    var found = new ArrayList<Path>();
+    try (Stream<Path> all = Files.walk(data)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        String content = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1);
+        if (content.contains(new String(value, StandardCharsets.ISO_8859_1))) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
   }
 
   @Test
