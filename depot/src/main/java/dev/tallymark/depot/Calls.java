@@ -31,12 +31,14 @@ final class Calls {
     final Request request;
     final Consumer<Response> done;
     final long weight;
-    final long deadline;
+    final long submittedAt;
+    long deadline;
     long nextAttempt;
 
     Call(Request request, Consumer<Response> done, long now) {
       this.request = request;
       this.done = done;
+      submittedAt = now;
       weight = request.weight();
       deadline = now + DEADLINE_MILLIS + weight / WEIGHT_PER_MILLI;
     }
@@ -48,6 +50,7 @@ final class Calls {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private long nextId;
   private long weight;
+  private long sweepDue = Long.MAX_VALUE;
 
   Calls(Host host, Route route) {
     this.route = route;
@@ -76,6 +79,7 @@ final class Calls {
       weight -= call.weight;
       if (calls.isEmpty()) {
         sweep.cancel();
+        sweepDue = Long.MAX_VALUE;
       }
       call.done.accept(response);
     }
@@ -89,19 +93,24 @@ final class Calls {
     if (calls.containsKey(id)) {
       call.nextAttempt =
           route.attempt(id, call.request)
-              ? call.deadline
+              ? Long.MAX_VALUE
               : clock.steadyMillis() + SWEEP_MILLIS + call.weight / WEIGHT_PER_MILLI;
     }
   }
 
   private void sweepLater() {
     if (!calls.isEmpty()) {
-      sweep.within(SWEEP_MILLIS);
+      sweepDue = Math.min(sweepDue, clock.steadyMillis() + SWEEP_MILLIS);
+      sweep.by(sweepDue);
     }
   }
 
   private void sweep() {
     long now = clock.steadyMillis();
+    // A call is not given up for a pause of this node's own, after which its answer is at hand.
+    long paused = now - sweepDue > SWEEP_MILLIS ? now - sweepDue : 0;
+    calls.values().forEach(call -> call.deadline += Math.min(paused, now - call.submittedAt));
+    sweepDue = Long.MAX_VALUE;
     new LinkedHashMap<>(calls)
         .forEach(
             (id, call) -> {

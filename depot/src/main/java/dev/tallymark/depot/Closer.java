@@ -22,15 +22,19 @@ final class Closer {
   private static final long RECHECK_MILLIS = 100;
 
   /**
-   * After a shorter pause no call has failed, since a member turns none away before 3.5 s. The
-   * backlog is in the sockets, and comes at once.
+   * A member turns no call away until it has waited 3.5 s for its partner, not counting its own
+   * pauses. So after shorter pauses of each, the backlog is in the sockets, and comes at once.
    */
   private static final long SHORT_PAUSE_MILLIS = 3000;
+
+  /** After pauses of both members that add up to this, scanners may have given up by themselves. */
+  private static final long SCANNERS_PATIENCE_MILLIS = 5000;
 
   /** The site's time of day does not gain so much unless it has changed clocks. */
   private static final long LEAP_MILLIS = 2000;
 
-  private static final long SHORT_GRACE_MILLIS = 100;
+  /** For a scanner on the site to send its next batch, once it has the reply to its last. */
+  private static final long SHORT_GRACE_MILLIS = 40;
 
   /** Long enough for a scanner that was told to try again in a second. */
   private static final long RETRY_GRACE_MILLIS = 1200;
@@ -39,6 +43,8 @@ final class Closer {
 
   /** While the backlog keeps coming, a grace stretches to this many times its length. */
   private static final int MAX_STRETCH = 10;
+
+  private static final long LEAST_STRETCH_LIMIT_MILLIS = 1000;
 
   private final Clock clock;
   private final Lead lead;
@@ -52,7 +58,18 @@ final class Closer {
   private long holdLimit;
 
   private long stretchMillis;
+
+  // The outage that is under way: the longest wait for a commit, and this process's own pauses.
   private long stalledMillis;
+  private long pausedMillis;
+
+  /** Only the latest timer counts. */
+  private long sleeps;
+
+  private boolean awaitsCommit;
+
+  /** The batches of backlog that have been taken, and whose scanners wait for their replies. */
+  private int unansweredBatches;
 
   /** The site's time of day less the steady time, when it last looked. */
   private long timeOffset;
@@ -94,10 +111,20 @@ final class Closer {
 
   /** Facts were taken, the oldest with this clock. */
   void took(LongSupplier oldest) {
-    long steady = clock.steadyMillis();
-    if (steady < holdUntil && oldest.getAsLong() <= backlogThrough) {
-      holdUntil = Math.max(holdUntil, Math.min(steady + stretchMillis, holdLimit));
+    if (isHolding() && oldest.getAsLong() <= backlogThrough) {
+      unansweredBatches++;
+      // By the next task the facts are in the log.
+      lead.later(0, () -> lead.whenCommitted(this::answered));
     }
+  }
+
+  private void answered() {
+    unansweredBatches--;
+    holdUntil = Math.max(holdUntil, Math.min(clock.steadyMillis() + stretchMillis, holdLimit));
+  }
+
+  private boolean isHolding() {
+    return clock.steadyMillis() < (unansweredBatches > 0 ? holdLimit : holdUntil);
   }
 
   private void wake() {
@@ -105,27 +132,49 @@ final class Closer {
       return;
     }
     long steady = clock.steadyMillis();
+    pausedMillis += steady - due > PAUSE_MILLIS ? steady - due : 0;
     if (lead.stalledMillis() > STALL_MILLIS) {
       stalledMillis = Math.max(stalledMillis, lead.stalledMillis());
       sleep(RECHECK_MILLIS);
+      wakeAtCommit();
       return;
     }
     // A site that has just learned which of its clocks is right was out for longer than it thought.
     long offset = lead.now() - steady;
     long leap = offset - timeOffset >= LEAP_MILLIS ? offset - timeOffset : 0;
     timeOffset = offset;
-    long outage = Math.max(leap, Math.max(stalledMillis, steady - due));
+    long outage = Math.max(leap, Math.max(stalledMillis, pausedMillis));
+    boolean noCallFailed =
+        leap == 0
+            && Math.max(pausedMillis, stalledMillis - pausedMillis) < SHORT_PAUSE_MILLIS
+            && outage < SCANNERS_PATIENCE_MILLIS;
     stalledMillis = 0;
+    pausedMillis = 0;
     if (outage > PAUSE_MILLIS) {
-      hold(leap == 0 && outage < SHORT_PAUSE_MILLIS ? SHORT_GRACE_MILLIS : graceForRetries(outage));
+      hold(noCallFailed ? SHORT_GRACE_MILLIS : graceForRetries(outage));
     }
-    if (steady < holdUntil) {
-      sleep(holdUntil - steady);
+    if (isHolding()) {
+      sleep(steady < holdUntil ? holdUntil - steady : SHORT_GRACE_MILLIS);
       return;
     }
     long now = lead.now();
     close.accept(now - Math.floorMod(now, SECOND) - allowance);
     sleep(SECOND - Math.floorMod(now, SECOND) - (clock.steadyMillis() - steady));
+  }
+
+  /** The grace starts when the stall ends, and not at the next look. */
+  private void wakeAtCommit() {
+    if (!awaitsCommit) {
+      awaitsCommit = true;
+      lead.whenCommitted(
+          () -> {
+            awaitsCommit = false;
+            // If the look is overdue, this process has stood still, and the look must see that.
+            if (clock.steadyMillis() < due) {
+              sleep(0);
+            }
+          });
+    }
   }
 
   private static long graceForRetries(long outage) {
@@ -135,7 +184,8 @@ final class Closer {
   private void hold(long grace) {
     long steady = clock.steadyMillis();
     holdUntil = Math.max(holdUntil, steady + grace);
-    holdLimit = Math.max(holdLimit, steady + MAX_STRETCH * grace);
+    holdLimit =
+        Math.max(holdLimit, steady + Math.max(LEAST_STRETCH_LIMIT_MILLIS, MAX_STRETCH * grace));
     stretchMillis = Math.max(SHORT_GRACE_MILLIS, grace / 4);
     backlogThrough = lead.now() - allowance;
   }
@@ -143,6 +193,13 @@ final class Closer {
   private void sleep(long millis) {
     long delay = Math.max(0, millis);
     due = clock.steadyMillis() + delay;
-    lead.later(delay, this::wake);
+    long number = ++sleeps;
+    lead.later(
+        delay,
+        () -> {
+          if (number == sleeps) {
+            wake();
+          }
+        });
   }
 }

@@ -52,6 +52,52 @@ class WallClockTest {
   }
 
   @Test
+  void afterShortPausesOfBothMembersNoCallFailsAndTheCloseFollowsAtOnce() {
+    for (var first : rig.site) {
+      for (var asked : rig.site) {
+        var second = first.equals(rig.a) ? rig.b : rig.a;
+        runToJustAfterAClose();
+        var replies = new ArrayList<Depot.Reply>();
+        first.pause();
+        var row = List.of(scan(first.name() + asked.name(), rig.world.wallMillis()));
+        asked.call(node -> node.append(Scans.SCAN, row, false, replies::add));
+        rig.world.run(2200);
+        second.pause();
+        rig.world.run(100);
+        first.resume();
+        rig.world.run(2200);
+        second.resume();
+        rig.world.run(130);
+        assertThat(replies).containsExactly(Rig.acked(1));
+        assertThat(rig.world.wallMillis() - Rig.ALLOWANCE - rig.history.closedThrough())
+            .isBetween(0L, 1010L);
+      }
+    }
+  }
+
+  @Test
+  void aScannerThatWaitsForEachReplyGetsItsWholeBacklogInAfterAPause() {
+    for (var member : rig.site) {
+      runToJustAfterAClose();
+      long paused = rig.world.wallMillis();
+      member.pause();
+      rig.world.run(2500);
+      member.resume();
+      for (int batch = 0; batch < 20; batch++) {
+        rig.world.run(25);
+        byte[] row = scan(member.name() + batch, paused - 500 + batch);
+        assertThat(rig.append(rig.b, row)).isEqualTo(Rig.acked(1));
+      }
+    }
+  }
+
+  private void runToJustAfterAClose() {
+    rig.world.run(5000);
+    long before = rig.history.closedThrough();
+    rig.world.runUntil(() -> rig.history.closedThrough() > before, 2000);
+  }
+
+  @Test
   void oneClockJumpingEitherWayChangesNothing() {
     for (var member : rig.site) {
       for (long jump : List.of(HOUR, -HOUR)) {

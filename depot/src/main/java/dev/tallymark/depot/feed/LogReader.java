@@ -1,7 +1,5 @@
 package dev.tallymark.depot.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.depot.disclose.FlowTraffic;
@@ -286,10 +284,9 @@ final class LogReader implements Outlink.Cursor {
   private void stepStray(Stray stray, FlowWriter writer) {
     Program program = parts.running(stray.program);
     long position = stray.position;
-    if (program == null || !allows(stray.program, position)) {
-      return;
-    }
-    if (!stray.placed && place(stray, program)) {
+    if (program == null
+        || (!stray.placed && place(stray, program))
+        || !allows(stray.program, position)) {
       return;
     }
     if (!hasEvaluated(program, position)) {
@@ -317,7 +314,11 @@ final class LogReader implements Outlink.Cursor {
     sealer.strayPassed(!(entry instanceof Entry.Facts));
   }
 
-  /** Moves it past the entries before its since, and says whether it has moved. */
+  /**
+   * Moves it past the entries before its since, and says whether it has moved. That sends nothing,
+   * so it is done even if the twin holds the program. One that is busy with an arrangement's rows
+   * would otherwise get no cut until it rested, and may be unable to rest without one.
+   */
   private boolean place(Stray stray, Program program) {
     stray.placed = true;
     fuel.spend(program.hasFoundFirst() ? 1 : Fuel.A_SEARCH);
@@ -337,8 +338,10 @@ final class LogReader implements Outlink.Cursor {
     pack.visit(
         log.start(),
         stray -> {
-          if (!stray.placed && fuel.isLeft() && !isBarred(stray)) {
-            place(stray, requireNonNull(parts.running(stray.program)));
+          if (!stray.placed
+              && fuel.isLeft()
+              && parts.running(stray.program) instanceof Program program) {
+            place(stray, program);
           }
           parkIfStranded(stray);
         });
@@ -423,7 +426,8 @@ final class LogReader implements Outlink.Cursor {
 
   /** Whether only new terms or a new program could let it move. */
   private boolean isBarred(Stray stray) {
-    return parts.running(stray.program) == null || !allows(stray.program, stray.position);
+    return parts.running(stray.program) == null
+        || (stray.placed && !allows(stray.program, stray.position));
   }
 
   private boolean hasEvaluated(Program program, long position) {

@@ -50,6 +50,7 @@ final class Sealer {
   private boolean pressing;
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
+  private long tracedClose = Long.MIN_VALUE;
 
   Sealer(CommittedLog log, Parts parts, Pack pack, RowFeed rows, LongConsumer again) {
     this.rows = rows;
@@ -120,8 +121,10 @@ final class Sealer {
               suspended,
               undefined,
               rows.claim(pack.position(), recent));
-      if (passedPromise) {
-        parts.traceSeal(log.prefix(pack.position()).horizon());
+      // The rows may pass a close a turn before the pack, and that seal is not the pack's.
+      if (passedPromise && sealed.coverage().usual().horizon() > tracedClose) {
+        tracedClose = sealed.coverage().usual().horizon();
+        parts.traceSeal(tracedClose);
       }
       sealedAt = now;
       moved = false;

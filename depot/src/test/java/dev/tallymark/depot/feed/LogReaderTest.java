@@ -71,6 +71,17 @@ class LogReaderTest {
   }
 
   @Test
+  void aNewProgramWithNothingToReceiveIsSealedThoughItIsHeld() {
+    parts.follow(fleet(SEEN, SEEN, SEEN.replace("s{at: t}", "s{depot: \"elsewhere\", at: t}")));
+    var have = new Coverage(Sealer.reach(new Ticking(), 2 * CLOSES), new TreeMap<>());
+    have = have.with(ProgramSet.of(List.of(3L)), Reach.START);
+    reader =
+        new LogReader(
+            new Ticking(), parts, 0, new Order(List.of(1L, 3L), Reigns.NONE, have), _ -> {});
+    assertThat(fill(stop(3, Pace.HELD)).coverage().of(3).horizon()).isEqualTo(CLOSES);
+  }
+
+  @Test
   void aProgramStopsAtTheCloseThatTheTwinNames() {
     DepotClaim claim = fill(stop(2, 50));
     assertThat(claim.coverage().of(1).horizon()).isEqualTo(CLOSES);
