@@ -186,7 +186,14 @@ class CopyTest {
       var fleet = new ScriptedFleet(2, 2, 1);
       Deployment missing = oneAnswerAndOnePending(fleet);
       fleet.world.run(phase);
-      Runnable mend = loseAllButTheFirstPiece(fleet, 0);
+      // A piece that was lost is sent again as it was read, so it is the requests that are lost.
+      Runnable mend =
+          fleet
+              .world
+              .network()
+              .lose(
+                  message ->
+                      noteOnTheTwin(message) instanceof Note.Pull pull && pull.cursor().length > 0);
       fleet.wipeAndStart("t1");
       fleet.close(50 * HOUR, "d000", "d001");
       fleet.world.run(5_000);

@@ -73,7 +73,10 @@ class OutOfRoomTest {
     scan(fleet, "small", 5);
     fleet.settle();
 
-    assertThat(fleet.tally("t0").node().suspended(large)).get().asString().contains("fill the disk");
+    assertThat(fleet.tally("t0").node().suspended(large))
+        .get()
+        .asString()
+        .contains("fill the disk");
     assertThat(isSuspended(fleet, small)).isFalse();
   }
 
