@@ -94,6 +94,18 @@ class SharedArrangementTest {
   }
 
   @Test
+  void aHistoryThatIsLittleLongerThanTheWindowServesTheNextProgramThatReadsEverything() {
+    String longer = example("missing").replace("24h }", "70h }");
+    add("first", longer, Time.NEVER);
+    fleet.world.run(15_000);
+    sent.clear();
+    Deployment second = add("second", longer, Time.NEVER);
+
+    assertThat(fleet.answers("t0", second)).hasSize(HOURS - 70);
+    assertThat(rowsSent()).isEmpty();
+  }
+
+  @Test
   void anArrangementThatOneDepotCannotBackfillHoldsUpNoLiveProgram() {
     fleet.close(200 * HOUR, "d000", "d001");
     fleet.scan("new", "d000", 201 * HOUR, "arrive");

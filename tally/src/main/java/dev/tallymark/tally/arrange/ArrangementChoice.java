@@ -3,6 +3,7 @@ package dev.tallymark.tally.arrange;
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.seal.Time;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,9 @@ final class ArrangementChoice {
    * apart differ by more, so together they add little to the longest.
    */
   private static final long LONGEST_DETOUR = 8;
+
+  /** To stay whole, an arrangement may keep this fraction of its window beyond that window. */
+  private static final long SPARE_PART = 4;
 
   /** What to order when nothing suits a reader. */
   record Proposal(ArrangementSpec spec, long since) {}
@@ -106,6 +110,15 @@ final class ArrangementChoice {
                     && next.floor <= reader.input.floor()
                     && isNearEnough(
                         next.backfill.reached(), arrangement.backfill.limit(), present));
+  }
+
+  /**
+   * Whether an arrangement that has all of history should keep the rows below a floor, because they
+   * are few. Without them, each new program that reads everything would have all sent again.
+   */
+  static boolean staysWhole(SharedArrangement one, long floor) {
+    return one.floor == Time.NEVER
+        && Saturating.subtract(floor, one.rows.leastClock()) < one.windowMillis / SPARE_PART;
   }
 
   /** Whether a backfill from one time reaches the present not much later than from the other. */

@@ -339,7 +339,12 @@ public final class Arrangements {
         needed.merge(reader.successor, floor, Math::min);
       }
     }
-    needed.forEach((one, floor) -> one.floor = Math.max(one.floor, floor));
+    needed.forEach(
+        (one, floor) -> {
+          if (earliestKept != Time.NEVER || !ArrangementChoice.staysWhole(one, floor)) {
+            one.floor = Math.max(one.floor, floor);
+          }
+        });
     for (SharedArrangement one : store.all()) {
       one.readers.stream()
           .mapToLong(reader -> reader.input.settledThrough())
