@@ -33,6 +33,7 @@ public final class Arrangement {
 
   private final ArrangementSpec spec;
   private final ValueDictionary values;
+  private final long serial;
   private final int segmentBits;
   private final int hotKeyRows;
   private final int keyColumn;
@@ -70,6 +71,7 @@ public final class Arrangement {
       Schema schema, ArrangementSpec spec, ValueDictionary values, ArrangementLimits limits) {
     this.spec = spec;
     this.values = values;
+    serial = values.nextSerial();
     segmentBits = limits.segmentBits();
     hotKeyRows = limits.hotKeyRows();
     keyColumn = spec.keyIndex();
@@ -239,6 +241,11 @@ public final class Arrangement {
   /** The place of a position within its segment. */
   int rowOf(long position) {
     return (int) position & ((1 << segmentBits) - 1);
+  }
+
+  /** No other arrangement of its dictionary has had this number. */
+  long serial() {
+    return serial;
   }
 
   int keyColumn() {

@@ -88,7 +88,11 @@ sealed interface BatchOperator {
       Selection matching = batch.matching;
       selection.mark(batch.settled, false);
       searching.copy(selection);
-      findLastRows(batch, searching);
+      if (own.equals(searched)) {
+        findLastRows(batch, searching);
+      } else {
+        recallLastRows(batch, searching);
+      }
       dropExhausted(batch, searching);
       for (int step = 0; step < batch.limits.probeSteps() && searching.size > 0; step++) {
         matching.copy(searching);
@@ -107,6 +111,22 @@ sealed interface BatchOperator {
         searching.mark(batch.settled, true);
       }
       selection.keepWhere(batch.settled, !negated);
+    }
+
+    private void recallLastRows(RowBatch batch, Selection selection) {
+      Selection unknown = batch.matching;
+      unknown.size = 0;
+      for (int i = 0; i < selection.size; i++) {
+        int slot = selection.slots[i];
+        batch.partners[slot] = batch.lookups.get(own, batch.first + slot, searched);
+        unknown.slots[unknown.size] = slot;
+        unknown.size += batch.partners[slot] == LookupCache.UNKNOWN ? 1 : 0;
+      }
+      findLastRows(batch, unknown);
+      for (int i = 0; i < unknown.size; i++) {
+        int slot = unknown.slots[i];
+        batch.lookups.put(own, batch.first + slot, searched, batch.partners[slot]);
+      }
     }
 
     private void findLastRows(RowBatch batch, Selection selection) {

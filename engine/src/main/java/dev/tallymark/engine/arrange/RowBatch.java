@@ -52,6 +52,7 @@ public final class RowBatch {
   final Selection passing;
   final Selection searching;
   final Selection matching;
+  final LookupCache lookups = new LookupCache();
   final long[] partners;
   final boolean[] passed;
   final boolean[] settled;

@@ -20,6 +20,7 @@ public final class ValueDictionary {
   private final long seed;
   private final SpillPages disk;
   private final SymbolTable symbols;
+  private long serials;
 
   /** The seed of the hash functions has no effect on any result. */
   public ValueDictionary(long seed, SpillPages disk) {
@@ -56,6 +57,11 @@ public final class ValueDictionary {
 
   SpillPages disk() {
     return disk;
+  }
+
+  /** Numbers the arrangements that use it. */
+  long nextSerial() {
+    return serials++;
   }
 
   long seed() {
