@@ -136,13 +136,23 @@ public final class ArrangedEngine implements Engine {
   /** The engine has been made or restored from the wiring's setup. */
   public ArrangedEngine(
       Wiring wiring, Engine engine, RowBatch batch, LongSupplier wallMillis, Listener listener) {
+    this(wiring, engine, batch, wallMillis, listener, false);
+  }
+
+  private ArrangedEngine(
+      Wiring wiring,
+      Engine engine,
+      RowBatch batch,
+      LongSupplier wallMillis,
+      Listener listener,
+      boolean isCopy) {
     this.wiring = wiring;
     this.engine = engine;
     this.batch = batch;
     this.listener = listener;
     this.wallMillis = wallMillis;
     history = new HistorySkip(wiring.start);
-    inputs = wiring.reads.stream().map(this::inputOf).toList();
+    inputs = wiring.reads.stream().map(read -> inputOf(read, isCopy)).toList();
     settle();
     open();
     engine.finished().ifPresent(cut -> inputs.forEach(input -> input.aimAt(cut)));
@@ -153,14 +163,14 @@ public final class ArrangedEngine implements Engine {
     inputs.forEach(ArrangedInput::open);
   }
 
-  private ArrangedInput inputOf(ArrangedRead read) {
+  private ArrangedInput inputOf(ArrangedRead read, boolean isCopy) {
     Schema schema = wiring.setup.schema();
     ArrangedTable table = requireNonNull(wiring.tables.get(read.relation()));
     if (read.keyed().isPresent()) {
       return new RecomputedInput(schema, read, table, batch.limits, wiring.start, listener::passed);
     }
     return read.count().isPresent()
-        ? new CountedInput(wiring.setup, read, table, batch.limits)
+        ? new CountedInput(wiring.setup, read, table, batch.limits, !isCopy)
         : new SiftedInput(schema, read, wiring.tables, engine, batch.limits, history, wallMillis);
   }
 
@@ -168,7 +178,7 @@ public final class ArrangedEngine implements Engine {
   public ArrangedEngine copy(Sink sink) throws IOException {
     Invariant.check(pending == null, "an arranged engine is copied at rest");
     return new ArrangedEngine(
-        wiring, Engines.copy(engine, wiring.setup, sink), batch, wallMillis, _ -> {});
+        wiring, Engines.copy(engine, wiring.setup, sink), batch, wallMillis, _ -> {}, true);
   }
 
   public List<ArrangedInput> inputs() {

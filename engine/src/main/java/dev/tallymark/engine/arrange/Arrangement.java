@@ -7,6 +7,8 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class Arrangement {
   private final long[] clocks = new long[RowDecoder.BATCH_ROWS];
   private final ArrivalOrder arrivals;
   private final KeyWatches watches = new KeyWatches();
+  private final List<WindowCounter> counters = new ArrayList<>();
 
   // A ring, indexed by the number of a segment.
   private @Nullable Segment[] segments = new Segment[1];
@@ -287,6 +290,11 @@ public final class Arrangement {
   /** Those that are told of each row that is appended. */
   KeyWatches watches() {
     return watches;
+  }
+
+  /** The counts of its rows that further programs may share. */
+  List<WindowCounter> counters() {
+    return counters;
   }
 
   long hashOf(byte[] key) {

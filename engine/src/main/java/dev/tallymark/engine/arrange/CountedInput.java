@@ -25,24 +25,41 @@ final class CountedInput extends ArrangedInput {
   private final WindowedCount count;
   private final ArrangementLimits limits;
   private final int stream;
+  private final boolean shares;
+  private WindowTotals totals;
   private WindowCounter counter;
+
+  /**
+   * The first end as of its own last look. Another program may have folded in a new window since,
+   * and this one has to notice that as a change, or it would sleep through that window's close.
+   */
+  private OptionalLong knownEnd = OptionalLong.empty();
 
   /** The rows before this position must be folded in before a total is handed over. */
   private long queued;
 
   private @Nullable Cut aim;
 
-  /** The totals of all earlier rows have been handed over, so one that comes now is a repeat. */
-  private long firstUncounted = Time.NEVER;
-
   CountedInput(
       Engine.Setup setup, ArrangedRead read, ArrangedTable table, ArrangementLimits limits) {
+    this(setup, read, table, limits, true);
+  }
+
+  /** {@code shares} says whether it may use one counter with other programs. */
+  CountedInput(
+      Engine.Setup setup,
+      ArrangedRead read,
+      ArrangedTable table,
+      ArrangementLimits limits,
+      boolean shares) {
     super(setup.schema(), read, table);
     this.setup = setup;
     this.limits = limits;
     count = read.count().orElseThrow();
     stream = read.spec().stream();
-    counter = new WindowCounter(setup, table, count, limits);
+    this.shares = shares;
+    totals = WindowCounter.open(setup, table, count, limits, table.since(), false);
+    counter = totals.counter();
   }
 
   @Override
@@ -67,15 +84,15 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   void open() {
-    counter.close();
-    counter = new WindowCounter(setup, table(), count, limits);
-    firstUncounted = floor();
+    close();
+    totals = WindowCounter.open(setup, table(), count, limits, floor(), shares);
+    counter = totals.counter();
     queueNewRows();
   }
 
   @Override
   void close() {
-    counter.close();
+    counter.close(totals);
   }
 
   @Override
@@ -90,15 +107,17 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   OptionalLong nextDue() {
-    return counter.hasRowsBefore(queued) ? OptionalLong.of(firstUncounted) : counter.firstEnd();
+    return counter.hasRowsBefore(queued) ? OptionalLong.of(totals.from()) : totals.firstEnd();
   }
 
   @Override
   boolean hasRowsDue() {
-    boolean due = counter.hasRowsBefore(queued) || (aim != null && counter.hasTotalUnder(aim));
+    boolean due = counter.hasRowsBefore(queued) || (aim != null && totals.hasTotalUnder(aim));
     if (!due && aim != null) {
-      firstUncounted = Math.max(firstUncounted, windowAfter(aim.through(stream)));
-      counter.forgetBefore(firstUncounted);
+      totals.forgetBefore(windowAfter(aim.through(stream)));
+    }
+    if (!due) {
+      knownEnd = totals.firstEnd();
     }
     return due;
   }
@@ -106,14 +125,14 @@ final class CountedInput extends ArrangedInput {
   @Override
   int siftNext(RowBatch batch, Receiver survivors) {
     if (counter.hasRowsBefore(queued)) {
-      return counter.foldSome(queued, firstUncounted, batch);
+      return counter.foldSome(queued, batch);
     }
-    if (counter.hasNextMoved()) {
+    if (totals.hasNextMoved()) {
       open();
       return 0;
     }
 
-    WindowCounter.Total total = counter.takeTotal();
+    WindowTotals.Total total = totals.takeTotal();
     var values = new Out().raw(table().row(total.position()));
     Values.writeNumber(values, total.count());
     var need = new Need(List.of(new Need.Part(stream, total.end(), total.owners())));
@@ -125,25 +144,25 @@ final class CountedInput extends ArrangedInput {
 
   @Override
   OptionalLong awaitedClose() {
-    return counter.firstEnd();
+    return knownEnd;
   }
 
   @Override
   List<Engine.Holdup> holdups(Cut cut) {
-    return counter.holdups(cut);
+    return totals.holdups(cut);
   }
 
   @Override
   boolean awaits(Cut cut) {
     var due = new Due(cut.streams());
     addStepsTo(due);
-    return due.isReachedBy(cut) || counter.awaits(cut);
+    return due.isReachedBy(cut) || totals.awaits(cut);
   }
 
   @Override
   void addTo(Due due) {
     Depots owners = count.depotColumn().isPresent() ? SOME_DEPOT : Depots.ALL;
-    counter.firstEnd().ifPresent(end -> due.awaitClose(stream, owners, end));
+    totals.firstEnd().ifPresent(end -> due.awaitClose(stream, owners, end));
     addStepsTo(due);
   }
 

@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link WindowCounter} keeps of one window. */
@@ -15,6 +15,10 @@ final class CountedWindow {
   static final class Partition {
     final CountedWindow window;
     final Depots owners;
+
+    /** Its place among the partitions of its window. */
+    final int number;
+
     final LongArrayList counts = new LongArrayList();
     final LongArrayList positions = new LongArrayList();
 
@@ -24,6 +28,7 @@ final class CountedWindow {
     Partition(CountedWindow window, Depots owners) {
       this.window = window;
       this.owners = owners;
+      number = window.ordered.size();
     }
   }
 
@@ -40,8 +45,8 @@ final class CountedWindow {
   /** By the id of their depot. There is only one if the counts wait for every depot. */
   final Int2ObjectOpenHashMap<Partition> partitions = new Int2ObjectOpenHashMap<>(1);
 
-  /** Those that still have totals to give. */
-  final Set<Partition> pending = new LinkedHashSet<>();
+  /** The same, in the order in which they were made. */
+  final List<Partition> ordered = new ArrayList<>(1);
 
   /** The groups of each key that has too many rows here for its links to be walked. */
   final Int2ObjectOpenHashMap<LongOpenHashSet> crowdedKeys = new Int2ObjectOpenHashMap<>(0);

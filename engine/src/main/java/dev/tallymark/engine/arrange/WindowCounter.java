@@ -6,9 +6,9 @@ import dev.tallymark.analyzer.arrange.WindowedCount.Test;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Values;
 import dev.tallymark.engine.arrange.CountedWindow.Partition;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -16,13 +16,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +27,29 @@ import org.jspecify.annotations.Nullable;
  * no earlier row of its key is in the same group and window, which the key's links tell. So it
  * keeps one number for a group and nothing for a row. It is never saved, since the rows of an open
  * window are still in the arrangement.
+ *
+ * <p>Programs that ask for the same count, say with different thresholds, share one counter.
+ * Whichever runs first folds the new rows in, and each takes its own {@link WindowTotals}.
  */
 final class WindowCounter {
-  /** A group's count, the position of one of its rows, and the closes that made it final. */
-  record Total(long position, long count, long end, Depots owners) {}
+  /** All that decides which rows of an arrangement are counted, and how they are grouped. */
+  private record Question(List<Test> tests, List<Integer> groups, long width, int depotColumn) {
+    static Question of(ArrangedTable table, WindowedCount count) {
+      Members members = count.members();
+      return new Question(
+          members.tests().stream()
+              .map(one -> new Test(table.arrangedColumn(one.column()), one.equal(), one.constant()))
+              .toList(),
+          members.groups().stream().map(table::arrangedColumn).toList(),
+          members.width(),
+          count.depotColumn().stream().map(table::arrangedColumn).findFirst().orElse(-1));
+    }
+  }
 
   private static final int BYTES_PER_GROUP = 40;
 
   private final Arrangement rows;
-  private final int stream;
+  private final Question question;
 
   /** Negative if the counts wait for every depot. */
   private final int depotColumn;
@@ -60,11 +71,15 @@ final class WindowCounter {
   /** By their starts. */
   private final TreeMap<Long, CountedWindow> windows = new TreeMap<>();
 
-  private final ArrayDeque<Partition> due = new ArrayDeque<>();
+  private final List<WindowTotals> readers = new ArrayList<>();
 
-  /** Until there is a new partition, none but those that are due is closed by this cut. */
-  private @Nullable Cut searchedUnder;
+  /** Rows with an earlier clock are passed over. It never falls within an open window. */
+  private long from;
 
+  /** It still has every total of the windows that end from this time on. */
+  private long wholeFrom;
+
+  private long partitions;
   private @Nullable CountedWindow recent;
   private long recentStart;
 
@@ -74,12 +89,18 @@ final class WindowCounter {
   private long groups;
   private long windowBytes;
 
-  WindowCounter(
-      Engine.Setup setup, ArrangedTable table, WindowedCount count, ArrangementLimits limits) {
+  private WindowCounter(
+      Engine.Setup setup,
+      ArrangedTable table,
+      WindowedCount count,
+      ArrangementLimits limits,
+      long from) {
+    this.from = from;
+    wholeFrom = from;
+    question = Question.of(table, count);
     Members members = count.members();
     rows = table.arrangement();
-    stream = rows.spec().stream();
-    depotColumn = count.depotColumn().stream().map(table::arrangedColumn).findFirst().orElse(-1);
+    depotColumn = question.depotColumn;
     width = members.width();
     mostLinks = limits.probeSteps();
     clockField = Arrangement.fieldOf(rows.clockColumn());
@@ -114,24 +135,55 @@ final class WindowCounter {
     }
   }
 
+  /**
+   * The totals of the rows from a clock on. They must be {@linkplain #close closed}.
+   *
+   * @param shares false for a copy of a program, which is given cuts that do not hold. A count with
+   *     conditions is not shared either, since those can fail in the middle of a row.
+   */
+  static WindowTotals open(
+      Engine.Setup setup,
+      ArrangedTable table,
+      WindowedCount count,
+      ArrangementLimits limits,
+      long from,
+      boolean shares) {
+    boolean shared = shares && count.filter().isEmpty();
+    List<WindowCounter> offered = shared ? table.arrangement().counters() : new ArrayList<>();
+    var question = Question.of(table, count);
+    WindowCounter counter =
+        offered.stream().filter(one -> one.canServe(question, from)).findFirst().orElse(null);
+    if (counter == null) {
+      counter = new WindowCounter(setup, table, count, limits, from);
+      offered.add(counter);
+    }
+    counter.readers.add(new WindowTotals(counter, counter.rows.spec().stream(), from));
+    return counter.readers.getLast();
+  }
+
+  private boolean canServe(Question asked, long wantedFrom) {
+    return question.equals(asked)
+        && wantedFrom >= wholeFrom
+        && (wantedFrom == from || Math.floorMod(wantedFrom, width) == 0)
+        && windows.values().stream().noneMatch(this::hasMoved);
+  }
+
   boolean hasRowsBefore(long end) {
     return position < end;
   }
 
+  /** Each reader's share. */
   long bytes() {
-    return groups * BYTES_PER_GROUP + windowBytes + (filter == null ? 0 : filter.bytes());
+    long all = groups * BYTES_PER_GROUP + windowBytes + (filter == null ? 0 : filter.bytes());
+    return all / Math.max(1, readers.size());
   }
 
   long undefinedResults() {
     return filter == null ? 0 : filter.undefinedResults();
   }
 
-  /**
-   * Folds in the next few rows before {@code end}, and returns how many it looked at.
-   *
-   * @param from rows with an earlier clock are passed over. It never falls within an open window.
-   */
-  int foldSome(long end, long from, RowBatch batch) {
+  /** Folds in the next few rows before {@code end}, and returns how many it looked at. */
+  int foldSome(long end, RowBatch batch) {
     position = Math.max(position, rows.tail());
     if (position >= end) {
       return 0;
@@ -144,17 +196,14 @@ final class WindowCounter {
     if (filter != null
         && !skips
         && !filter.test(
-            position,
-            position + last - first,
-            at -> passesTests(segment, rows.rowOf(at), from),
-            batch)) {
+            position, position + last - first, at -> passesTests(segment, rows.rowOf(at)), batch)) {
       return 0;
     }
     for (int row = first; row < last && !skips; row++) {
       long at = position + row - first;
-      if (passesTests(segment, row, from) && (filter == null || filter.hasPassed(at))) {
+      if (passesTests(segment, row) && (filter == null || filter.hasPassed(at))) {
         CountedWindow window = windowOf(segment.get(row, clockField), at);
-        batch.work += 1 + fold(at, window, from);
+        batch.work += 1 + fold(at, window);
         windowBytes += window.reweigh();
       }
     }
@@ -163,88 +212,45 @@ final class WindowCounter {
     return skips ? 0 : last - first;
   }
 
-  /** The last time of the earliest window that has a total to give. */
-  OptionalLong firstEnd() {
-    for (CountedWindow window : windows.values()) {
-      if (!window.pending.isEmpty()) {
-        return OptionalLong.of(window.end);
-      }
-    }
-    return OptionalLong.empty();
+  Collection<CountedWindow> windowsEndingFrom(long time) {
+    return windows.tailMap(Saturating.subtract(time, width - 1)).values();
   }
 
-  /** The depots that have yet to close a window which has a total to give. */
-  List<Engine.Holdup> holdups(Cut cut) {
-    var first = new LinkedHashMap<String, Engine.Holdup>();
-    for (CountedWindow window : windows.values()) {
-      for (Partition partition : window.pending) {
-        List<String> depots =
-            cut.resolve(partition.owners) instanceof Depots.Named named
-                ? named.names()
-                : cut.roster().names();
-        depots.stream()
-            .filter(depot -> cut.through(stream, depot) < window.end)
-            .forEach(
-                depot -> first.putIfAbsent(depot, new Engine.Holdup(depot, stream, window.end)));
-      }
-    }
-    return List.copyOf(first.values());
-  }
-
-  /** Whether the cut would make some total final. */
-  boolean awaits(Cut cut) {
-    return closedBy(cut).findAny().isPresent();
-  }
-
-  /** Whether a total is final under the cut. Every row from before the cut must be folded in. */
-  boolean hasTotalUnder(Cut cut) {
-    if (due.isEmpty() && !Objects.equals(cut, searchedUnder)) {
-      searchedUnder = cut;
-      closedBy(cut).forEach(due::add);
-    }
-    return !due.isEmpty();
-  }
-
-  private Stream<Partition> closedBy(Cut cut) {
-    return windows.values().stream()
-        .takeWhile(window -> window.end <= cut.furthest(stream))
-        .flatMap(window -> window.pending.stream())
-        .filter(partition -> partition.window.end <= cut.through(stream, partition.owners));
-  }
-
-  /** Whether the window of the next total must be counted again, by a new counter. */
-  boolean hasNextMoved() {
-    return hasMoved(due.element().window);
+  /** How many it has ever made. */
+  long partitions() {
+    return partitions;
   }
 
   /** Only {@link FutureRows} lets the rows of an open window leave their positions. */
-  private boolean hasMoved(CountedWindow window) {
+  boolean hasMoved(CountedWindow window) {
     return window.firstPosition < rows.tail();
   }
 
-  /** Takes one of the totals that {@link #hasTotalUnder} has found, earliest first. */
-  Total takeTotal() {
-    Partition next = due.element();
-    next.groups = null;
-    var total =
-        new Total(next.positions.popLong(), next.counts.popLong(), next.window.end, next.owners);
-    groups--;
-    if (next.counts.isEmpty()) {
-      next.counts.trim();
-      next.positions.trim();
-      next.window.pending.remove(due.remove());
+  /** Lets go of a partition's counts, unless some reader has yet to take them. */
+  void releaseIfSpent(Partition partition) {
+    if (readers.stream().noneMatch(reader -> reader.wants(partition))) {
+      wholeFrom = Math.max(wholeFrom, partition.window.end + 1);
+      release(partition);
     }
-    return total;
   }
 
-  /**
-   * The windows that end before this time have given all their totals, and no row will be folded
-   * in.
-   */
-  void forgetBefore(long time) {
+  private void release(Partition partition) {
+    groups -= partition.counts.size();
+    partition.counts.clear();
+    partition.counts.trim();
+    partition.positions.clear();
+    partition.positions.trim();
+  }
+
+  /** Forgets the windows that every reader has passed. No row will be folded into those. */
+  void forgetSpentWindows() {
+    from = readers.stream().mapToLong(WindowTotals::from).min().orElse(from);
+    wholeFrom = Math.max(wholeFrom, from);
     int before = windows.size();
-    while (!windows.isEmpty() && windows.firstEntry().getValue().end < time) {
-      windowBytes -= windows.pollFirstEntry().getValue().bytes();
+    while (!windows.isEmpty() && windows.firstEntry().getValue().end < from) {
+      CountedWindow spent = windows.pollFirstEntry().getValue();
+      spent.ordered.forEach(this::release);
+      windowBytes -= spent.bytes();
       recent = null;
     }
     if (filter != null && windows.size() < before) {
@@ -255,13 +261,18 @@ final class WindowCounter {
     }
   }
 
-  void close() {
-    constants.forEach(rows.values()::release);
-    constants.clear();
+  void close(WindowTotals reader) {
+    readers.remove(reader);
+    forgetSpentWindows();
+    if (readers.isEmpty()) {
+      rows.counters().remove(this);
+      constants.forEach(rows.values()::release);
+      constants.clear();
+    }
   }
 
   /** Returns how many other rows it looked at. */
-  private int fold(long at, CountedWindow window, long from) {
+  private int fold(long at, CountedWindow window) {
     if (hasMoved(window)) {
       return 0;
     }
@@ -274,10 +285,10 @@ final class WindowCounter {
       if (++links > mostLinks) {
         LongList near = rowsNear(at, window);
         links += near.size();
-        seen = groupsOf(near, at, window, from);
+        seen = groupsOf(near, at, window);
         window.crowdedKeys.put(keyAt(at), seen);
         window.crowdedGroups += seen.size();
-      } else if (isMember(earlier, from) && groupOf(earlier, window) == group) {
+      } else if (isMember(earlier) && groupOf(earlier, window) == group) {
         return links;
       }
     }
@@ -302,10 +313,10 @@ final class WindowCounter {
   }
 
   /** Of those rows that come before {@code at} and are in the window. */
-  private LongOpenHashSet groupsOf(LongList near, long at, CountedWindow window, long from) {
+  private LongOpenHashSet groupsOf(LongList near, long at, CountedWindow window) {
     return LongOpenHashSet.toSet(
         near.longStream()
-            .filter(row -> window.firstPosition <= row && row < at && isMember(row, from))
+            .filter(row -> window.firstPosition <= row && row < at && isMember(row))
             .map(row -> groupOf(row, window)));
   }
 
@@ -331,8 +342,8 @@ final class WindowCounter {
     if (partition == null) {
       partition = new Partition(window, depotColumn < 0 ? Depots.ALL : depotAt(at));
       window.partitions.put(depot, partition);
-      window.pending.add(partition);
-      searchedUnder = null;
+      window.ordered.add(partition);
+      partitions++;
     }
     return partition;
   }
@@ -344,12 +355,12 @@ final class WindowCounter {
   }
 
   /** Whether a row has been folded into the window that was looked up last. */
-  private boolean isMember(long at, long from) {
+  private boolean isMember(long at) {
     Segment segment = rows.segmentAt(at);
     long clock = segment.get(rows.rowOf(at), clockField);
     return clock >= recentStart
         && clock - recentStart < width
-        && passesTests(segment, rows.rowOf(at), from)
+        && passesTests(segment, rows.rowOf(at))
         && (filter == null || filter.hasPassed(at));
   }
 
@@ -362,7 +373,7 @@ final class WindowCounter {
     return recent;
   }
 
-  private boolean passesTests(Segment segment, int row, long from) {
+  private boolean passesTests(Segment segment, int row) {
     for (int i = 0; i < testFields.length; i++) {
       if ((segment.get(row, testFields[i]) == testValues[i]) != testsEqual[i]) {
         return false;

@@ -18,6 +18,7 @@ import dev.tallymark.seal.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -108,14 +109,61 @@ class CountedInputTest {
     assertThat(batch.work).isLessThan(10L * (hotRows + 2 * windows));
   }
 
+  @Test
+  void equalCountsAreFoldedOnceAndEachProgramTakesTheTotalsUnderItsOwnCut() {
+    CountedInput first = inputOf(PARCELS_BY_WINDOW);
+    CountedInput second = beside(first);
+    first.table().arrangement().append(Values.encode(List.of("a", 1L, "b", 2L, "a", 11L)));
+    first.aimAt(Cut.level(new Roster(List.of("d0")), 1, 19));
+    assertThat(totalsOf(first)).containsExactly(2L, 1L);
+    long work = batch.work;
+
+    second.aimAt(Cut.level(new Roster(List.of("d0")), 1, 9));
+    assertThat(totalsOf(second)).containsExactly(2L);
+    assertThat(batch.work).isEqualTo(work);
+  }
+
+  @Test
+  void aWindowThatAnotherProgramHasFoldedInChangesWhatThisOneAwaits() {
+    CountedInput first = inputOf(PARCELS_BY_WINDOW);
+    CountedInput second = beside(first);
+    first.table().arrangement().append(Values.encode(List.of("a", 1L)));
+    assertThat(totalsOf(first)).isEmpty();
+
+    assertThat(second.awaitedClose()).isEmpty();
+    assertThat(totalsOf(second)).isEmpty();
+    assertThat(second.awaitedClose()).hasValue(9);
+  }
+
+  @Test
+  void aProgramThatComesAfterTheTotalsWereGivenCountsForItself() {
+    CountedInput first = inputOf(PARCELS_BY_WINDOW);
+    first.table().arrangement().append(Values.encode(List.of("a", 1L, "b", 2L)));
+    first.aimAt(Cut.level(new Roster(List.of("d0")), 1, 9));
+    assertThat(totalsOf(first)).containsExactly(2L);
+
+    CountedInput second = beside(first);
+    second.aimAt(Cut.level(new Roster(List.of("d0")), 1, 9));
+    assertThat(totalsOf(second)).containsExactly(2L);
+  }
+
+  private static CountedInput beside(CountedInput other) {
+    return inputOf(PARCELS_BY_WINDOW, _ -> other.table().arrangement());
+  }
+
   private static CountedInput inputOf(String program) {
+    var values = new ValueDictionary(1, SpillPages.NONE);
+    return inputOf(
+        program, read -> new Arrangement(SCHEMA, read.spec(), values, ArrangementLimits.DEFAULT));
+  }
+
+  private static CountedInput inputOf(String program, Function<ArrangedRead, Arrangement> choice) {
     var layout = new Layout.Fleet(1, LocalWork.ON_SHARDS);
     Stage stage =
         Compiler.compile(SCHEMA, new Source("p", program), layout).orElseThrow().stages().get(1);
     ArrangedRead read = ArrangedReads.of(SCHEMA, stage).getFirst();
     ArrangementLimits limits = ArrangementLimits.DEFAULT;
-    var rows =
-        new Arrangement(SCHEMA, read.spec(), new ValueDictionary(1, SpillPages.NONE), limits);
+    Arrangement rows = choice.apply(read);
     var setup = new Engine.Setup(SCHEMA, stage, Map.of(), 0);
     var input =
         new CountedInput(setup, read, new ArrangedTable(SCHEMA, read.spec(), 0, rows), limits);
