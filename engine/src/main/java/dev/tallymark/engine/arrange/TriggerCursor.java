@@ -2,7 +2,6 @@ package dev.tallymark.engine.arrange;
 
 import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.seal.Time;
-import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TriggerCursor {
   /** Positions of one segment. Of their rows, those with a clock from {@code from} on are left. */
-  private final class Range {
+  private final class Range implements Comparable<Range> {
     final long start;
     long end;
     long from;
@@ -35,6 +34,12 @@ final class TriggerCursor {
       return Saturating.subtract(
           from, Math.unsignedMultiplyHigh(start * GOLDEN_RATIO, spreadMillis));
     }
+
+    @Override
+    public int compareTo(Range other) {
+      int order = Long.compare(due(), other.due());
+      return order != 0 ? order : Long.compare(start, other.start);
+    }
   }
 
   /** Several times what a usual anti-join takes. With costlier operators a preview is shorter. */
@@ -47,9 +52,7 @@ final class TriggerCursor {
   private final TriggerFilter filter;
   private final BatchExpression clock;
   private final @Nullable SiftOrder order;
-  private final PriorityQueue<Range> ranges =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Range::due).thenComparingLong(range -> range.start));
+  private final PriorityQueue<Range> ranges = new PriorityQueue<>();
 
   /** The range that was queued last, while more rows can still be added to it. */
   private @Nullable Range growing;
@@ -187,7 +190,7 @@ final class TriggerCursor {
 
   /** Shows what the earliest ranges would hand over, within bounds, and leaves them queued. */
   final class Preview {
-    private final PriorityQueue<Range> left = new PriorityQueue<>(ranges.comparator());
+    private final PriorityQueue<Range> left = new PriorityQueue<>();
     private long rowsLeft;
     private long workLeft;
 

@@ -120,7 +120,7 @@ class ArrangementsTest {
         List.of(
             "out(p, u) :- move{parcel: p, at: t}, scan{parcel: p, at: u}, u >= #, t < u, u <= t + 9.",
             """
-            out(p, u) :- move{parcel: p, at: t}, scan{parcel: p, at: u}, # < u, u - 9 <= t, t < u + 2,
+            out(p, u) :- move{parcel: p, at: t}, scan{parcel: p, at: u}, u >= #, u - 9 <= t, t < u + 2,
                          !{ pack{item: p, at: v}, t < v, v < u }.""",
             """
             out(p, t) :- scan{parcel: p, at: t}, t >= #, !{ move{parcel: p, at: u}, u < t }.
