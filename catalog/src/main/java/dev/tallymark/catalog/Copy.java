@@ -73,7 +73,7 @@ final class Copy {
   }
 
   void learn(Fleet committed) {
-    if (committed.version() == version() + 1) {
+    if (committed.directlyFollows(fleet)) {
       advance(Delta.step(fleet, committed), committed);
     } else if (committed.version() > version()) {
       advance(Delta.whole(genesis, committed).withPlansFrom(fleet), committed);
@@ -143,7 +143,7 @@ final class Copy {
           Stream.ofNullable(fleet.programs().get(program.name()))
               .flatMap(Deployment::runs)
               .toList();
-      if (program.runs().anyMatch(run -> run.id() <= version() && !known.contains(run))) {
+      if (program.runs().anyMatch(run -> run.id() <= version() && !isAmong(known, run))) {
         if (refused != next.version()) {
           refused = next.version();
           LOG.error(
@@ -154,6 +154,11 @@ final class Copy {
       }
     }
     return false;
+  }
+
+  /** A run is the same if only its tenure has been shortened. */
+  private static boolean isAmong(List<Deployment> known, Deployment run) {
+    return known.stream().anyMatch(one -> one.withTenure(run.tenure()).equals(run));
   }
 
   private void save(Delta delta) {

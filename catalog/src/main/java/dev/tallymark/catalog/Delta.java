@@ -1,5 +1,6 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Deployment;
@@ -7,7 +8,9 @@ import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
@@ -38,6 +41,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final char TOKEN = 't';
   private static final char CAP = 'c';
   private static final String KEY = "b";
+  private static final char TABLE = 'r';
+  private static final char FENCE = 'f';
   private static final String SHARDS = "h";
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
@@ -49,7 +54,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
 
   /** Only for neighbours: across a gap, a comparison misses what came and went. */
   static Delta step(Fleet before, Fleet after) {
-    Invariant.check(after.version() == before.version() + 1, "a step is one version");
+    Invariant.check(after.directlyFollows(before), "a step skips nothing");
     return new Delta(before.version(), after.version(), differences(before, after));
   }
 
@@ -103,7 +108,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
         schema == null ? base.schema() : SchemaChanges.read(new In(schema)),
         new Blinding(
             key == null ? base.blinding().fingerprint() : OptionalLong.of(new In(key).fixed()),
-            patch(base.blinding().caps(), CAP, DisclosureCap::read)));
+            patch(base.blinding().caps(), CAP, DisclosureCap::read)),
+        new Revisions(
+            patch(base.revisions().tables(), TABLE, StaticTable::read),
+            patch(base.revisions().fences(), FENCE, AnswerFence::read)));
   }
 
   /** The removal of such an item has to be kept, or the genesis would bring it back. */
@@ -166,6 +174,10 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     if (!before.blinding().fingerprint().equals(after.blinding().fingerprint())) {
       items.put(KEY, new Out().fixed(after.blinding().fingerprint().orElseThrow()).toBytes());
     }
+    compare(
+        before.revisions().tables(), after.revisions().tables(), TABLE, StaticTable::write, items);
+    compare(
+        before.revisions().fences(), after.revisions().fences(), FENCE, AnswerFence::write, items);
     if (!before.shards().equals(after.shards())) {
       items.put(SHARDS, Forms.bytes(after.shards(), Forms::writeShards));
     }

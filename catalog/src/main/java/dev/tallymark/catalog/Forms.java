@@ -1,11 +1,13 @@
 package dev.tallymark.catalog;
 
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosedAhead;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.ProgramOptions;
@@ -13,6 +15,7 @@ import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.SiteStatus;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.fleet.SurvivingCloses;
 import dev.tallymark.node.fleet.WriteOff;
 import dev.tallymark.seal.In;
@@ -86,6 +89,18 @@ final class Forms {
           writeCompiled(c.compiled(), c.priority().write(out.octet(62).natural(c.id())));
       case Change.ReplanProgram c -> c.compiled().write(out.octet(60).natural(c.id()));
       case Change.EndPreviousRun c -> out.octet(51).natural(c.id());
+      case Change.FenceAnswers c ->
+          writeIds(c.origins(), out.octet(100).fixed(c.token()).text(c.relation()))
+              .signed(c.limit());
+      case Change.LiftFence c -> out.octet(101).fixed(c.token());
+      case Change.ScheduleRuns c -> {
+        out.octet(102)
+            .list(c.fence().stream().toList(), AnswerFence::write)
+            .list(c.table().stream().toList(), StaticTable::write)
+            .list(c.schedules(), (one, o) -> one.draft().write(o.natural(one.basis())));
+        writeIds(c.unaffected(), out);
+      }
+      case Change.EndRuns c -> writeIds(c.ids(), out.octet(103));
       case Change.CreateLog c -> out.octet(2).text(c.depot()).fixed(c.log());
       case Change.ChangePair c ->
           out.octet(3).text(c.depot()).natural(c.epoch()).text(c.owner()).text(c.replica());
@@ -170,6 +185,15 @@ final class Forms {
       case 60 -> new Change.ReplanProgram(in.natural(), CompiledProgram.read(in));
       case 61 -> new Change.ResumeProgram(in.natural(), in.index(), readCompiled(in));
       case 62 -> new Change.SetPriority(in.natural(), Lane.read(in), readCompiled(in));
+      case 100 -> new Change.FenceAnswers(in.fixed(), in.text(), readIds(in), in.signed());
+      case 101 -> new Change.LiftFence(in.fixed());
+      case 102 ->
+          new Change.ScheduleRuns(
+              in.list(AnswerFence::read).stream().findFirst(),
+              in.list(StaticTable::read).stream().findFirst(),
+              in.list(_ -> new Change.Schedule(in.natural(), Deployment.read(in))),
+              readIds(in));
+      case 103 -> new Change.EndRuns(readIds(in));
       case 51 -> new Change.EndPreviousRun(in.natural());
       case 80 -> new Change.RecordBlindingKey(in.fixed());
       case 81 -> new Change.CapDisclosures(in.text(), readOptional(in));
@@ -184,6 +208,14 @@ final class Forms {
       case 31 -> new Change.RevokeToken(in.text());
       default -> throw new In.Malformed("not a change");
     };
+  }
+
+  private static Out writeIds(List<Long> ids, Out out) {
+    return out.list(ids, (id, o) -> o.natural(id));
+  }
+
+  private static List<Long> readIds(In in) {
+    return List.copyOf(in.list(In::natural));
   }
 
   private static void writeCompiled(Optional<CompiledProgram> compiled, Out out) {

@@ -65,7 +65,8 @@ final class Ledger {
               found.tokens(),
               found.retention(),
               found.schema(),
-              found.blinding());
+              found.blinding(),
+              found.revisions());
     }
   }
 

@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.Versions;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -184,7 +185,8 @@ class SurveyTest {
             Lane.NORMAL,
             Optional.empty(),
             LocalWork.AT_DEPOTS,
-            Optional.empty());
+            Optional.empty(),
+            Versions.NONE);
     return new Change.AddProgram(name, "source of " + name, 0, true).with(options);
   }
 

@@ -84,7 +84,7 @@ final class AheadCloses {
   }
 
   private Stream<Readers> lanesInUse() {
-    Collection<Deployment> programs = catalog.current().programs().values();
+    Collection<Deployment> programs = catalog.current().restartable().toList();
     return Lane.BY_PRIORITY.stream()
         .filter(lane -> programs.stream().anyMatch(one -> one.priority() == lane))
         .map(lanes);

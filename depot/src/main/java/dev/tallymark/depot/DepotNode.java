@@ -59,6 +59,7 @@ public final class DepotNode implements Depot {
     this.genesis = genesis;
     this.catalog = catalog;
     genesis.schemas().follow(catalog);
+    genesis.knownStatics().follow(catalog);
     streams = new Streams(genesis.schemas());
     log = new Log(host.disk(), streams);
     log.index().catchUp(); // now, since a long pause later would pass for a failure

@@ -51,12 +51,14 @@ public interface Engine {
     /** A stage sees a static relation with the columns that it was planned for. */
     public Setup {
       if (schema.revision() > 0) {
-        statics = new HashMap<>(statics);
+        Map<String, List<byte[]>> given = statics;
+        statics = new HashMap<>(given);
         for (Table table : stage.tables()) {
           Relation relation = table.relation();
-          if (relation.kind() instanceof Relation.Static) {
-            statics.computeIfPresent(
-                relation.name(), (_, rows) -> AddedColumns.fit(rows, relation, schema));
+          // A later table is found by its name, though the map does not list it.
+          if (relation.kind() instanceof Relation.Static
+              && given.get(relation.name()) instanceof List<byte[]> rows) {
+            statics.put(relation.name(), AddedColumns.fit(rows, relation, schema));
           }
         }
       }

@@ -47,6 +47,12 @@ public final class FactFiles {
     return readAll(new FactReader(file, relation, schema.layout(relation), "\t"), false);
   }
 
+  /** The same for the contents of such a file. */
+  public static List<byte[]> read(byte[] text, Relation relation, Schema schema)
+      throws IOException {
+    return readAll(new FactReader(text, relation, schema.layout(relation)), false);
+  }
+
   public static List<byte[]> read(Path file, Relation relation) throws IOException {
     return read(file, relation, "\t", false);
   }

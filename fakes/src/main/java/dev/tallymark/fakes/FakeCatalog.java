@@ -56,7 +56,10 @@ public final class FakeCatalog {
   public Outcome apply(Change change) {
     Transition transition = Transition.of(fleet(), change);
     if (transition.outcome() == Outcome.CHANGED) {
-      versions.add(transition.fleet());
+      // A change that adds several runs takes as many versions.
+      while (versions.size() <= transition.fleet().version()) {
+        versions.add(transition.fleet());
+      }
       views.values().forEach(View::hearLater);
     }
     return transition.outcome();

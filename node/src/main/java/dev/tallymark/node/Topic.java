@@ -33,5 +33,8 @@ public enum Topic {
   LEDGER,
 
   /** From a depot's node that lacks the fleet's blinding key, to the tally nodes. */
-  WRONG_KEY
+  WRONG_KEY,
+
+  /** Between tally nodes: how far subscribers have come, while a program is being replaced. */
+  VERSIONS
 }

@@ -143,7 +143,13 @@ final class Cluster {
 
   /** A node that starts has only its configuration, and none of what was added to the schema. */
   private Genesis asFounded() {
-    return genesis.atRevision(0);
+    Genesis founded = genesis.atRevision(0);
+    return new Genesis(
+        founded.schemas(),
+        Map.copyOf(founded.statics()),
+        founded.closeAllowanceMillis(),
+        founded.fleet(),
+        founded.quotas());
   }
 
   private Catalog recorded(Catalog catalog) {
@@ -154,6 +160,11 @@ final class Cluster {
 
   private void record(Fleet fleet) {
     genesis.schemas().learn(fleet.schema());
+    fleet
+        .revisions()
+        .tables()
+        .values()
+        .forEach(table -> genesis.knownStatics().learn(table.rows()));
     Fleet known = fleets.putIfAbsent(fleet.version(), fleet);
     if (known == null && fleets.get(fleet.version() - 1) instanceof Fleet before) {
       watchers.forEach(watcher -> watcher.accept(before, fleet));

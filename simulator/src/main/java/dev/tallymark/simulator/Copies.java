@@ -125,7 +125,7 @@ final class Copies {
   /** Under any of the ids that it has had. */
   private boolean wasLeftOut(Deployment program) {
     return cluster.fleets().values().stream()
-        .flatMap(fleet -> fleet.programs().values().stream())
+        .flatMap(Fleet::restartable)
         .anyMatch(one -> one.origin() == program.origin() && leftOut.contains(one.id()));
   }
 

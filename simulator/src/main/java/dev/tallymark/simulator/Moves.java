@@ -114,7 +114,8 @@ final class Moves {
   private void countRebuilt(Fleet before, Fleet after) {
     for (Deployment now : after.programs().values()) {
       if (now.id() != after.version()
-          || !(before.programs().get(now.name()) instanceof Deployment was)) {
+          || !(before.programs().get(now.name()) instanceof Deployment was)
+          || was.tenure().version() != now.tenure().version()) {
         continue;
       }
       if (now.resumedFrom() > was.resumedFrom()) {

@@ -12,8 +12,10 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.Time;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the catalog as a client would: at any tally node, again and again until it is sure. */
@@ -95,10 +97,67 @@ final class Operator {
 
   private static boolean cannotStartAfresh(
       long id, Optional<CompiledProgram> compiled, Fleet fleet) {
-    return fleet.programs().values().stream()
+    return fleet
+        .restartable()
         .filter(one -> one.id() == id)
         .map(one -> compiled.map(it -> it.lookBack().earliest()).orElse(one.since()))
         .noneMatch(fleet.retention()::hasAllSince);
+  }
+
+  /**
+   * Makes a call until a tally node gives a sure reply, as a client of the HTTP interface would.
+   */
+  <T> void call(
+      long millis,
+      BiConsumer<Node.AtTally, Consumer<T>> call,
+      Predicate<T> isSure,
+      Consumer<T> then) {
+    underWay++;
+    var over = new AtomicBoolean();
+    Consumer<Optional<T>> finish =
+        reply -> {
+          if (!over.getAndSet(true)) {
+            cluster
+                .world()
+                .after(
+                    0,
+                    () -> {
+                      reply
+                          .filter(isSure)
+                          .ifPresentOrElse(then, () -> call(300, call, isSure, then));
+                      underWay--;
+                    });
+          }
+        };
+    cluster
+        .world()
+        .after(
+            millis,
+            () -> {
+              Machine<Node.AtTally> machine = dice.among(cluster.tallies());
+              cluster
+                  .world()
+                  .after(
+                      machine.isUp() ? 2 * PATIENCE_MILLIS : 0,
+                      () -> finish.accept(Optional.empty()));
+              machine.call(node -> call.accept(node, reply -> finish.accept(Optional.of(reply))));
+            });
+  }
+
+  /** The flag says that a new program's earlier versions would need expired facts. */
+  private static void propose(Node.AtTally node, Change change, BiConsumer<Outcome, Boolean> done) {
+    if (change instanceof Change.AddProgram add) {
+      node.tally()
+          .add(
+              node.catalog(),
+              add,
+              added ->
+                  done.accept(
+                      added.outcome(),
+                      added.failure().filter(reason -> reason.endsWith("expired")).isPresent()));
+    } else {
+      node.catalog().propose(change, outcome -> done.accept(outcome, false));
+    }
   }
 
   private void attempt(Change change, Consumer<Fleet> then, @Nullable Consumer<Fleet> tooLate) {
@@ -114,30 +173,31 @@ final class Operator {
     cluster.world().after(machine.isUp() ? PATIENCE_MILLIS : 0, again);
     machine.call(
         node ->
-            node.catalog()
-                .propose(
-                    change,
-                    outcome -> {
-                      if (outcome == Outcome.UNKNOWN) {
-                        again.run();
-                      } else if (!over[0]) {
-                        over[0] = true;
-                        Fleet fleet = node.catalog().current();
-                        Violation.check(
-                            outcome != Outcome.REFUSED
-                                || (tooLate != null && needsExpiredFacts(change, fleet)),
-                            "a good change is not refused",
-                            change);
-                        cluster
-                            .world()
-                            .after(
-                                0,
-                                () -> {
-                                  requireNonNull(outcome == Outcome.REFUSED ? tooLate : then)
-                                      .accept(fleet);
-                                  underWay--;
-                                });
-                      }
-                    }));
+            propose(
+                node,
+                change,
+                (outcome, unplannable) -> {
+                  if (outcome == Outcome.UNKNOWN) {
+                    again.run();
+                  } else if (!over[0]) {
+                    over[0] = true;
+                    Fleet fleet = node.catalog().current();
+                    Violation.check(
+                        outcome != Outcome.REFUSED
+                            || (tooLate != null
+                                && (unplannable || needsExpiredFacts(change, fleet))),
+                        "a good change is not refused",
+                        change);
+                    cluster
+                        .world()
+                        .after(
+                            0,
+                            () -> {
+                              requireNonNull(outcome == Outcome.REFUSED ? tooLate : then)
+                                  .accept(fleet);
+                              underWay--;
+                            });
+                  }
+                }));
   }
 }

@@ -58,6 +58,7 @@ public final class Simulation {
   private final Priorities priorities;
   private final Upgrades upgrades;
   private final SchemaGrowth growth;
+  private final NewVersions versions;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -87,6 +88,7 @@ public final class Simulation {
         new SchemaGrowth(
             seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);
     priorities = new Priorities(seed, operator, shape, this::tell);
+    versions = new NewVersions(seed, cluster, workload, operator, shape, this::tell);
   }
 
   /**
@@ -135,6 +137,7 @@ public final class Simulation {
     } else {
       growth.start();
     }
+    versions.scheduleTables();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(
@@ -153,6 +156,7 @@ public final class Simulation {
       await("moves end, and what all have saved is dropped", 60_000, moves::leftOver);
       await("every tally node is a copy again", 0, cluster.copies()::notWhole);
     }
+    await("the runs of earlier versions end", 0, versions::leftOver);
     scanners.values().forEach(Scanner::checkClock);
     await("every depot says how it closes", 0, this::busyScanners);
     var auditor = new Auditor();
@@ -273,6 +277,7 @@ public final class Simulation {
           var judge = new Judge(cluster, workload, program);
           judges.add(judge);
           upgrades.added(program, judge);
+          versions.perhapsReplace(program);
           for (int i = dice.between(1, 3); i > 0; i--) {
             subscribers.add(new Subscriber(world, dice.split(), judge, cluster.tallies()));
           }
@@ -323,15 +328,15 @@ public final class Simulation {
         later -> new Change.ResumeProgram(program.id(), quotas, later),
         fleet -> {
           Deployment now = requireNonNull(fleet.programs().get(program.name()));
-          if (now.quotas() == quotas) {
-            then.accept(now);
-          } else {
-            setQuotas(0, now, quotas, then);
-          }
+          now.versionRuns().stream()
+              .filter(run -> run.quotas() != quotas)
+              .findFirst()
+              .ifPresentOrElse(run -> setQuotas(0, run, quotas, then), () -> then.accept(now));
         },
-        _ -> {
+        fleet -> {
           tell(program.name() + " cannot be resumed, for its facts have expired");
-          if (quotas > 0) {
+          Deployment now = requireNonNull(fleet.programs().get(program.name()));
+          if (now.runs().anyMatch(run -> run.quotas() == 0) || quotas > 0) {
             operator.after(0, new Change.RemoveProgram(program.origin()), _ -> {});
           }
         });
@@ -497,7 +502,6 @@ public final class Simulation {
                             .filter(
                                 row ->
                                     !one.rows().contains(row)
-                                        && !one.judge().isBeforeItsStart(row)
                                         && !one.judge().mayHaveExpired(row, one.expiredThrough()))
                             .map(row -> row + " is missing for " + one)));
     // Time for an answer too many.
@@ -574,6 +578,10 @@ public final class Simulation {
     priorities.report(seen);
     upgrades.report(seen);
     growth.report(seen);
+    versions.report(seen);
+    seen.put(
+        "answers of later versions",
+        judges.stream().mapToLong(Judge::answersOfLaterVersions).sum());
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

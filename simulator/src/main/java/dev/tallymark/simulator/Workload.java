@@ -14,13 +14,11 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Fact;
-import dev.tallymark.oracle.Oracle;
 import dev.tallymark.oracle.random.RandomCases;
 import dev.tallymark.oracle.random.Variants;
 import dev.tallymark.oracle.random.WindowedPrograms;
@@ -199,16 +197,9 @@ final class Workload {
     }
   }
 
-  Oracle oracle(Deployment program) {
-    Schema schema = Revisions.schema(program.schemaRevision());
-    var seen = new TreeMap<>(statics);
-    seen.replaceAll(
-        (name, rows) -> rows.stream().map(row -> Revisions.seenIn(schema, name, row)).toList());
-    return new Oracle(
-        Revisions.textForOracle(program.schemaRevision()),
-        seen,
-        program.source(),
-        program.startPoint().since().orElse(0));
+  /** The founding tables. */
+  Map<String, List<List<Object>>> statics() {
+    return statics;
   }
 
   /** Facts of a depot, by the time of the script that they belong to. */

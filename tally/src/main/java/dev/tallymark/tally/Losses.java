@@ -18,7 +18,8 @@ final class Losses {
       return List.of();
     }
     var ids = new HashSet<>(lost);
-    return fleet.programs().values().stream()
+    return fleet
+        .restartable()
         .filter(program -> ids.contains(program.id()))
         .filter(program -> fleet.retention().hasAllSince(program.since()))
         .limit(CURES_AT_ONCE)

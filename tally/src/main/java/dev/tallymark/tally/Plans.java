@@ -124,7 +124,7 @@ final class Plans {
   private void compile(Fleet fleet, Consumer<Fleet> compiled) {
     plans.keySet().removeIf(fleet.removed()::test);
     var replacements = new TreeMap<Long, CompiledProgram>();
-    for (Deployment program : fleet.programs().values()) {
+    for (Deployment program : fleet.restartable().toList()) {
       of(program)
           .unusable()
           .flatMap(Planned.Unusable::replacement)

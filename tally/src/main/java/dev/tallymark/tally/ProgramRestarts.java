@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.tally.replace.Replacements;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -24,14 +25,21 @@ final class ProgramRestarts {
 
   private record Retry(long at, long waitMillis) {}
 
+  private interface Restart {
+    void from(long progress, Consumer<Catalog.Outcome> done);
+  }
+
   private final Clock clock;
   private final Catalog catalog;
   private final Plans plans;
   private final ProgressPoll poll;
+  private final Replacements replacements;
   private final Map<Long, Retry> retries = new HashMap<>();
   private int underWay;
 
-  ProgramRestarts(Clock clock, Catalog catalog, Plans plans, ProgressPoll poll) {
+  ProgramRestarts(
+      Clock clock, Catalog catalog, Plans plans, ProgressPoll poll, Replacements replacements) {
+    this.replacements = replacements;
     this.clock = clock;
     this.catalog = catalog;
     this.plans = plans;
@@ -48,26 +56,38 @@ final class ProgramRestarts {
   void replan(Deployment program) {
     attempt(
         program,
-        compiled -> Optional.of(new Change.ReplanProgram(program.id(), compiled)),
+        afresh(program, compiled -> Optional.of(new Change.ReplanProgram(program.id(), compiled))),
         () -> {});
   }
 
   /** For a program whose run goes on from answers that no node has any more. */
   void goBack(Deployment program, Runnable whenRefused) {
+    if (catalog.current().programs().get(program.name()) instanceof Deployment whole
+        && whole.origin() == program.origin()
+        && whole.tenure().version() > 1) {
+      attempt(program, (progress, done) -> replacements.goBack(whole, progress, done), whenRefused);
+      return;
+    }
     attempt(
         program,
-        compiled ->
-            compiled.lookBack().startPoint().start() < program.resumedFrom()
-                ? Optional.of(
-                    new Change.ResumeProgram(program.id(), program.quotas(), Optional.of(compiled)))
-                : Optional.empty(),
+        afresh(
+            program,
+            compiled ->
+                compiled.lookBack().startPoint().start() < program.resumedFrom()
+                    ? Optional.of(
+                        new Change.ResumeProgram(
+                            program.id(), program.quotas(), Optional.of(compiled)))
+                    : Optional.empty()),
         whenRefused);
   }
 
-  private void attempt(
-      Deployment program,
-      Function<CompiledProgram, Optional<Change>> toChange,
-      Runnable whenRefused) {
+  private Restart afresh(Deployment program, Function<CompiledProgram, Optional<Change>> toChange) {
+    return (progress, done) ->
+        plans.compile(
+            program, program.startAfter(progress), compiled -> propose(compiled, toChange, done));
+  }
+
+  private void attempt(Deployment program, Restart restart, Runnable whenRefused) {
     Retry retry = retries.getOrDefault(program.id(), new Retry(Long.MIN_VALUE, FIRST_WAIT_MILLIS));
     if (underWay == MAX_UNDER_WAY || clock.steadyMillis() < retry.at) {
       return;
@@ -85,13 +105,7 @@ final class ProgramRestarts {
             whenRefused.run();
           }
         };
-    poll.start(
-        program,
-        progress ->
-            plans.compile(
-                program,
-                program.startAfter(progress),
-                compiled -> propose(compiled, toChange, finish)));
+    poll.start(program, progress -> restart.from(progress, finish));
   }
 
   private void propose(

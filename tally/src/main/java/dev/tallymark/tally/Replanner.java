@@ -78,7 +78,9 @@ final class Replanner {
 
   private void restartRefused() {
     if (!refused.isEmpty()) {
-      catalog.current().programs().values().stream()
+      catalog
+          .current()
+          .restartable()
           .filter(program -> refused.contains(program.id()))
           .forEach(restarts::replan);
       retry.within(RETRY_MILLIS);

@@ -3,11 +3,14 @@ package dev.tallymark.tally;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
 import java.util.List;
@@ -23,7 +26,13 @@ public interface Tally {
   }
 
   /** {@code seal} names the evidence, and is empty if the answer needed nothing. */
-  record Answer(Relation relation, byte[] values, Need need, Optional<String> seal, String cursor)
+  record Answer(
+      Relation relation,
+      byte[] values,
+      Need need,
+      Optional<String> seal,
+      String cursor,
+      int version)
       implements Event {}
 
   /** {@code writtenOff} are the lost depots whose write-off it rests on. */
@@ -131,6 +140,17 @@ public interface Tally {
    */
   default void savedProgress(Deployment program, Consumer<Long> done) {
     done.accept(Time.NEVER);
+  }
+
+  /** Adds a program, with a version for each table that is in force after its start. */
+  default void add(Catalog asCaller, Change.AddProgram add, Consumer<Replacements.Added> done) {
+    asCaller.propose(
+        add, outcome -> done.accept(new Replacements.Added(outcome, Optional.empty())));
+  }
+
+  /** Gives programs and static relations new versions. */
+  default Replacements replacements() {
+    throw new UnsupportedOperationException("this node only serves answers");
   }
 
   /** Why the program's answers have stopped, if they have. */

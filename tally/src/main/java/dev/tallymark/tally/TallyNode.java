@@ -28,6 +28,7 @@ import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.disclose.Disclosures;
 import dev.tallymark.tally.exchange.Trail;
+import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import dev.tallymark.tally.view.Lookout;
@@ -68,6 +69,7 @@ public final class TallyNode implements Tally {
   private final Disclosures disclosures;
   private final ProgressPoll progressPoll;
   private final ProgramRestarts restarts;
+  private final Replacements replacements;
   private final Replanner replanner;
   private final Map<Lane, AnswerMender> menders = new EnumMap<>(Lane.class);
   private final SiteReports sites;
@@ -85,6 +87,7 @@ public final class TallyNode implements Tally {
     this.catalog = catalog;
 
     genesis.schemas().follow(catalog);
+    genesis.knownStatics().follow(catalog);
     plans = new Plans(host, genesis, this::replacePlans);
     plans.hasten(catalog.current());
     this.heapBytes = heapBytes;
@@ -105,7 +108,8 @@ public final class TallyNode implements Tally {
     inquiries = new Inquiries(host, catalog, this::askTwin);
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
-    restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll);
+    replacements = new Replacements(host, genesis, catalog, answers, this::hasCaughtUp);
+    restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(
         lane -> menders.put(lane, new AnswerMender(host, catalog, answers.in(lane), restarts)));
@@ -249,6 +253,20 @@ public final class TallyNode implements Tally {
         : new Health.Serving();
   }
 
+  @Override
+  public void add(Catalog asCaller, Change.AddProgram add, Consumer<Replacements.Added> done) {
+    replacements.add(asCaller, add, done);
+  }
+
+  @Override
+  public Replacements replacements() {
+    return replacements;
+  }
+
+  private boolean hasCaughtUp(Lane lane) {
+    return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
+  }
+
   /** Before the twins drop the checkpoints of that version. */
   private void restoreProgressOfVersion1(Genesis genesis) {
     var old = new Version1Programs(host.disk(), genesis, catalog.current(), this::planOf);
@@ -263,6 +281,7 @@ public final class TallyNode implements Tally {
         fresh -> {
           if (fresh || catalog.current().version() > 0) {
             versionAtStart = OptionalLong.of(catalog.current().version());
+            answers.listen();
           } else {
             host.clock().after(ASK_AGAIN_MILLIS, this::askForVersion);
           }
@@ -272,6 +291,7 @@ public final class TallyNode implements Tally {
   private void follow(Fleet fleet) {
 
     answers.follow(fleet);
+    replacements.follow(fleet);
     restarts.follow(fleet);
     plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
   }
@@ -284,8 +304,8 @@ public final class TallyNode implements Tally {
     host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
   }
 
-  private void replacePlans(Map<Long, CompiledProgram> replacements) {
-    replanner.follow(replacements);
+  private void replacePlans(Map<Long, CompiledProgram> newPlans) {
+    replanner.follow(newPlans);
   }
 
   private void suspendHere(Suspended one) {

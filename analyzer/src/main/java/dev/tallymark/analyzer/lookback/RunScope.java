@@ -4,9 +4,12 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What sets one run of a program apart from a plain deployment of its source.
@@ -22,18 +25,28 @@ public record RunScope(long until, SortedMap<String, String> tables, List<String
   public static final RunScope WHOLE =
       new RunScope(Time.FOR_EVER, Collections.emptySortedMap(), List.of());
 
-  /** No identifier has this character in it. */
-  private static final char TABLE_MARK = '@';
+  /** Neither an identifier nor a name that the planner makes up has this form. */
+  private static final Pattern TABLE = Pattern.compile("([^@]+)@[0-9a-f]{16}");
 
   /** The name under which plans read one table of a static relation. */
   public static String tableName(String relation, long digest) {
-    return relation + TABLE_MARK + Long.toHexString(digest);
+    return relation + "@" + HexFormat.of().toHexDigits(digest);
   }
 
   /** The name that the schema has for a table. Any other name is given back as it is. */
   public static String relationOf(String table) {
-    int mark = table.indexOf(TABLE_MARK);
-    return mark < 0 ? table : table.substring(0, mark);
+    if (table.indexOf('@') < 0) {
+      return table;
+    }
+    Matcher name = TABLE.matcher(table);
+    return name.matches() ? name.group(1) : table;
+  }
+
+  /** The names of tables, by the relations that they belong to. */
+  public static SortedMap<String, String> byRelation(List<String> names) {
+    var tables = new TreeMap<String, String>();
+    names.forEach(table -> tables.put(relationOf(table), table));
+    return Collections.unmodifiableSortedMap(tables);
   }
 
   public RunScope endingAt(long time) {
@@ -47,10 +60,6 @@ public record RunScope(long until, SortedMap<String, String> tables, List<String
   }
 
   static RunScope read(In in) {
-    long until = in.signed();
-    var tables = new TreeMap<String, String>();
-    in.list(In::text).forEach(table -> tables.put(relationOf(table), table));
-    return new RunScope(
-        until, Collections.unmodifiableSortedMap(tables), List.copyOf(in.list(In::text)));
+    return new RunScope(in.signed(), byRelation(in.list(In::text)), List.copyOf(in.list(In::text)));
   }
 }

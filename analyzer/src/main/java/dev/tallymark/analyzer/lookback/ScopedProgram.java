@@ -1,6 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
-import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -55,10 +55,10 @@ public final class ScopedProgram {
   }
 
   /** The static relations that its outputs depend on. */
-  public static SortedSet<String> staticsReadBy(Program program) {
+  public static SortedSet<String> staticsReadBy(Analysis analysis) {
+    Program program = analysis.program();
     var read =
-        new TreeSet<>(Needs.of(program).dependencies().beneath(program.outputs(), _ -> false));
-    read.addAll(program.outputs());
+        new TreeSet<>(analysis.needs().dependencies().beneath(program.outputs(), _ -> false));
     read.removeIf(name -> !(program.relation(name).kind() instanceof Relation.Static));
     return read;
   }

@@ -139,7 +139,7 @@ class TallyApiIT {
         .isEqualTo(
             Json.MAPPER.readTree(
                 """
-                {"relation": "missing", "row": {"parcel": "Lost", "depot": "d000", "last_seen": 1000}, "final": true,
+                {"relation": "missing", "row": {"parcel": "Lost", "depot": "d000", "last_seen": 1000}, "version": 1, "final": true,
                  "seal": {"id": "%s", "needs": [{"stream": "scan", "through": 86401000, "depots": "all"}]}}
                 """
                     .formatted(id)));

@@ -15,7 +15,6 @@ import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
@@ -148,10 +147,7 @@ public final class LaneFeeds {
     if (fleet.version() != version) {
       version = fleet.version();
       busy.clear();
-      for (Deployment program : fleet.programs().values()) {
-        busy.add(program.priority());
-        program.previousRun().ifPresent(run -> busy.add(run.priority()));
-      }
+      fleet.runs().forEach(run -> busy.add(run.priority()));
     }
     boolean closed = log.lastCloseEnd() != closeEnd && log.lastCloseEnd() <= log.committed();
     closeEnd = closed ? log.lastCloseEnd() : closeEnd;

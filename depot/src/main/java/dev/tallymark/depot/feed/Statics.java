@@ -11,31 +11,34 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The static relations, searched by the hashes of values. */
 final class Statics {
   private record Key(String relation, int column) {}
 
-  private final Map<String, List<byte[]>> rows;
+  private final Function<String, List<byte[]>> source;
+  private final Map<String, List<byte[]>> rows = new HashMap<>();
   private final Map<Key, Long2ObjectOpenHashMap<List<byte[]>>> indexes = new HashMap<>();
 
   Statics(Map<String, List<byte[]>> rows) {
-    this.rows = rows;
+    source = name -> rows.getOrDefault(name, List.of());
   }
 
   /** With every column that the schema has now. */
   Statics(Map<String, List<byte[]>> given, Schema schema) {
-    this(new HashMap<>(given));
-    rows.replaceAll(
-        (name, all) ->
-            schema
-                .find(RunScope.relationOf(name))
-                .map(one -> AddedColumns.fit(all, one, schema))
-                .orElse(all));
+    source =
+        name -> {
+          List<byte[]> all = given.getOrDefault(name, List.of());
+          return schema
+              .find(RunScope.relationOf(name))
+              .map(one -> AddedColumns.fit(all, one, schema))
+              .orElse(all);
+        };
   }
 
   List<byte[]> all(String relation) {
-    return rows.getOrDefault(relation, List.of());
+    return rows.computeIfAbsent(relation, source);
   }
 
   /** The rows that meet every condition. There is at least one condition. */

@@ -50,16 +50,29 @@ public final class FactReader implements Closeable {
    */
   public FactReader(Path file, Relation relation, ColumnLayout layout, String delimiter)
       throws IOException {
+    this(open(file, delimiter), relation, layout, delimiter);
+  }
+
+  /** The same for tab-separated text that is in memory. */
+  public FactReader(byte[] text, Relation relation, ColumnLayout layout) {
+    this(new Lines(Path.of(relation.name()), text), relation, layout, "\t");
+  }
+
+  private FactReader(Lines lines, Relation relation, ColumnLayout layout, String delimiter) {
     this.layout = layout;
     order = layout.written();
-    if (delimiter.isEmpty()) {
-      throw new FactFiles.Malformed(file + ": the delimiter is empty");
-    }
     this.relation = relation;
     this.delimiter = delimiter.getBytes(UTF_8);
     types = relation.columns().stream().map(Column::type).toArray(Type[]::new);
     clockColumn = relation.indexOf(Column.Role.CLOCK);
-    lines = new Lines(file);
+    this.lines = lines;
+  }
+
+  private static Lines open(Path file, String delimiter) throws IOException {
+    if (delimiter.isEmpty()) {
+      throw new FactFiles.Malformed(file + ": the delimiter is empty");
+    }
+    return new Lines(file);
   }
 
   public void skipLine() throws IOException {

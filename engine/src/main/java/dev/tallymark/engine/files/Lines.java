@@ -1,6 +1,7 @@
 package dev.tallymark.engine.files;
 
 import dev.tallymark.engine.FactFiles;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +31,12 @@ final class Lines implements Closeable {
   private int end;
   private int following;
   private long number;
+
+  /** {@code name} stands for a file in messages. */
+  Lines(Path name, byte[] text) {
+    file = name;
+    in = new ByteArrayInputStream(text);
+  }
 
   Lines(Path file) throws IOException {
     this.file = file;

@@ -36,7 +36,7 @@ public sealed interface Change {
     }
 
     public StartPoint startPoint() {
-      return options.startPoint(since);
+      return options.requested().orElseGet(() -> options.startPoint(since));
     }
 
     public AddProgram with(ProgramOptions chosen) {
@@ -78,6 +78,39 @@ public sealed interface Change {
 
   /** The program with this id has caught up in its new lane, so its old lane may stop it. */
   record EndPreviousRun(long id) implements Change {}
+
+  /** Sets up an {@link AnswerFence}. Refused if another is around one of these programs. */
+  record FenceAnswers(long token, String relation, List<Long> origins, long limit)
+      implements Change {}
+
+  /** Takes a fence away with nothing changed. Any tally node may do so at any time. */
+  record LiftFence(long token) implements Change {}
+
+  /**
+   * The runs that a program is to have.
+   *
+   * @param basis its id when they were planned
+   * @param draft a run with an id goes on, and one with {@link Deployment#NO_ID} is new
+   */
+  record Schedule(long basis, Deployment draft) {}
+
+  /**
+   * Gives programs new runs, and perhaps a static relation a new table, all at once. Refused if the
+   * fence is gone, if a program has changed since, or if a new run needs expired facts.
+   *
+   * @param fence which every tally node has confirmed. It is lifted. Only a change that moves no
+   *     boundary between versions may do without one.
+   * @param unaffected the ids of the programs that name the table's relation but do not read it
+   */
+  record ScheduleRuns(
+      Optional<AnswerFence> fence,
+      Optional<StaticTable> table,
+      List<Schedule> schedules,
+      List<Long> unaffected)
+      implements Change {}
+
+  /** Two tally nodes have saved all the answers of these runs of earlier versions. */
+  record EndRuns(List<Long> ids) implements Change {}
 
   /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
   record IssueToken(String hash, Bearer bearer, long now) implements Change {}

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -35,6 +36,9 @@ public record Deployment(
     String author,
     long reign,
     ProgramOptions options) {
+
+  /** The id of a run that the catalog has yet to number. */
+  public static final long NO_ID = 0;
 
   public Deployment(long id, String name, String source, long since) {
     this(id, name, source, since, id, 1, Bearer.ADMIN, 0, ProgramOptions.DEFAULT);
@@ -66,8 +70,107 @@ public record Deployment(
   /** Where a run begins that is to give the answers which a progress does not cover. */
   public StartPoint startAfter(long progress) {
     StartPoint asked = requestedStart();
+    long covered = Math.min(Math.min(progress, tenure().until()), LookBack.LAST_CLOCK);
     return new StartPoint(
-        Math.max(asked.start(), Math.min(progress, LookBack.LAST_CLOCK)), asked.since());
+        Math.max(Math.max(asked.start(), tenure().from()), covered),
+        asked.since(),
+        startPoint().scope().endingAt(tenure().until()));
+  }
+
+  public Tenure tenure() {
+    return options.versions().tenure();
+  }
+
+  /** The versions that are remembered, oldest first. */
+  public List<ProgramVersion> history() {
+    return options.versions().stored().isEmpty()
+        ? List.of(
+            new ProgramVersion(
+                1,
+                Time.NEVER,
+                ProgramVersion.Cause.DEPLOYED,
+                source,
+                schemaRevision(),
+                options.localWork(),
+                startPoint().scope().tables(),
+                author,
+                0))
+        : options.versions().withSources(source);
+  }
+
+  /** False only if no version of it reads this static relation. */
+  public boolean mayRead(String relation) {
+    return !QuestionName.isQuestion(name)
+        && history().stream().anyMatch(version -> version.source().contains(relation));
+  }
+
+  /**
+   * The time after which its newest source gives the answers: its start, or that of a replacement.
+   */
+  public long sourceInForceFrom() {
+    return options.versions().stored().reversed().stream()
+        .filter(version -> version.cause() == ProgramVersion.Cause.REPLACED)
+        .findFirst()
+        .map(ProgramVersion::from)
+        .orElse(requestedStart().start());
+  }
+
+  /** The runs of earlier versions that still owe answers, in the order of their tenures. */
+  public List<Deployment> earlierRuns() {
+    Versions versions = options.versions();
+    return versions.earlier().isEmpty()
+        ? List.of()
+        : versions.earlier().stream()
+            .map(
+                run ->
+                    asRun(
+                        run,
+                        versions.sourceOf(run.options().versions().tenure().version(), source)))
+            .toList();
+  }
+
+  /** Those, and then the run of the newest version. */
+  public List<Deployment> versionRuns() {
+    return Stream.concat(earlierRuns().stream(), Stream.of(currentRun())).toList();
+  }
+
+  /** The program that consists of these runs, of which the last is that of its newest version. */
+  public static Deployment of(
+      List<Deployment> runs, List<ProgramVersion> history, int tablesKnown) {
+    Deployment newest = runs.getLast();
+    return newest.with(newest.options.withVersions(Versions.of(history, runs, tablesKnown)));
+  }
+
+  /** For a single run. */
+  public Deployment withTenure(Tenure tenure) {
+    return with(options.withVersions(Versions.ofRun(tenure)));
+  }
+
+  Deployment withEarlierRuns(List<Deployment> runs) {
+    return with(
+        options.withVersions(
+            options.versions().withEarlier(runs.stream().map(PreviousRun::of).toList())));
+  }
+
+  Deployment withId(long newId, long newReign) {
+    return new Deployment(newId, name, source, since, origin, quotas, author, newReign, options);
+  }
+
+  public Deployment with(ProgramOptions changed) {
+    return new Deployment(id, name, source, since, origin, quotas, author, reign, changed);
+  }
+
+  private Deployment asRun(PreviousRun run, String itsSource) {
+    return new Deployment(
+        run.id(),
+        name,
+        itsSource,
+        run.since(),
+        origin,
+        run.quotas(),
+        author,
+        run.reign(),
+        run.options());
   }
 
   /** Whether a run with that plan would be spared some of the facts that this one reads. */
@@ -88,8 +191,7 @@ public record Deployment(
   }
 
   private Deployment mapPlans(UnaryOperator<StoredPlan> change) {
-    return new Deployment(
-        id, name, source, since, origin, quotas, author, reign, options.mapPlans(change));
+    return with(options.mapPlans(change));
   }
 
   /** How much of its plan this copy holds. */
@@ -99,43 +201,22 @@ public record Deployment(
 
   /** The program as its old lane still runs it, while a change of priority is under way. */
   public Optional<Deployment> previousRun() {
-    return options
-        .previous()
-        .map(
-            run ->
-                new Deployment(
-                    run.id(),
-                    name,
-                    source,
-                    run.since(),
-                    origin,
-                    run.quotas(),
-                    author,
-                    run.reign(),
-                    run.options()));
+    return options.previous().map(run -> asRun(run, source));
   }
 
   /**
    * The program as its own lane runs it, which is the same during a change of priority and after.
    */
   public Deployment currentRun() {
-    return options.previous().isEmpty()
+    return options.previous().isEmpty() && options.versions().stored().isEmpty()
         ? this
-        : new Deployment(
-            id,
-            name,
-            source,
-            since,
-            origin,
-            quotas,
-            author,
-            reign,
-            options.withPrevious(Optional.empty()));
+        : with(options.withPrevious(Optional.empty()).withVersions(Versions.ofRun(tenure())));
   }
 
-  /** Its current run, and any previous one. They are in different lanes. */
+  /** Its current run, any previous one in another lane, and those of earlier versions. */
   public Stream<Deployment> runs() {
-    return Stream.concat(Stream.of(currentRun()), previousRun().stream());
+    return Stream.concat(
+        Stream.concat(Stream.of(currentRun()), previousRun().stream()), earlierRuns().stream());
   }
 
   /** Like its id, but not the same for two programs even if the catalog uses an id again. */

@@ -3,6 +3,7 @@ package dev.tallymark.node.fleet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +31,8 @@ public record Fleet(
     SortedMap<String, Bearer> tokens,
     Retention retention,
     SchemaChanges schema,
-    Blinding blinding) {
+    Blinding blinding,
+    Revisions revisions) {
 
   /** With the founding schema, and no blinding key. */
   public Fleet(
@@ -50,35 +52,63 @@ public record Fleet(
         tokens,
         retention,
         SchemaChanges.NONE,
-        Blinding.NONE);
+        Blinding.NONE,
+        Revisions.NONE);
   }
 
   Fleet withSchema(SchemaChanges changes) {
     return new Fleet(
-        version + 1, sites, tallies, shards, programs, tokens, retention, changes, blinding);
+        version + 1,
+        sites,
+        tallies,
+        shards,
+        programs,
+        tokens,
+        retention,
+        changes,
+        blinding,
+        revisions);
   }
 
   public Fleet with(long newVersion, Blinding newer) {
     return new Fleet(
-        newVersion, sites, tallies, shards, programs, tokens, retention, schema, newer);
+        newVersion, sites, tallies, shards, programs, tokens, retention, schema, newer, revisions);
+  }
+
+  public Fleet with(long newVersion, SortedMap<String, Deployment> running, Revisions revised) {
+    return new Fleet(
+        newVersion, sites, tallies, shards, running, tokens, retention, schema, blinding, revised);
   }
 
   Fleet withTokens(SortedMap<String, Bearer> held) {
     return new Fleet(
-        version + 1, sites, tallies, shards, programs, held, retention, schema, blinding);
+        version + 1,
+        sites,
+        tallies,
+        shards,
+        programs,
+        held,
+        retention,
+        schema,
+        blinding,
+        revisions);
   }
 
   public Fleet with(long newVersion, Retention kept) {
-    return new Fleet(newVersion, sites, tallies, shards, programs, tokens, kept, schema, blinding);
+    return new Fleet(
+        newVersion, sites, tallies, shards, programs, tokens, kept, schema, blinding, revisions);
   }
 
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
     return new Fleet(
-        version + 1, sites, nodes, twins, programs, tokens, retention, schema, blinding);
+        version + 1, sites, nodes, twins, programs, tokens, retention, schema, blinding, revisions);
   }
 
-  /** The fleet as one lane sees it. The programs of the other lanes count as removed. */
+  /**
+   * The fleet as one lane sees it. The programs of the other lanes count as removed, and each run
+   * of an earlier version counts as a program.
+   */
   public Fleet inLane(Lane lane) {
     var own = new TreeMap<>(programs);
     own.replaceAll(
@@ -87,8 +117,12 @@ public record Fleet(
                 .previousRun()
                 .filter(run -> run.priority() == lane)
                 .orElseGet(program::currentRun));
+    for (Deployment program : programs.values()) {
+      program.earlierRuns().forEach(run -> own.put(run.name() + "#" + run.id(), run));
+    }
     own.values().removeIf(program -> program.priority() != lane);
-    return new Fleet(version, sites, tallies, shards, own, tokens, retention, schema, blinding);
+    return new Fleet(
+        version, sites, tallies, shards, own, tokens, retention, schema, blinding, revisions);
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */
@@ -101,19 +135,33 @@ public record Fleet(
     return programs.values().stream().flatMap(Deployment::runs);
   }
 
+  /** What can be evaluated afresh by its id: each program, and each run of an earlier version. */
+  public Stream<Deployment> restartable() {
+    return programs.values().stream()
+        .flatMap(program -> Stream.concat(Stream.of(program), program.earlierRuns().stream()));
+  }
+
+  /** Whether no item can have come and gone since then. One change may take several versions. */
+  public boolean directlyFollows(Fleet older) {
+    long gap = version - older.version;
+    return gap == 1 || (gap > 1 && runs().filter(run -> run.id() > older.version).count() == gap);
+  }
+
   /** Its programs that the other lacks. One quick pass, since versions share most of them. */
   public List<Deployment> programsNotIn(Fleet other) {
     var lacking = new ArrayList<Deployment>();
-    Iterator<Deployment> others = other.programs.values().iterator();
-    Deployment theirs = others.hasNext() ? others.next() : null;
-    for (Deployment own : programs.values()) {
-      while (theirs != null && !own.equals(theirs) && theirs.name().compareTo(own.name()) <= 0) {
+    Iterator<Map.Entry<String, Deployment>> others = other.programs.entrySet().iterator();
+    Map.Entry<String, Deployment> theirs = others.hasNext() ? others.next() : null;
+    for (Map.Entry<String, Deployment> own : programs.entrySet()) {
+      while (theirs != null
+          && !own.equals(theirs)
+          && theirs.getKey().compareTo(own.getKey()) <= 0) {
         theirs = others.hasNext() ? others.next() : null;
       }
       if (own.equals(theirs)) {
         theirs = others.hasNext() ? others.next() : null;
       } else {
-        lacking.add(own);
+        lacking.add(own.getValue());
       }
     }
     return lacking;

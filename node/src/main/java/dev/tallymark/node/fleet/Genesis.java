@@ -20,6 +20,10 @@ public record Genesis(
     OptionalLong closeAllowanceMillis,
     Fleet fleet,
     Quotas quotas) {
+  public Genesis {
+    statics = statics instanceof KnownStatics ? statics : new KnownStatics(statics);
+  }
+
   public Genesis(
       Schema schema,
       Map<String, List<byte[]>> statics,
@@ -40,6 +44,11 @@ public record Genesis(
   /** The newest schema that this node has heard of. It can grow between two calls. */
   public Schema schema() {
     return schemas.newest();
+  }
+
+  /** The founding tables, and the later ones that this node has heard of. */
+  public KnownStatics knownStatics() {
+    return (KnownStatics) statics;
   }
 
   /** The same with a schema that stays at one revision, which this node must have heard of. */

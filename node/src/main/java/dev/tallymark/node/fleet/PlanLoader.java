@@ -13,6 +13,7 @@ import dev.tallymark.language.core.Diagnostic;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Invariant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -66,7 +67,9 @@ final class PlanLoader {
 
   Result<CompiledProgram> compile(StartPoint startPoint) {
     try {
-      return new CompileBudget()
+      // A start makes a program costlier to plan than the draft that was accepted.
+      long steps = (startPoint.equals(StartPoint.BEGINNING) ? 1 : 3) * CompileBudget.STEPS;
+      return new CompileBudget(steps, () -> {})
           .limit(
               source, () -> CompiledProgram.compile(genesis.schema(), layout, source, startPoint));
     } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
@@ -93,7 +96,11 @@ final class PlanLoader {
         new Plan(
             genesis.schema(),
             List.of(new Stage(List.of(), List.of(), List.of(), true)),
-            Language.outputs(genesis.schema(), source),
+            Language.outputs(genesis.schema(), source).stream()
+                .sorted(
+                    Comparator.comparingInt(
+                        one -> program.startPoint().scope().outputs().indexOf(one.name())))
+                .toList(),
             List.of(),
             false);
     var outline = new Outline(List.of(), Optional.empty());

@@ -53,11 +53,10 @@ public record Planned(
     for (Planned planned : recent) {
       if (planned.genesis.fleet() == genesis.fleet()
           && planned.genesis.schemas().founding() == genesis.schemas().founding()
-          && planned.genesis.statics() == genesis.statics()
           && planned.genesis.schema().revision() <= genesis.schema().revision()
           && planned.program.equals(program)
           && planned.program.planBytes() == program.planBytes()) {
-        return planned;
+        return planned.readingTablesOf(genesis);
       }
     }
     recent.add(new PlanLoader(program, genesis).load());
@@ -65,6 +64,19 @@ public record Planned(
       recent.removeFirst();
     }
     return recent.getLast();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each node learns of later tables by itself.
+  private Planned readingTablesOf(Genesis own) {
+    return genesis.statics() == own.statics()
+        ? this
+        : new Planned(
+            program,
+            plan,
+            own.atRevision(program.schemaRevision()),
+            onEveryShard,
+            outline,
+            unusable);
   }
 
   public long id() {

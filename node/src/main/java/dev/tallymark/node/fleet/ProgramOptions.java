@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import static java.util.function.Predicate.not;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -8,6 +10,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -29,7 +32,8 @@ public record ProgramOptions(
     Lane priority,
     Optional<PreviousRun> previous,
     LocalWork localWork,
-    Optional<StartPoint> requested) {
+    Optional<StartPoint> requested,
+    Versions versions) {
   public static final ProgramOptions DEFAULT =
       new ProgramOptions(
           Optional.empty(),
@@ -38,7 +42,8 @@ public record ProgramOptions(
           Lane.NORMAL,
           Optional.empty(),
           LocalWork.AT_DEPOTS,
-          Optional.empty());
+          Optional.empty(),
+          Versions.NONE);
 
   // Version 1 of the store had a flag for the outline here, and nothing else.
   private static final int UNTAGGED_EMPTY = 0;
@@ -52,6 +57,7 @@ public record ProgramOptions(
   private static final int LOCAL_WORK_TAG = 5;
   private static final int REQUESTED_TAG = 6;
   private static final int PREVIOUS_TAG = 21;
+  private static final int VERSIONS_TAG = 22;
 
   public ProgramOptions withCompiled(CompiledProgram compiled) {
     return new ProgramOptions(
@@ -61,18 +67,24 @@ public record ProgramOptions(
         priority,
         previous,
         localWork,
-        requested);
+        requested,
+        versions);
   }
 
-  ProgramOptions withRequested(StartPoint asked) {
+  public ProgramOptions withVersions(Versions kept) {
     return new ProgramOptions(
-        outline, lookBack, plan, priority, previous, localWork, Optional.of(asked));
+        outline, lookBack, plan, priority, previous, localWork, requested, kept);
+  }
+
+  public ProgramOptions withRequested(StartPoint asked) {
+    return new ProgramOptions(
+        outline, lookBack, plan, priority, previous, localWork, Optional.of(asked), versions);
   }
 
   /** As version 1 of the store had it: with an outline, but no plan. */
   public ProgramOptions withOutline(Outline made) {
     return new ProgramOptions(
-        Optional.of(made), lookBack, plan, priority, previous, localWork, requested);
+        Optional.of(made), lookBack, plan, priority, previous, localWork, requested, versions);
   }
 
   ProgramOptions mapPlans(UnaryOperator<StoredPlan> change) {
@@ -83,19 +95,23 @@ public record ProgramOptions(
         priority,
         previous.map(run -> run.mapPlans(change)),
         localWork,
-        requested);
+        requested,
+        versions.mapPlans(change));
   }
 
   public ProgramOptions withPriority(Lane lane) {
-    return new ProgramOptions(outline, lookBack, plan, lane, previous, localWork, requested);
+    return new ProgramOptions(
+        outline, lookBack, plan, lane, previous, localWork, requested, versions);
   }
 
   public ProgramOptions withLocalWork(LocalWork where) {
-    return new ProgramOptions(outline, lookBack, plan, priority, previous, where, requested);
+    return new ProgramOptions(
+        outline, lookBack, plan, priority, previous, where, requested, versions);
   }
 
   ProgramOptions withPrevious(Optional<PreviousRun> run) {
-    return new ProgramOptions(outline, lookBack, plan, priority, run, localWork, requested);
+    return new ProgramOptions(
+        outline, lookBack, plan, priority, run, localWork, requested, versions);
   }
 
   /** The start point of a program that reads the facts from that time on. */
@@ -112,6 +128,8 @@ public record ProgramOptions(
         .put(LOCAL_WORK_TAG, localWork, (where, o) -> o.octet(where.ordinal()))
         .putIfPresent(REQUESTED_TAG, requested, StartPoint::write)
         .putIfPresent(PREVIOUS_TAG, previous, PreviousRun::write)
+        .putIfPresent(
+            VERSIONS_TAG, Optional.of(versions).filter(not(Versions.NONE::equals)), Versions::write)
         .write(out.octet(TAGGED));
   }
 
@@ -121,7 +139,7 @@ public record ProgramOptions(
       case UNTAGGED_OUTLINE -> DEFAULT.withOutline(Outline.read(in));
       case TAGGED -> {
         TaggedFields fields = TaggedFields.read(in);
-        yield of(fields).withPrevious(fields.get(PREVIOUS_TAG, PreviousRun::read));
+        yield of(fields, Versions::read).withPrevious(fields.get(PREVIOUS_TAG, PreviousRun::read));
       }
       default -> throw new In.Malformed("not a program's options");
     };
@@ -132,10 +150,10 @@ public record ProgramOptions(
     if (in.octet() != TAGGED) {
       throw new In.Malformed("not a run's options");
     }
-    return of(TaggedFields.read(in));
+    return of(TaggedFields.read(in), Versions::readOfRun);
   }
 
-  private static ProgramOptions of(TaggedFields fields) {
+  private static ProgramOptions of(TaggedFields fields, Function<In, Versions> readVersions) {
     return new ProgramOptions(
         fields.get(OUTLINE_TAG, Outline::read),
         fields.get(LOOK_BACK_TAG, LookBack::read),
@@ -145,6 +163,7 @@ public record ProgramOptions(
         fields
             .get(LOCAL_WORK_TAG, in -> in.constant(LocalWork.values()))
             .orElse(LocalWork.AT_DEPOTS),
-        fields.get(REQUESTED_TAG, StartPoint::read));
+        fields.get(REQUESTED_TAG, StartPoint::read),
+        fields.get(VERSIONS_TAG, readVersions).orElse(Versions.NONE));
   }
 }

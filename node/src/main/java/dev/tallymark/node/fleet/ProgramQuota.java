@@ -70,6 +70,6 @@ public final class ProgramQuota {
                     run.outline().map(Outline::bytes).orElse(0)
                         + run.planBytes() / MAX_BYTES_PER_CHAR)
             .sum();
-    return Math.max(LEAST_SIZE, text + compiled);
+    return Math.max(LEAST_SIZE, text + compiled + program.options().versions().size());
   }
 }

@@ -72,7 +72,7 @@ public final class StoredPlan {
     return new StoredPlan(in.fixed(), in.index(), in.bytes());
   }
 
-  private static long digestOf(byte[] encoded) {
+  static long digestOf(byte[] encoded) {
     try {
       return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(encoded)).getLong();
     } catch (NoSuchAlgorithmException e) {

@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.fleet.Catalog.Outcome;
@@ -42,6 +44,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ReplanProgram replan -> replanProgram(fleet, replan, reign);
       case Change.SetPriority set -> setPriority(fleet, set, reign);
       case Change.EndPreviousRun(long id) -> endPreviousRun(fleet, id);
+      case Change.FenceAnswers fence -> VersionChanges.fence(fleet, fence);
+      case Change.LiftFence(long token) -> VersionChanges.lift(fleet, token);
+      case Change.ScheduleRuns schedule -> VersionChanges.schedule(fleet, schedule, reign);
+      case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -90,14 +96,19 @@ public record Transition(Fleet fleet, Outcome outcome) {
           held.source().equals(add.source())
               && (!add.exactSince() || held.requestedStart().asksTheSameAs(add.startPoint())));
     }
-    if (!fleet.retention().hasAllSince(add.since())) {
-      return unchanged(fleet, false);
-    }
-    long id = fleet.version() + 1;
-    var program =
+    long origin = fleet.version() + 1;
+    var draft =
         new Deployment(
-            id, add.name(), add.source(), add.since(), id, 1, add.author(), reign, add.options());
-    return withPrograms(fleet, with(fleet.programs(), add.name(), program));
+            Deployment.NO_ID,
+            add.name(),
+            add.source(),
+            add.since(),
+            origin,
+            1,
+            add.author(),
+            reign,
+            add.options());
+    return VersionChanges.add(fleet, draft, reign);
   }
 
   private static long size(String source, Optional<Outline> outline) {
@@ -163,12 +174,20 @@ public record Transition(Fleet fleet, Outcome outcome) {
   private static Transition endPreviousRun(Fleet fleet, long id) {
     return withId(fleet, id)
         .filter(held -> held.previousRun().isPresent())
-        .map(held -> withPrograms(fleet, with(fleet.programs(), held.name(), held.currentRun())))
+        .map(
+            held ->
+                withPrograms(
+                    fleet,
+                    with(
+                        fleet.programs(),
+                        held.name(),
+                        held.with(held.options().withPrevious(Optional.empty())))))
         .orElse(unchanged(fleet, true));
   }
 
+  /** The program with this id, or the run of an earlier version. */
   private static Optional<Deployment> withId(Fleet fleet, long id) {
-    return fleet.programs().values().stream().filter(held -> held.id() == id).findFirst();
+    return fleet.restartable().filter(held -> held.id() == id).findFirst();
   }
 
   private static Transition evaluateAfresh(
@@ -188,7 +207,15 @@ public record Transition(Fleet fleet, Outcome outcome) {
             held.author(),
             reign,
             options);
-    return withPrograms(fleet, with(fleet.programs(), held.name(), program));
+    Deployment whole = requireNonNull(fleet.programs().get(held.name()));
+    List<Deployment> earlier =
+        whole.earlierRuns().stream().map(run -> run.id() == held.id() ? program : run).toList();
+    return withPrograms(
+        fleet,
+        with(
+            fleet.programs(),
+            held.name(),
+            whole.id() == held.id() ? program : whole.withEarlierRuns(earlier)));
   }
 
   private static Transition createLog(Fleet fleet, Change.CreateLog create) {
@@ -308,7 +335,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.tokens(),
             fleet.retention(),
             fleet.schema(),
-            fleet.blinding()));
+            fleet.blinding(),
+            fleet.revisions()));
   }
 
   static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
@@ -327,7 +355,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             tokens,
             fleet.retention(),
             fleet.schema(),
-            fleet.blinding()));
+            fleet.blinding(),
+            fleet.revisions()));
   }
 
   private static Transition withTokens(Fleet fleet, Optional<SortedMap<String, Bearer>> tokens) {

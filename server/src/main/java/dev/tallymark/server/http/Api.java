@@ -31,6 +31,8 @@ public final class Api {
   private static final String HELD = PROGRAM + "/held";
   private static final String RESUME = PROGRAM + "/resume";
   private static final String PRIORITY = PROGRAM + "/priority";
+  private static final String VERSIONS = PROGRAM + "/versions";
+  private static final String STATIC = "/v1/statics/:name";
   private static final String SNAPSHOT = "/v1/snapshot";
   private static final String ME = "/v1/me";
   private static final String SEAL = "/v1/seals/:id";
@@ -85,6 +87,8 @@ public final class Api {
     routes.add("DELETE", PROGRAM, elsewhere);
     routes.add("POST", RESUME, elsewhere);
     routes.add("PUT", PRIORITY, elsewhere);
+    routes.add("GET", VERSIONS, elsewhere);
+    routes.add("PUT", STATIC, elsewhere);
     routes.add("PUT", "/v1/schema", gate.forAdmin(misdirected("a depot", "a tally node")));
     return routes;
   }
@@ -105,7 +109,21 @@ public final class Api {
     var answers = new AnswerCalls(genesis::schema, supervisor);
     routes.add("GET", "/v1/health", health(name, supervisor, Tally::health, Api::tallyHealth));
     routes.add("GET", PROGRAMS, gate.forAnalysts(programs::list));
-    routes.add("PUT", PROGRAM, gate.forAnalysts(programs::put));
+    var versions = new VersionCalls(supervisor, bodies, programs);
+    Consumer<Exchange> put =
+        call -> {
+          if (VersionCalls.asksToReplace(call)) {
+            versions.replace(call);
+          } else {
+            programs.put(call);
+          }
+        };
+    routes.add("PUT", PROGRAM, gate.forAnalysts(put));
+    routes.add("GET", VERSIONS, gate.forAnalysts(versions::list));
+    routes.add("POST", VERSIONS + "/:number/restore", gate.forAnalysts(versions::restore));
+    var statics = new StaticCalls(genesis, supervisor, bodies);
+    routes.add("GET", STATIC, gate.forAnalysts(statics::get));
+    routes.add("PUT", STATIC, gate.forAdmin(statics::put));
     routes.add("GET", PROGRAM, gate.forAnalysts(programs::get));
     routes.add("DELETE", PROGRAM, gate.forAnalysts(programs::delete));
     var restarts = new RestartCalls(supervisor, programs);

@@ -47,6 +47,7 @@ final class Events {
     JsonGenerator json = text.json();
     json.writeStringProperty("relation", answer.relation().name()).writeName("row");
     text.row(answer.relation(), answer.values());
+    json.writeNumberProperty("version", answer.version());
     json.writeBooleanProperty("final", true).writeObjectPropertyStart("seal").writeName("id");
     answer.seal().ifPresentOrElse(json::writeString, json::writeNull);
     json.writeArrayPropertyStart("needs");

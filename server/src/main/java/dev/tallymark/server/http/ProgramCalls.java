@@ -18,6 +18,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.Replacements;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
@@ -186,7 +187,7 @@ final class ProgramCalls {
     return new Session<>(exchange, supervisor).ask(machines -> machines.role().profile(lane));
   }
 
-  private static boolean isForced(Exchange exchange) {
+  static boolean isForced(Exchange exchange) {
     boolean forced = exchange.query("force").filter("true"::equals).isPresent();
     if (forced && !exchange.bearer().isAdmin()) {
       throw new Problem(403, "Only the admin may add a program that is estimated not to fit.");
@@ -194,7 +195,7 @@ final class ProgramCalls {
     return forced;
   }
 
-  private static Optional<LocalWork> localWork(Exchange exchange) {
+  static Optional<LocalWork> localWork(Exchange exchange) {
     return exchange
         .query("local_work")
         .map(
@@ -205,7 +206,7 @@ final class ProgramCalls {
                     .orElseThrow(() -> new Problem(400, "`local_work` is `depots` or `shards`.")));
   }
 
-  private static void refuse(Examiner.Refused refused) {
+  static void refuse(Examiner.Refused refused) {
     throw new Problem(422, refused.text()).with("diagnostics", refused.diagnostics());
   }
 
@@ -225,9 +226,19 @@ final class ProgramCalls {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
     Session<Tally> session = managing(exchange, supervisor);
-    session.<Catalog.Outcome>await(
-        (machines, done) -> machines.catalog().propose(change, done),
-        outcome -> {
+    session.<Replacements.Added>await(
+        (machines, done) -> machines.role().add(machines.catalog(), change, done),
+        added -> {
+          Catalog.Outcome outcome = added.outcome();
+          if (added.failure().isPresent()) {
+            RetentionCalls.requireFactsSince(session, change.since(), adviceOnExpiry(change));
+            throw new Problem(
+                422,
+                "Its static relations have had several tables, and " + added.failure().get() + ".");
+          }
+          if (outcome == Catalog.Outcome.REFUSED) {
+            exchange.requireValidToken();
+          }
           if (outcome == Catalog.Outcome.UNKNOWN) {
             throw Problem.noQuorum();
           }
@@ -245,7 +256,7 @@ final class ProgramCalls {
                 409,
                 "`"
                     + change.name()
-                    + "` holds another program, or this one with another `start` or `since`. Delete it first, or choose another name.");
+                    + "` holds another program, or this one with another `start` or `since`. Delete it first, choose another name, or ask for `replace=true`.");
           }
           if (program == null || !program.source().equals(change.source())) {
             throw new Problem(409, "The program was added, but somebody has already removed it.");
@@ -391,10 +402,12 @@ final class ProgramCalls {
   /** A deployed program keeps its schema, in which its own names may still be free. */
   private Examiner examinerFor(Exchange exchange, Source source) {
     String name = source.name().replaceFirst("\\.dl$", "");
-    return programs(new Session<>(exchange, supervisor)).get(name) instanceof Deployment held
-            && held.source().equals(source.text())
-        ? examiner.atRevision(held.schemaRevision())
-        : examiner;
+    return Stream.ofNullable(programs(new Session<>(exchange, supervisor)).get(name))
+        .flatMap(held -> held.history().reversed().stream())
+        .filter(version -> version.source().equals(source.text()))
+        .findFirst()
+        .map(version -> examiner.atRevision(version.schemaRevision()))
+        .orElse(examiner);
   }
 
   static Map<String, Deployment> programs(Session<Tally> session) {
@@ -409,6 +422,7 @@ final class ProgramCalls {
             .setAll(StartJson.of(program));
     json.put("author", program.author()).put("priority", program.priority().word());
     json.put("local_work", program.options().localWork().word());
+    json.put("version", program.tenure().version());
     session
         .ask(machines -> machines.role().suspended(program))
         .ifPresent(reason -> json.put("suspended", reason));

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,13 +38,25 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
                 program,
                 later -> new Change.ResumeProgram(program.id(), multiple, later),
                 "Add it again with a later `start`, or with a `since`, instead.",
-                () -> {
-                  Deployment now =
-                      ProgramCalls.programs(session).getOrDefault(program.name(), program);
-                  exchange.reply(200, ProgramCalls.summary(session, now).without("suspended"));
-                });
+                () -> resumeEarlier(session, program, program.earlierRuns(), multiple));
           }
         });
+  }
+
+  /** Then the runs of earlier versions that still owe answers, one after another. */
+  private void resumeEarlier(
+      Session<Tally> session, Deployment program, List<Deployment> runs, int multiple) {
+    if (runs.isEmpty()) {
+      Deployment now = ProgramCalls.programs(session).getOrDefault(program.name(), program);
+      session.exchange().reply(200, ProgramCalls.summary(session, now).without("suspended"));
+      return;
+    }
+    restart(
+        session,
+        runs.getFirst(),
+        later -> new Change.ResumeProgram(runs.getFirst().id(), multiple, later),
+        "Add it again with a later `start`, or with a `since`, instead.",
+        () -> resumeEarlier(session, program, runs.subList(1, runs.size()), multiple));
   }
 
   /**

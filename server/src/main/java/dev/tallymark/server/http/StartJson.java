@@ -29,8 +29,10 @@ final class StartJson {
   static ObjectNode of(Deployment program) {
     StartPoint asked = program.requestedStart();
     ObjectNode json =
-        Json.object().put("start", orNull(asked.start())).put("since", asked.since().orElse(0));
-    if (program.resumedFrom() != Time.NEVER) {
+        Json.object()
+            .put("start", orNull(program.sourceInForceFrom()))
+            .put("since", asked.since().orElse(0));
+    if (program.resumedFrom() > program.tenure().from()) {
       json.put("resumed_from", program.resumedFrom());
     }
     program.options().lookBack().ifPresent(lookBack -> json.set("reads_from", of(lookBack)));
@@ -43,11 +45,11 @@ final class StartJson {
     return json;
   }
 
-  private static @Nullable Long orNull(long time) {
+  static @Nullable Long orNull(long time) {
     return time == Time.NEVER ? null : time;
   }
 
-  private static OptionalLong time(Exchange exchange, String name) {
+  static OptionalLong time(Exchange exchange, String name) {
     Optional<String> text = exchange.query(name);
     if (text.isEmpty()) {
       return OptionalLong.empty();

@@ -157,7 +157,7 @@ class ApiTest {
       // There is always more.
       wake.run();
       return Collections.nCopies(
-          max, new Answer(FactLinesTest.READING, ROW, Need.NOTHING, Optional.empty(), "c"));
+          max, new Answer(FactLinesTest.READING, ROW, Need.NOTHING, Optional.empty(), "c", 1));
     }
 
     @Override
@@ -471,7 +471,7 @@ class ApiTest {
                 .findFirst()
                 .orElseThrow())
         .endsWith(
-            "\"u\":18446744073709551615,\"x\":0.5},\"final\":true,\"seal\":{\"id\":null,\"needs\":[]}}");
+            "\"u\":18446744073709551615,\"x\":0.5},\"version\":1,\"final\":true,\"seal\":{\"id\":null,\"needs\":[]}}");
     reply.close();
     until(() -> cancelled.get() == 1);
   }

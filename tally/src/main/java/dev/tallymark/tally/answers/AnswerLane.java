@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Space;
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
@@ -32,6 +33,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -76,6 +79,12 @@ public final class AnswerLane {
   private final Map<TwinName, Report> reports = new HashMap<>();
 
   private final Suspensions suspensions = new Suspensions();
+  private final HoldingRuns holding = new HoldingRuns();
+
+  /** The limits of the fences, by the origins of their programs. */
+  private Map<Long, Long> fenced = Map.of();
+
+  private boolean listening;
 
   /** For each shard, the newest version of the catalog under which a twin had caught up. */
   private final long[] currentAt;
@@ -159,6 +168,7 @@ public final class AnswerLane {
   public List<Deployment> withGaps() {
     return runs.values().stream()
         .filter(run -> !run.isPrevious() && run.log().hasGap())
+        .filter(run -> run.program().resumedFrom() == run.log().resumedFrom())
         .map(ProgramRun::program)
         .toList();
   }
@@ -179,7 +189,8 @@ public final class AnswerLane {
 
   /** The answers that the lane's twins send for this run go to this log. Says if that is new. */
   boolean attach(Deployment run, AnswerLog log) {
-    if (runs.containsKey(run.id())) {
+    if (runs.get(run.id()) instanceof ProgramRun known) {
+      known.setTenure(run.tenure());
       return false;
     }
     runs.put(run.id(), new ProgramRun(run, plans, log, clerk, currentAt.length));
@@ -199,12 +210,51 @@ public final class AnswerLane {
   }
 
   void detach(long id) {
-    runs.remove(id);
+    Optional.ofNullable(runs.remove(id)).ifPresent(holding::forget);
+  }
+
+  Optional<String> stopped(long id) {
+    return Optional.ofNullable(runs.get(id)).flatMap(ProgramRun::stopped);
+  }
+
+  /** Says whether its logs now have every answer before its places. A fence can prevent that. */
+  boolean releaseHeld() {
+    holding.releaseAll();
+    return holding.isEmpty();
+  }
+
+  /** It takes no answers before this, since an old disk may not know where a version ends. */
+  void listen() {
+    listening = true;
+    inbox.listenTo(fleet.shards());
+  }
+
+  /** The versions of these programs have changed, and so may have the fences. */
+  private void followFences(Set<Long> revised) {
+    Map<Long, Long> before = fenced;
+    var limits = new HashMap<Long, Long>();
+    for (AnswerFence fence : fleet.revisions().fences().values()) {
+      fence.origins().forEach(origin -> limits.put(origin, fence.limit()));
+    }
+    fenced = limits;
+    if (before.isEmpty() && limits.isEmpty() && revised.isEmpty()) {
+      return;
+    }
+    for (ProgramRun run : runs.values()) {
+      long origin = run.program().origin();
+      run.setFenceLimit(
+          limits.get(origin) instanceof Long limit ? OptionalLong.of(limit) : OptionalLong.empty());
+      if (before.containsKey(origin) || revised.contains(origin)) {
+        run.release();
+      }
+    }
+    holding.releaseDue();
   }
 
   /** To be called once the logs of this version have been attached. */
-  void follow(Fleet newer) {
+  void follow(Fleet newer, Set<Long> revised) {
     fleet = newer;
+    followFences(revised);
     lostSites = WrittenOffSites.of(fleet);
     if (!lostSites.sites().isEmpty()) {
       runs.entrySet().stream()
@@ -213,7 +263,9 @@ public final class AnswerLane {
     }
     noteSuspensions();
     noteLosses();
-    inbox.listenTo(fleet.shards());
+    if (listening) {
+      listen();
+    }
   }
 
   /** Whether it has caught up with every shard since it started, and that is durable. */
@@ -254,6 +306,10 @@ public final class AnswerLane {
    * after the answers that they describe have been written (I4).
    */
   Optional<Runnable> notePlaces() {
+    holding.releaseOverdue();
+    if (!listening || !holding.isEmpty()) {
+      return Optional.empty();
+    }
     boolean whole = inbox.hasHeardEveryShard() && !inbox.isRefused();
     if (!placesMoved && (savedWhole || !whole)) {
       return Optional.empty();
@@ -294,12 +350,11 @@ public final class AnswerLane {
     List<List<String>> twins =
         IntStream.range(0, fleet.shards().size()).mapToObj(this::twinsThatCount).toList();
     for (Suspended one : suspensions.complete(twins)) {
-      if (runs.get(one.program()) instanceof ProgramRun run && run.stop()) {
+      if (runs.get(one.program()) instanceof ProgramRun run
+          && run.stop(one.reason() + fleet.retention().resumable(run.program().since()))) {
         whenSuspended.accept(one);
         if (run.speaksForProgram()) {
-          run.log()
-              .setSuspended(
-                  Optional.of(one.reason() + fleet.retention().resumable(run.program().since())));
+          run.log().setSuspended(run.stopped());
         }
       }
     }
@@ -361,7 +416,7 @@ public final class AnswerLane {
               answers.computeIfAbsent(answer.program(), _ -> new ArrayList<>()).add(answer);
         }
       }
-      if (!answers.isEmpty() && answers.lastKey() > fleet.version()) {
+      if (!answers.isEmpty() && (answers.lastKey() > fleet.version() || !holding.makeRoom())) {
         return false;
       }
       // They wait until the program has a plan that this node can run too, and is evaluated afresh.
@@ -373,8 +428,12 @@ public final class AnswerLane {
         host.disk().write(closes);
       }
       answers.forEach(
-          (program, ofProgram) ->
-              Optional.ofNullable(counted(program)).ifPresent(run -> run.add(ofProgram)));
+          (program, ofProgram) -> {
+            if (counted(program) instanceof ProgramRun run) {
+              run.add(ofProgram);
+              holding.note(run, ofProgram.size());
+            }
+          });
       clerk.keepUp();
       return true;
     }
@@ -397,6 +456,7 @@ public final class AnswerLane {
               }
             });
       }
+      holding.releaseDue();
       if (suspensions.reported(shard, node, report.suspended())) {
         noteSuspensions();
       }

@@ -84,7 +84,7 @@ public final class AnswerLoan {
 
   public Note lend(Note.Pull pull) {
     var in = new In(pull.cursor());
-    if (in.hasMore() && in.fixed() != run) {
+    if (in.hasMore() ? in.fixed() != run : !answers.releaseHeld()) {
       return new Note.Withdrawn(pull.name());
     }
     Cursor cursor = in.hasMore() ? Cursor.read(in) : Cursor.at(Part.PLACES, START);
@@ -119,7 +119,9 @@ public final class AnswerLoan {
     out.octet(at.part.ordinal()).natural(at.origin).signed(log.expiredThrough());
     if (at.part == Part.ANSWERS) {
       List<AnswerLog.Entry> entries = log.entries(at.position, at.end, READ_ITEMS);
-      out.list(entries, (entry, o) -> entry.tuple().write(o.natural(entry.output())));
+      out.list(
+          entries,
+          (entry, o) -> entry.tuple().write(o.natural(entry.version()).natural(entry.output())));
       return entries.isEmpty()
           ? at.inSameLog(Part.TOMBSTONES, 0, START)
           : at.inSameLog(at.part, entries.getLast().position() + 1, START);
@@ -127,6 +129,11 @@ public final class AnswerLoan {
     List<byte[]> rows = log.tombstonesAfter(at.key, READ_ITEMS);
     out.list(rows, (row, o) -> o.bytes(row)).signed(rows.isEmpty() ? at.progress : Time.NEVER);
     return rows.isEmpty() ? after(at.origin, logs) : at.inSameLog(at.part, 0, rows.getLast());
+  }
+
+  private static AnswerLog.Entry readEntry(In in) {
+    int version = in.index();
+    return new AnswerLog.Entry(0, in.index(), Tuple.read(in), version);
   }
 
   private static Cursor after(long origin, NavigableMap<Long, AnswerLog> logs) {
@@ -170,7 +177,7 @@ public final class AnswerLoan {
           case EVIDENCE -> evidence.addAll(in.list(_ -> new Disk.Item(in.bytes(), in.bytes())));
           case ANSWERS -> {
             Optional<AnswerLog> log = logAt(in, logs);
-            var entries = in.list(_ -> new AnswerLog.Entry(0, in.index(), Tuple.read(in)));
+            var entries = in.list(AnswerLoan::readEntry);
             log.ifPresent(it -> it.addCopies(entries));
           }
           case TOMBSTONES -> {

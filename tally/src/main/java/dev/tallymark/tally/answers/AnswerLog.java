@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One program's answers at one node: each once, in the order in which they came. */
 final class AnswerLog {
-  record Stored(long position, Relation relation, Tuple tuple) {}
+  record Stored(long position, Relation relation, Tuple tuple, int version) {}
 
   /** The same, without a need for the plan. */
-  record Entry(long position, int output, Tuple tuple) {}
+  record Entry(long position, int output, Tuple tuple, int version) {}
 
   private static final int BYTES_A_READ = 256 << 10;
 
@@ -69,6 +69,7 @@ final class AnswerLog {
   private boolean anyLost;
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
+  private int version;
 
   /** How far each run has come that began beyond the log's progress, by where it began. */
   private final TreeMap<Long, Long> beyondGaps = new TreeMap<>();
@@ -146,13 +147,23 @@ final class AnswerLog {
   void runsAs(Deployment program, Supplier<Planned> itsPlan) {
     plan = itsPlan;
     planned = null;
-    resumedFrom = program.resumedFrom();
+    resumedFrom = program.versionRuns().getFirst().resumedFrom();
+    if (version != program.tenure().version()) {
+      // A tenure may have been cut short. The runs that go on say again how far they have come.
+      version = program.tenure().version();
+      beyondGaps.clear();
+    }
     saveIfResumed();
   }
 
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
-  boolean add(int output, Tuple tuple) {
-    return !hasExpired(tuple.stamp()) && offer(output, tuple);
+  boolean add(int output, Tuple tuple, int ofVersion) {
+    return !hasExpired(tuple.stamp()) && offer(output, tuple, ofVersion);
+  }
+
+  /** No subscriber of this log has had an answer or a progress past this time. */
+  long highWater() {
+    return Math.max(progress(), tail.latestStamp());
   }
 
   /** Whether some site is written off, so that twins may have had different facts. */
@@ -162,7 +173,7 @@ final class AnswerLog {
 
   /** From another node's log. One that has expired is taken too, for its identity. */
   void addCopies(List<Entry> copies) {
-    copies.forEach(copy -> offer(copy.output, copy.tuple));
+    copies.forEach(copy -> offer(copy.output, copy.tuple, copy.version));
     tail.write();
     wake();
   }
@@ -229,9 +240,13 @@ final class AnswerLog {
     disk.write(batch);
   }
 
-  private boolean offer(int output, Tuple tuple) {
+  private boolean offer(int output, Tuple tuple, int ofVersion) {
     return tail.offer(
-        identityOf(output, tuple), output, planned().plan().outputs().get(output), tuple);
+        identityOf(output, tuple),
+        output,
+        planned().plan().outputs().get(output),
+        tuple,
+        ofVersion);
   }
 
   /**
@@ -306,7 +321,10 @@ final class AnswerLog {
         .map(
             entry ->
                 new Stored(
-                    entry.position, planned().plan().outputs().get(entry.output), entry.tuple))
+                    entry.position,
+                    planned().plan().outputs().get(entry.output),
+                    entry.tuple,
+                    entry.version))
         .toList();
   }
 
@@ -318,7 +336,7 @@ final class AnswerLog {
     for (Disk.Item item : stored) {
       var in = new In(item.value());
       long position = ByteBuffer.wrap(item.key()).getLong(item.key().length - Long.BYTES);
-      entries.add(new Entry(position, in.index(), Tuple.read(in)));
+      entries.add(new Entry(position, in.index(), Tuple.read(in), in.hasMore() ? in.index() : 1));
     }
     return entries.isEmpty()
         ? tail.entries(Math.max(from, written), to, max, BYTES_A_READ)

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,9 @@ public final class Answers {
   /** By origin, the programs whose priority is being changed. */
   private final Map<Long, Deployment> moving = new TreeMap<>();
 
+  /** By origin, the programs that still have runs of earlier versions. */
+  private final Map<Long, Deployment> inTransition = new TreeMap<>();
+
   private Fleet fleet;
 
   public Answers(
@@ -83,16 +87,50 @@ public final class Answers {
     var ended = new TreeSet<>(early);
     gone.forEach(program -> ended.add(program.origin()));
     gone.forEach(program -> moving.remove(program.origin()));
+    gone.forEach(program -> inTransition.remove(program.origin()));
     added.forEach(program -> ended.remove(program.origin()));
     List<Deployment> before = gone.stream().flatMap(Deployment::runs).toList();
-    Set<Deployment> after = added.stream().flatMap(Deployment::runs).collect(Collectors.toSet());
+    Set<Long> after =
+        added.stream().flatMap(Deployment::runs).map(Deployment::id).collect(Collectors.toSet());
     before.stream()
-        .filter(run -> !after.contains(run))
+        .filter(run -> !after.contains(run.id()))
         .forEach(run -> in(run.priority()).detach(run.id()));
     added.forEach(this::attach);
     early.removeIf(origin -> origin <= fleet.version());
     ended.headSet(fleet.version(), true).forEach(this::erase);
-    lanes.values().forEach(lane -> lane.follow(fleet));
+    Set<Long> revised =
+        added.stream()
+            .filter(program -> program.tenure().version() > 1)
+            .map(Deployment::origin)
+            .collect(Collectors.toSet());
+    lanes.values().forEach(lane -> lane.follow(fleet, revised));
+  }
+
+  /** To be called once this node has all the changes that the catalog had when it started. */
+  public void listen() {
+    lanes.values().forEach(AnswerLane::listen);
+  }
+
+  /** The runs of earlier versions whose answers are all here. */
+  public List<Deployment> finishedRuns() {
+    return inTransition.values().stream()
+        .flatMap(program -> program.earlierRuns().stream())
+        .filter(run -> progress(run) >= run.tenure().until())
+        .toList();
+  }
+
+  /** Makes these programs' answers durable, and then tells how far each has come, in order. */
+  public void saveMarks(List<Long> origins, Consumer<List<LogMark>> done) {
+    var marks = new ArrayList<LogMark>();
+    for (long origin : origins) {
+      if (byOrigin.get(origin) instanceof AnswerLog log) {
+        log.save();
+        marks.add(new LogMark(log.progress(), log.highWater()));
+      } else {
+        marks.add(new LogMark(Time.NEVER, Time.NEVER));
+      }
+    }
+    host.disk().sync(() -> done.accept(marks));
   }
 
   /** The ids of the programs that no longer need their previous runs. To be asked now and then. */
@@ -125,6 +163,12 @@ public final class Answers {
 
   public Optional<String> suspended(Deployment program) {
     return Optional.ofNullable(byOrigin.get(program.origin())).flatMap(AnswerLog::suspended);
+  }
+
+  /** Whether no twin of some shard goes on with this run. */
+  public boolean hasStopped(Deployment run) {
+    return in(run.priority()).stopped(run.id()).isPresent()
+        || run.id() <= in(run.priority()).lostThrough();
   }
 
   public long count(Deployment program) {
@@ -178,10 +222,19 @@ public final class Answers {
 
   private void attach(Deployment program) {
     AnswerLog log = byOrigin.computeIfAbsent(program.origin(), _ -> open(program));
-    if (in(program.priority()).attach(program.currentRun(), log)) {
+    List<Deployment> runs = program.versionRuns();
+    boolean changed = program.tenure().version() > 1;
+    for (Deployment run : runs) {
+      changed |= in(run.priority()).attach(run, log);
+    }
+    if (changed) {
       log.runsAs(program, () -> plans.apply(program));
-      log.setSuspended(Optional.empty());
+      log.setSuspended(
+          runs.stream().flatMap(run -> in(run.priority()).stopped(run.id()).stream()).findFirst());
       log.setLane(program.priority());
+    }
+    if (runs.size() > 1) {
+      inTransition.put(program.origin(), program);
     }
     program.previousRun().ifPresent(run -> in(run.priority()).attachPrevious(run, log));
     if (program.previousRun().isPresent()) {

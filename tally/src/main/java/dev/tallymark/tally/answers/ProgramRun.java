@@ -4,11 +4,15 @@ import dev.tallymark.analyzer.plan.Send;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * One evaluation of a program, under one id and in one lane, as it feeds the program's log. Two
  * runs of a program give the same answers, but not surely from the same shards. So progress is
  * worked out for each run, and the log takes the furthest.
+ *
+ * <p>Runs of different versions share the answers out by their {@link Tenure}. While a boundary is
+ * being agreed on, a run holds back what the boundary might take from it.
  */
 final class ProgramRun {
   private final Deployment program;
@@ -25,9 +32,20 @@ final class ProgramRun {
   private final Clerk clerk;
   private @Nullable Planned planned;
   private final long[] progressByShard;
+
+  /** What the twins have said. */
+  private long reported = Time.NEVER;
+
+  /** As much of that as the answers in the log bear out. */
   private long progress = Time.NEVER;
+
   private boolean previous;
-  private boolean stopped;
+  private Optional<String> stopped = Optional.empty();
+  private Tenure tenure;
+  private OptionalLong fenceLimit = OptionalLong.empty();
+
+  /** They are kept in memory only, so the lane saves no place in an outbox meanwhile (I4). */
+  private final List<Item.Derived> held = new ArrayList<>();
 
   /** The log's progress when {@link #hasCaughtUp} was last asked. */
   private long target = Time.FOR_EVER;
@@ -40,6 +58,7 @@ final class ProgramRun {
       int shards) {
     this.program = program;
     resumedFrom = program.resumedFrom();
+    tenure = program.tenure();
     this.plans = plans;
     this.clerk = clerk;
     this.log = log;
@@ -65,10 +84,42 @@ final class ProgramRun {
   }
 
   /** No twin of some shard goes on with it. Says whether that is news. */
-  boolean stop() {
-    boolean news = !stopped;
-    stopped = true;
+  boolean stop(String reason) {
+    boolean news = stopped.isEmpty();
+    stopped = stopped.or(() -> Optional.of(reason));
     return news;
+  }
+
+  Optional<String> stopped() {
+    return stopped;
+  }
+
+  /** To be followed by {@link #release}. */
+  void setTenure(Tenure newer) {
+    tenure = newer;
+  }
+
+  /** To be followed by {@link #release}, once the fence is gone. */
+  void setFenceLimit(OptionalLong limit) {
+    fenceLimit = limit;
+  }
+
+  int heldCount() {
+    return held.size();
+  }
+
+  /** Whether an earlier version may still give a row that this one has too. */
+  boolean awaitsEarlierVersion() {
+    return log.progress() < tenure.from();
+  }
+
+  /** Passes on its answers and its progress, unless there is a fence. */
+  void release() {
+    if (fenceLimit.isEmpty()) {
+      addToLog(held);
+      held.clear();
+      passProgress();
+    }
   }
 
   /** Whether the program's subscribers should be told if this run stops. */
@@ -83,13 +134,24 @@ final class ProgramRun {
 
   /** Both twins send each answer, and a restarted one sends some again. */
   void add(List<Item.Derived> answers) {
+    if (fenceLimit.isEmpty() && !awaitsEarlierVersion()) {
+      addToLog(answers);
+      return;
+    }
+    long limit = awaitsEarlierVersion() ? Time.NEVER : fenceLimit.getAsLong();
+    var passing = new ArrayList<Item.Derived>();
+    answers.forEach(answer -> (answer.tuple().stamp() > limit ? held : passing).add(answer));
+    addToLog(passing);
+  }
+
+  private void addToLog(List<Item.Derived> answers) {
     boolean added = false;
     for (Item.Derived answer : answers) {
-      if (isSurelyHeld(answer.tuple())) {
+      if (!tenure.includes(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
         continue;
       }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
-      if (log.add(output, answer.tuple())) {
+      if (log.add(output, answer.tuple(), tenure.version())) {
         checkIsAboveProgress(answer.tuple());
         added = true;
       }
@@ -103,9 +165,16 @@ final class ProgramRun {
   void progressed(int shard, long through) {
     if (through > progressByShard[shard]) {
       progressByShard[shard] = through;
-      progress = Arrays.stream(progressByShard).min().orElseThrow();
+      reported = Arrays.stream(progressByShard).min().orElseThrow();
     }
-    log.progressed(resumedFrom, progress);
+    if (fenceLimit.isEmpty() && held.isEmpty()) {
+      passProgress();
+    }
+  }
+
+  private void passProgress() {
+    progress = reported;
+    log.progressed(resumedFrom, Math.min(progress, tenure.until()));
   }
 
   /** Whether it has come as far as any run had when this was last asked. */

@@ -147,7 +147,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             ? Optional.empty()
             : Optional.of(new SealId(log.program(), need, stored.tuple().stamp()).encode());
     String cursor = named.isEmpty() || position % ANSWERS_A_LONG_CURSOR == 0 ? cursor() : "";
-    return new Tally.Answer(stored.relation(), stored.tuple().values(), need, seal, cursor);
+    return new Tally.Answer(
+        stored.relation(), stored.tuple().values(), need, seal, cursor, stored.version());
   }
 
   private String cursor() {

@@ -30,6 +30,9 @@ final class Tail {
   private long length;
   private long lastMilestone;
 
+  /** No answer that it has ever held is stamped later. */
+  private long latestStamp = Time.NEVER;
+
   /** It is written with the answers that it covers, so that a restart knows what the log has. */
   private long progress = Time.NEVER;
 
@@ -46,6 +49,7 @@ final class Tail {
       length = in.natural();
       latest = in.signed();
       progress = in.hasMore() ? in.signed() : Time.NEVER;
+      latestStamp = in.hasMore() ? in.signed() : Time.NEVER;
     }
     lastMilestone = length;
     sightings = new Sightings(clerk.allowance, latest);
@@ -56,7 +60,7 @@ final class Tail {
   }
 
   /** Says whether the answer was new. */
-  boolean offer(byte[] identity, int output, Relation relation, Tuple tuple) {
+  boolean offer(byte[] identity, int output, Relation relation, Tuple tuple, int version) {
     long hash = Sightings.hash(identity);
     if (!clerk.recent.add(identity, hash)) {
       return false;
@@ -67,7 +71,8 @@ final class Tail {
     }
     sightings.add(hash, date);
     generation = unwritten.isEmpty() ? clerk.recent.generation() : generation;
-    unwritten.add(new Unwritten(identity, new Entry(length++, output, tuple)));
+    unwritten.add(new Unwritten(identity, new Entry(length++, output, tuple, version)));
+    latestStamp = Math.max(latestStamp, tuple.stamp());
     clerk.note(this, 1);
     return true;
   }
@@ -80,6 +85,10 @@ final class Tail {
 
   long progress() {
     return progress;
+  }
+
+  long latestStamp() {
+    return latestStamp;
   }
 
   void progressed(long through) {
@@ -130,6 +139,9 @@ final class Tail {
     for (Unwritten one : unwritten) {
       var value = new Out().natural(one.entry.output());
       one.entry.tuple().write(value);
+      if (one.entry.version() > 1) {
+        value.natural(one.entry.version());
+      }
       batch.put(
           keyOf.apply(AnswerLog.BY_POSITION).fixed(one.entry.position()).toBytes(),
           value.toBytes());
@@ -141,7 +153,12 @@ final class Tail {
     }
     batch.put(
         keyOf.apply(AnswerLog.LENGTH).toBytes(),
-        new Out().natural(length).signed(sightings.latest()).signed(progress).toBytes());
+        new Out()
+            .natural(length)
+            .signed(sightings.latest())
+            .signed(progress)
+            .signed(latestStamp)
+            .toBytes());
     empty();
   }
 

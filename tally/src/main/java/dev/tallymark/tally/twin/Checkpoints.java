@@ -4,8 +4,11 @@ import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.KnownSchema;
+import dev.tallymark.node.fleet.KnownStatics;
 import dev.tallymark.node.fleet.SchemaChanges;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -84,6 +87,7 @@ final class Checkpoints {
   private final Host host;
   private final Blob blob;
   private final KnownSchema schemas;
+  private final KnownStatics statics;
   private final Evaluations evaluations;
   private final Places places;
   private final BooleanSupplier isFirstTwin;
@@ -104,14 +108,15 @@ final class Checkpoints {
   Checkpoints(
       Host host,
       LaneShard shard,
-      KnownSchema schemas,
+      Genesis genesis,
       Evaluations evaluations,
       Places places,
       BooleanSupplier isFirstTwin) {
     this.host = host;
     this.evaluations = evaluations;
     this.places = places;
-    this.schemas = schemas;
+    schemas = genesis.schemas();
+    statics = genesis.knownStatics();
     this.isFirstTwin = isFirstTwin;
     blob = new Blob(host.disk(), keyOf(shard));
     step = new Alarm(host.clock(), this::step);
@@ -131,8 +136,9 @@ final class Checkpoints {
     return blob.read(
         sections -> {
           var places = new In(sections.next().readAllBytes());
-          // A copy may run programs of a schema that this node's catalog has yet to hear of.
+          // A copy may use a schema or a table that this node's catalog has yet to hear of.
           schemas.learn(SchemaChanges.read(places));
+          places.list(StaticTable.Rows::read).forEach(statics::learn);
           return new Restored(new In(places.bytes()), places, evaluations.restore(sections));
         });
   }
@@ -264,6 +270,13 @@ final class Checkpoints {
   private void finish(Saving saving) {
     var all = new Out();
     schemas.changes().write(all);
+    List<StaticTable.Rows> tables =
+        Stream.concat(saving.saved.stream(), saving.left.stream())
+            .flatMap(program -> program.startPoint().scope().tables().values().stream())
+            .distinct()
+            .map(statics::later)
+            .toList();
+    all.list(tables, StaticTable.Rows::write);
     all.bytes(saving.given);
     places.writeSent(all);
     byte[] programs =

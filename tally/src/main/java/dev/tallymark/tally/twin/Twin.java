@@ -187,8 +187,7 @@ public final class Twin {
             host.clock(),
             program -> WaitingSearch.begin(genesis.schema(), frontier, evaluations, program));
     checkpoints =
-        new Checkpoints(
-            host, place, genesis.schemas(), evaluations, new Places(), this::isFirstTwin);
+        new Checkpoints(host, place, genesis, evaluations, new Places(), this::isFirstTwin);
     try {
       Optional<Checkpoints.Restored> restored = checkpoints.restore();
       arrangements.deleteOrphans();
@@ -413,7 +412,8 @@ public final class Twin {
   private void send(Planned planned, Item.Derived item) {
     if (!(planned.send(item.stage(), item.send()) instanceof Send.Answer)) {
       outboxes.route(planned, item);
-    } else if (!isBeforeStart(planned, item.tuple())) {
+    } else if (!isBeforeStart(planned, item.tuple())
+        && planned.program().tenure().includes(item.tuple().stamp())) {
       notary.add(item);
     }
   }

@@ -1,0 +1,69 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.analyzer.lookback.RunScope;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The catalog's later tables of static relations, and the replacements that are under way. */
+public record Revisions(
+    SortedMap<String, StaticTable> tables, SortedMap<String, AnswerFence> fences) {
+  public static final Revisions NONE =
+      new Revisions(Collections.emptySortedMap(), Collections.emptySortedMap());
+
+  /** All tables together, compressed. A whole fleet must fit one message. */
+  public static final int MAX_TABLE_BYTES = 4 << 20;
+
+  /** Oldest first. A later one overrides the others from its time on. */
+  public List<StaticTable> tablesOf(String relation) {
+    return List.copyOf(tables.subMap(relation + "/", relation + "0").values());
+  }
+
+  /** For {@link RunScope#tables}: those in force for the answers just after a time. */
+  public SortedMap<String, String> tablesAfter(long time, Collection<String> relations) {
+    return RunScope.byRelation(
+        relations.stream()
+            .flatMap(relation -> tablesOf(relation).stream())
+            .filter(table -> table.from() <= time)
+            .map(table -> table.rows().name())
+            .toList());
+  }
+
+  /** False only if the source surely reads no static relation that has a later table. */
+  public boolean mayConcern(String source) {
+    return tables.values().stream()
+        .map(StaticTable::relation)
+        .distinct()
+        .anyMatch(source::contains);
+  }
+
+  public boolean hasRoomFor(StaticTable table) {
+    return table.bytes() + tables.values().stream().mapToLong(StaticTable::bytes).sum()
+        <= MAX_TABLE_BYTES;
+  }
+
+  public Optional<AnswerFence> fenceWith(long token) {
+    return fences.values().stream().filter(fence -> fence.token() == token).findFirst();
+  }
+
+  public Revisions with(StaticTable table) {
+    var more = new TreeMap<>(tables);
+    more.put(table.key(), table);
+    return new Revisions(Collections.unmodifiableSortedMap(more), fences);
+  }
+
+  Revisions with(AnswerFence fence) {
+    var more = new TreeMap<>(fences);
+    more.put(fence.key(), fence);
+    return new Revisions(tables, Collections.unmodifiableSortedMap(more));
+  }
+
+  Revisions without(AnswerFence fence) {
+    var fewer = new TreeMap<>(fences);
+    fewer.remove(fence.key());
+    return new Revisions(tables, Collections.unmodifiableSortedMap(fewer));
+  }
+}

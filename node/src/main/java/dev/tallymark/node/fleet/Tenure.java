@@ -1,0 +1,26 @@
+package dev.tallymark.node.fleet;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+
+/**
+ * The version that a run belongs to, and the answers that are its to give: those stamped after
+ * {@code from}, and up to {@code until}.
+ */
+public record Tenure(int version, long from, long until) {
+  public static final Tenure FIRST = new Tenure(1, Time.NEVER, Time.FOR_EVER);
+
+  /** An answer that follows from no fact belongs to every version that derives it. */
+  public boolean includes(long stamp) {
+    return stamp == Time.NEVER || (from < stamp && stamp <= until);
+  }
+
+  void write(Out out) {
+    out.natural(version).signed(from).signed(until);
+  }
+
+  static Tenure read(In in) {
+    return new Tenure(in.index(), in.signed(), in.signed());
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tallymark.node.fleet;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the changes that give programs new versions make of a fleet. */
+final class VersionChanges {
+  private VersionChanges() {}
+
+  static Transition fence(Fleet fleet, Change.FenceAnswers asked) {
+    Revisions held = fleet.revisions();
+    var fence =
+        new AnswerFence(
+            fleet.version() + 1, asked.token(), asked.relation(), asked.origins(), asked.limit());
+    boolean already = held.fenceWith(asked.token()).isPresent();
+    return already || held.fences().values().stream().anyMatch(fence::overlaps)
+        ? Transition.unchanged(fleet, already)
+        : Transition.changed(fleet.with(fence.id(), fleet.programs(), held.with(fence)));
+  }
+
+  static Transition lift(Fleet fleet, long token) {
+    return fleet
+        .revisions()
+        .fenceWith(token)
+        .map(fleet.revisions()::without)
+        .map(left -> Transition.changed(fleet.with(fleet.version() + 1, fleet.programs(), left)))
+        .orElse(Transition.unchanged(fleet, true));
+  }
+
+  /** All or nothing. Each new run takes a version of the catalog for its id. */
+  static Transition schedule(Fleet fleet, Change.ScheduleRuns change, long reign) {
+    Revisions revisions = fleet.revisions();
+    if (change.fence().isPresent()) {
+      if (!revisions.fences().containsValue(change.fence().get())) {
+        return Transition.unchanged(fleet, false);
+      }
+      revisions = revisions.without(change.fence().get());
+    }
+    if (change.table().orElse(null) instanceof StaticTable table) {
+      if (!mayAdd(fleet, table, change)) {
+        return Transition.unchanged(fleet, false);
+      }
+      revisions = revisions.with(table);
+    }
+    var programs = new TreeMap<>(fleet.programs());
+    var ids = new AtomicLong(fleet.version());
+    for (Change.Schedule schedule : change.schedules()) {
+      Deployment draft = schedule.draft();
+      if (!(programs.get(draft.name()) instanceof Deployment held)
+          || held.id() != schedule.basis()
+          || !knowsItsTables(draft, revisions)
+          || !(numbered(draft, held.runs().toList(), fleet, ids, reign).orElse(null)
+              instanceof Deployment next)) {
+        return Transition.unchanged(fleet, false);
+      }
+      programs.put(next.name(), next);
+    }
+    return Transition.changed(
+        fleet.with(
+            Math.max(ids.get(), fleet.version() + 1),
+            Collections.unmodifiableSortedMap(programs),
+            revisions));
+  }
+
+  /** Adds a program whose runs have yet to be given their ids. */
+  static Transition add(Fleet fleet, Deployment draft, long reign) {
+    var ids = new AtomicLong(fleet.version());
+    return Optional.of(draft)
+        .filter(_ -> knowsItsTables(draft, fleet.revisions()))
+        .flatMap(_ -> numbered(draft, List.of(), fleet, ids, reign))
+        .map(
+            program -> {
+              var programs = new TreeMap<>(fleet.programs());
+              programs.put(program.name(), program);
+              return Transition.changed(
+                  fleet.with(
+                      ids.get(), Collections.unmodifiableSortedMap(programs), fleet.revisions()));
+            })
+        .orElse(Transition.unchanged(fleet, false));
+  }
+
+  static Transition endRuns(Fleet fleet, List<Long> ids) {
+    var ended = new HashSet<>(ids);
+    var programs = new TreeMap<>(fleet.programs());
+    programs.replaceAll(
+        (_, program) ->
+            program.earlierRuns().stream().noneMatch(run -> ended.contains(run.id()))
+                ? program
+                : program.withEarlierRuns(
+                    program.earlierRuns().stream()
+                        .filter(run -> !ended.contains(run.id()))
+                        .toList()));
+    return programs.equals(fleet.programs())
+        ? Transition.unchanged(fleet, true)
+        : Transition.changed(
+            fleet.with(
+                fleet.version() + 1,
+                Collections.unmodifiableSortedMap(programs),
+                fleet.revisions()));
+  }
+
+  /** A program that was planned before a table came would read the wrong one. */
+  private static boolean knowsItsTables(Deployment draft, Revisions revisions) {
+    return draft.options().versions().tablesKnown() == revisions.tables().size()
+        || QuestionName.isQuestion(draft.name())
+        || !revisions.mayConcern(draft.source());
+  }
+
+  /** No program that may read the relation has been overlooked, or has changed meanwhile. */
+  private static boolean mayAdd(Fleet fleet, StaticTable table, Change.ScheduleRuns change) {
+    var examined = new HashSet<>(change.unaffected());
+    change.schedules().forEach(schedule -> examined.add(schedule.basis()));
+    return table.version() == fleet.revisions().tablesOf(table.relation()).size() + 2
+        && fleet.revisions().hasRoomFor(table)
+        && fleet.programs().values().stream()
+            .allMatch(one -> examined.contains(one.id()) || !one.mayRead(table.relation()));
+  }
+
+  /** Empty if a run that is to go on has gone, or if a new one needs facts that have expired. */
+  private static Optional<Deployment> numbered(
+      Deployment draft, List<Deployment> running, Fleet fleet, AtomicLong ids, long reign) {
+    var runs = new ArrayList<Deployment>();
+    for (Deployment run : draft.versionRuns()) {
+      Optional<Deployment> made =
+          run.id() == Deployment.NO_ID
+              ? Optional.of(run)
+                  .filter(_ -> fleet.retention().hasAllSince(run.since()))
+                  .map(_ -> run.withId(ids.incrementAndGet(), reign))
+              : running.stream()
+                  .filter(held -> held.id() == run.id())
+                  .findFirst()
+                  .map(held -> held.withTenure(run.tenure()));
+      if (made.isEmpty()) {
+        return Optional.empty();
+      }
+      runs.add(made.get());
+    }
+    Deployment newest = runs.removeLast();
+    return Optional.of(
+        newest
+            .with(newest.options().withVersions(draft.options().versions()))
+            .withEarlierRuns(runs));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.node.fleet.ProgramQuota;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+
+/** Words the ways in which a replacement or a new table can fail. */
+final class ReplaceProblems {
+  private static final int NAMED_IN_DETAIL = 20;
+  private static final String UNCHANGED = " Nothing was changed.";
+
+  private ReplaceProblems() {}
+
+  /** {@code parameter} is the one that names the time. */
+  static ReplaceOutcome.Done requireDone(
+      Exchange exchange, ReplaceOutcome outcome, String parameter) {
+    return switch (outcome) {
+      case ReplaceOutcome.Done done -> done;
+      case ReplaceOutcome.TooLate(var reached) -> throw tooLate(reached, parameter);
+      case ReplaceOutcome.CannotStart(var reasons) ->
+          throw new Problem(422, some(reasons, "`%s`: %s", ". ") + "." + UNCHANGED)
+              .with("programs", Json.tree(reasons.keySet()))
+              .with("reasons", Json.tree(reasons));
+      case ReplaceOutcome.Gone _ ->
+          throw new Problem(404, "Somebody has just removed the program.");
+      case ReplaceOutcome.Refused _ -> {
+        exchange.requireValidToken();
+        throw new Problem(
+            409,
+            "Other changes to these programs kept coming between, or the catalog has no room."
+                + UNCHANGED
+                + " "
+                + ProgramQuota.RULES
+                + " Later tables may take %d bytes together, compressed."
+                    .formatted(Revisions.MAX_TABLE_BYTES));
+      }
+      case ReplaceOutcome.Silent(var nodes) ->
+          throw Problem.unavailable(
+              "every tally node must confirm that its subscribers have not passed the time, and no word came from %s. Nothing was changed"
+                  .formatted(String.join(" or ", nodes)));
+      case ReplaceOutcome.Unknown _ -> throw Problem.noQuorum();
+    };
+  }
+
+  private static Problem tooLate(SortedMap<String, Long> reached, String parameter) {
+    long latest = Collections.max(reached.values());
+    String advice =
+        latest > LookBack.LAST_CLOCK
+            ? " Every depot has closed for ever, so no time is left."
+            : " Give a `%s` of %d or later, or leave it out.".formatted(parameter, latest);
+    return new Problem(
+            409,
+            some(reached, "`%s` has had an answer or a progress at %d", ", and ")
+                + "."
+                + UNCHANGED
+                + advice)
+        .with("programs", Json.tree(reached.keySet()))
+        .with("earliest", Json.tree(latest));
+  }
+
+  private static String some(SortedMap<String, ?> byProgram, String form, String between) {
+    int more = byProgram.size() - NAMED_IN_DETAIL;
+    return byProgram.entrySet().stream()
+            .limit(NAMED_IN_DETAIL)
+            .map(one -> form.formatted(one.getKey(), one.getValue()))
+            .collect(Collectors.joining(between))
+        + (more > 0 ? " (and %d more, in `programs`)".formatted(more) : "");
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.engine.FactFiles;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.fleet.ClosingClock;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** New tables of static relations. */
+record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies) {
+  /** It is read on the node's own thread, and every node keeps it. */
+  private static final int MAX_TABLE_BYTES = 4 << 20;
+
+  void put(Exchange exchange) {
+    OptionalLong from = StartJson.time(exchange, "from");
+    bodies.whole(
+        exchange,
+        MAX_TABLE_BYTES,
+        bytes -> find(exchange, (session, relation) -> put(session, rows(bytes, relation), from)));
+  }
+
+  void get(Exchange exchange) {
+    find(
+        exchange,
+        (session, relation) -> {
+          ObjectNode body = Json.object().put("name", relation.name());
+          ArrayNode list = body.putArray("versions");
+          int founding = genesis.statics().getOrDefault(relation.name(), List.of()).size();
+          list.addObject().put("version", 1).putNull("from").put("rows", founding);
+          tablesOf(session, relation.name()).forEach(table -> list.add(json(table)));
+          exchange.reply(200, body);
+        });
+  }
+
+  private void put(Session<Tally> session, StaticTable.Rows rows, OptionalLong from) {
+    Exchange exchange = session.exchange();
+    Fleet fleet = session.ask(machines -> machines.catalog().current());
+    boolean wallClock = ClosingClock.allowanceOf(fleet, genesis).isPresent();
+    var request =
+        new NewTable(rows, from, exchange.bearer().name(), System.currentTimeMillis(), wallClock);
+    session.<ReplaceOutcome>await(
+        (machines, done) ->
+            machines.role().replacements().replace(machines.catalog(), request, done),
+        outcome -> {
+          ReplaceOutcome.Done done = ReplaceProblems.requireDone(exchange, outcome, "from");
+          StaticTable table =
+              tablesOf(session, request.relation()).reversed().stream()
+                  .filter(one -> one.rows().equals(rows) && one.from() == done.at())
+                  .findFirst()
+                  .orElseThrow();
+          ObjectNode body = Json.object().put("name", request.relation()).setAll(json(table));
+          exchange.reply(200, body.set("programs", Json.tree(done.programs())));
+        });
+  }
+
+  /** The relation may have been added to the schema a moment ago. */
+  private void find(Exchange exchange, BiConsumer<Session<Tally>, Relation> then) {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    String name = exchange.path("name");
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done),
+        fresh ->
+            then.accept(
+                session,
+                genesis.schema().statics().stream()
+                    .filter(relation -> relation.name().equals(name))
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            fresh
+                                ? new Problem(
+                                    404,
+                                    "The schema has no such static relation. GET /v1/schema lists them.")
+                                : Problem.noQuorum())));
+  }
+
+  private StaticTable.Rows rows(byte[] text, Relation relation) {
+    try {
+      return StaticTable.Rows.of(relation.name(), FactFiles.read(text, relation, genesis.schema()));
+    } catch (IOException malformed) {
+      throw new Problem(400, malformed.getMessage() + ". Nothing was changed.");
+    }
+  }
+
+  private static List<StaticTable> tablesOf(Session<Tally> session, String relation) {
+    return session.ask(machines -> machines.catalog().current().revisions().tablesOf(relation));
+  }
+
+  private static ObjectNode json(StaticTable table) {
+    return Json.object()
+        .put("version", table.version())
+        .put("from", StartJson.orNull(table.from()))
+        .put("rows", table.rows().count())
+        .put("author", table.author())
+        .put("made_at", table.madeAt());
+  }
+}

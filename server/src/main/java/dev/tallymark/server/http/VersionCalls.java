@@ -1,0 +1,222 @@
+package dev.tallymark.server.http;
+
+import com.github.difflib.DiffUtils;
+import com.github.difflib.UnifiedDiffUtils;
+import com.github.difflib.patch.ChangeDelta;
+import com.github.difflib.patch.Chunk;
+import com.github.difflib.patch.Patch;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import dev.tallymark.tally.replace.Timeline;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Replacing a program, listing its versions, and going back to one. */
+record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls programs) {
+  private static final int DIFF_CONTEXT_LINES = 3;
+
+  /** A comparison takes up to the square of this, on the node's own thread. */
+  private static final int MAX_DIFF_LINES = 400;
+
+  static boolean asksToReplace(Exchange exchange) {
+    String word = exchange.query("replace").orElse("false");
+    if (!word.equals("true") && !word.equals("false")) {
+      throw new Problem(400, "`replace` is `true` or `false`.");
+    }
+    return word.equals("true");
+  }
+
+  void replace(Exchange exchange) {
+    bodies.whole(
+        exchange,
+        ProgramCalls.MAX_SOURCE_BYTES,
+        bytes -> {
+          String source = ProgramCalls.decode(bytes);
+          Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+          ProgramCalls.find(session, program -> examine(session, program, source));
+        });
+  }
+
+  /** Going back makes a new version, with the old one's source and today's tables. */
+  void restore(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    ProgramCalls.find(
+        session,
+        program -> {
+          String number = exchange.path("number");
+          ProgramVersion old =
+              program.history().stream()
+                  .filter(version -> Integer.toString(version.number()).equals(number))
+                  .findFirst()
+                  .orElseThrow(
+                      () ->
+                          new Problem(
+                              404,
+                              "`%s` has no such version. GET /v1/programs/%s/versions lists them."
+                                  .formatted(program.name(), program.name())));
+          examine(session, program, old.source());
+        });
+  }
+
+  void list(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+    ProgramCalls.find(
+        session,
+        program -> {
+          Revisions revisions = session.ask(machines -> machines.catalog().current().revisions());
+          exchange.reply(200, json(program, revisions));
+        });
+  }
+
+  private void examine(Session<Tally> session, Deployment program, String source) {
+    Exchange exchange = session.exchange();
+    ProgramCalls.requireAuthor(exchange, program);
+    if (program.priority() == Lane.CRITICAL && !exchange.bearer().isAdmin()) {
+      throw new Problem(
+          403, "`" + program.name() + "` is critical, so only the admin may replace it.");
+    }
+    PriorityCalls.requireSame(
+        program, exchange.query("priority").map(word -> PriorityCalls.permitted(exchange, word)));
+    OptionalLong since = program.requestedStart().since();
+    if (StartJson.time(exchange, "since").orElse(since.orElse(0)) != since.orElse(0)) {
+      throw new Problem(
+          422, "A replacement keeps the program's `since`. For another, add it under a new name.");
+    }
+    OptionalLong at = StartJson.time(exchange, "start");
+    boolean same = source.equals(program.source());
+    boolean forced = ProgramCalls.isForced(exchange);
+    FleetProfile fleet =
+        same ? FleetProfile.UNKNOWN : session.ask(it -> it.role().profile(program.priority()));
+    // The estimate needs only about the right start. The runs are planned once the time is sure.
+    long likely = at.orElseGet(() -> session.ask(it -> it.role().replacements().progress(program)));
+    programs.examine(
+        exchange,
+        new Source(program.name() + ".dl", source),
+        new StartPoint(Math.min(likely, LookBack.LAST_CLOCK), since),
+        ProgramCalls.localWork(exchange)
+            .or(() -> Optional.of(program.options().localWork()).filter(_ -> same)),
+        fleet,
+        accepted -> {
+          if (!forced) {
+            EstimateJson.requireFit(accepted, fleet);
+          }
+          var request =
+              new NewSource(
+                  program.name(),
+                  program.origin(),
+                  source,
+                  accepted.compiled().plan().schemaRevision(),
+                  accepted.localWork(),
+                  at,
+                  exchange.bearer().name(),
+                  System.currentTimeMillis());
+          propose(session, request, accepted.analysis());
+        },
+        ProgramCalls::refuse);
+  }
+
+  private static void propose(Session<Tally> session, NewSource request, ObjectNode analysis) {
+    if (!analysis.path("guesses").isEmpty()) {
+      session.exchange().remarks().set("guesses", analysis.get("guesses"));
+    }
+    session.<ReplaceOutcome>await(
+        (machines, done) ->
+            machines.role().replacements().replace(machines.catalog(), request, done),
+        outcome -> {
+          long at = ReplaceProblems.requireDone(session.exchange(), outcome, "start").at();
+          if (!(ProgramCalls.programs(session).get(request.name()) instanceof Deployment now)) {
+            throw new Problem(
+                409, "The program was replaced, but somebody has already removed it.");
+          }
+          ObjectNode body = ProgramCalls.summary(session, now).setAll(analysis);
+          session.exchange().reply(200, body.put("start", StartJson.orNull(at)));
+        });
+  }
+
+  private static ObjectNode json(Deployment program, Revisions revisions) {
+    var tenures = new HashMap<Integer, Tenure>();
+    new Timeline(program.history())
+        .periods()
+        .forEach(period -> tenures.put(period.version().number(), period.tenure()));
+    Set<Integer> running =
+        program.runs().map(run -> run.tenure().version()).collect(Collectors.toSet());
+    ObjectNode body = Json.object();
+    ArrayNode list = body.putArray("versions");
+    Optional<ProgramVersion> before = Optional.empty();
+    for (ProgramVersion version : program.history()) {
+      long until =
+          tenures.get(version.number()) instanceof Tenure own ? own.until() : version.from();
+      ObjectNode json =
+          list.addObject()
+              .put("version", version.number())
+              .put("cause", version.cause().name().toLowerCase(Locale.ROOT))
+              .put("author", version.author())
+              .put("made_at", version.madeAt() == 0 ? null : (Long) version.madeAt())
+              .put("from", StartJson.orNull(version.from()))
+              .put("through", until == Time.FOR_EVER ? null : StartJson.orNull(until))
+              .put("running", running.contains(version.number()))
+              .put("source", version.source())
+              .put("diff", before.map(old -> diff(old, version)).orElse(""));
+      ObjectNode tables = json.putObject("tables");
+      version
+          .tables()
+          .forEach((name, table) -> tables.put(name, numberOf(table, version, revisions)));
+      before = Optional.of(version);
+    }
+    return body;
+  }
+
+  /** The same rows may have been put several times. */
+  private static int numberOf(String table, ProgramVersion reader, Revisions revisions) {
+    return revisions.tablesOf(RunScope.relationOf(table)).stream()
+        .filter(one -> one.rows().name().equals(table) && one.from() <= reader.from())
+        .mapToInt(StaticTable::version)
+        .max()
+        .orElse(1);
+  }
+
+  /** In the unified format. It is empty if only the tables differ. */
+  private static String diff(ProgramVersion old, ProgramVersion next) {
+    List<String> from = old.source().lines().toList();
+    List<String> to = next.source().lines().toList();
+    if (from.equals(to)) {
+      return "";
+    }
+    var patch = new Patch<String>();
+    if (Math.max(from.size(), to.size()) > MAX_DIFF_LINES) {
+      patch.addDelta(new ChangeDelta<>(new Chunk<>(0, from), new Chunk<>(0, to)));
+    } else {
+      patch = DiffUtils.diff(from, to);
+    }
+    return String.join(
+        "\n",
+        UnifiedDiffUtils.generateUnifiedDiff(
+            "version " + old.number(),
+            "version " + next.number(),
+            from,
+            patch,
+            DIFF_CONTEXT_LINES));
+  }
+}

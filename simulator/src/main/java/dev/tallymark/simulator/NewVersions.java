@@ -1,0 +1,171 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** In some runs, programs are replaced and static relations get new tables, at any time. */
+final class NewVersions {
+  private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
+  private static final int TRIES = 20;
+
+  private final Dice dice;
+  private final Cluster cluster;
+  private final Workload workload;
+  private final Operator operator;
+  private final Shape shape;
+  private final Consumer<String> tell;
+  private final boolean replacing;
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  NewVersions(
+      long seed,
+      Cluster cluster,
+      Workload workload,
+      Operator operator,
+      Shape shape,
+      Consumer<String> tell) {
+    dice = new Dice(new SplittableRandom(seed ^ 0x7E25105));
+    this.cluster = cluster;
+    this.workload = workload;
+    this.operator = operator;
+    this.shape = shape;
+    this.tell = tell;
+    replacing = dice.percent(Integer.getInteger("tallymark.replacing", 25));
+  }
+
+  void scheduleTables() {
+    for (int left = replacing && dice.percent(50) ? dice.between(1, 3) : 0; left > 0; left--) {
+      String relation = dice.among(List.copyOf(workload.statics().keySet()));
+      List<List<Object>> rows =
+          requireNonNull(RandomCases.of(dice.random().nextLong()).statics().get(relation));
+      var table = StaticTable.Rows.of(relation, rows.stream().map(Values::encode).toList());
+      long delay = dice.between(0, shape.millis());
+      var request = new NewTable(table, timeNear(delay), "admin", 0, false);
+      ask(
+          delay,
+          "tables",
+          relation + " " + rows,
+          request.at(),
+          (node, done) -> node.tally().replacements().replace(node.catalog(), request, done));
+    }
+  }
+
+  /** Several requests may be under way at once. */
+  void perhapsReplace(Deployment program) {
+    for (int left = replacing && dice.percent(70) ? dice.between(1, 3) : 0; left > 0; left--) {
+      long delay = dice.upToOneOf(100, shape.millis() / 3, shape.millis());
+      var request =
+          new NewSource(
+              program.name(),
+              program.origin(),
+              edited(program),
+              program.schemaRevision(),
+              program.options().localWork(),
+              timeNear(delay),
+              "admin",
+              0);
+      ask(
+          delay,
+          "replacements",
+          program.name() + " " + request.source(),
+          request.at(),
+          (node, done) -> node.tally().replacements().replace(node.catalog(), request, done));
+    }
+  }
+
+  /** The runs of earlier versions, and the fences. */
+  Stream<?> leftOver() {
+    Fleet fleet = cluster.newestFleet();
+    return Stream.concat(
+        fleet.programs().values().stream().flatMap(program -> program.earlierRuns().stream()),
+        fleet.revisions().fences().values().stream());
+  }
+
+  void report(Map<String, Long> seen) {
+    for (String kind : List.of("replacements", "tables")) {
+      List.of(" made", " too late", " that cannot start")
+          .forEach(fate -> seen.put(kind + fate, counts.getOrDefault(kind + fate, 0L)));
+    }
+  }
+
+  private void ask(
+      long delay,
+      String kind,
+      String what,
+      OptionalLong at,
+      BiConsumer<Node.AtTally, Consumer<ReplaceOutcome>> call) {
+    operator.call(
+        delay,
+        call,
+        outcome ->
+            !(outcome instanceof ReplaceOutcome.Silent
+                || outcome instanceof ReplaceOutcome.Unknown
+                || outcome instanceof ReplaceOutcome.Refused),
+        outcome -> {
+          tell.accept("%s at %s: %s".formatted(what, at, outcome));
+          switch (outcome) {
+            case ReplaceOutcome.Done(long time, _) -> {
+              Violation.check(
+                  at.orElse(time) == time, "a version begins when it was asked to", outcome);
+              counts.merge(kind + " made", 1L, Long::sum);
+            }
+            case ReplaceOutcome.TooLate _ -> counts.merge(kind + " too late", 1L, Long::sum);
+            case ReplaceOutcome.CannotStart _ ->
+                counts.merge(kind + " that cannot start", 1L, Long::sum);
+            default -> {}
+          }
+        });
+  }
+
+  /** A little before or after the time that the scripts will have reached, or none. */
+  private OptionalLong timeNear(long delay) {
+    long reached = (cluster.world().now() + delay) * Workload.LAST / shape.millis();
+    return dice.percent(35)
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            workload.eventTime(Math.clamp(reached + dice.between(-8, 4), 0, Workload.LAST + 2)));
+  }
+
+  /** The source with some of its numbers changed, which leaves its outputs as they are. */
+  private String edited(Deployment program) {
+    for (int left = TRIES; left > 0; left--) {
+      String text =
+          NUMBER
+              .matcher(program.source())
+              .replaceAll(
+                  number ->
+                      dice.percent(40)
+                          ? Long.toString(
+                              Math.abs(Long.parseLong(number.group()) + dice.between(-2, 2)))
+                          : number.group());
+      var layout = new Layout.Fleet(shape.shards(), program.options().localWork());
+      if (!text.equals(program.source())
+          && Compiler.compile(workload.schema(), new Source(program.name(), text), layout)
+              .value()
+              .isPresent()) {
+        return text;
+      }
+    }
+    return program.source() + "\n";
+  }
+}

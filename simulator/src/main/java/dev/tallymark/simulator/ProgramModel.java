@@ -1,0 +1,183 @@
+package dev.tallymark.simulator;
+
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.Plan;
+import dev.tallymark.analyzer.plan.Send;
+import dev.tallymark.analyzer.plan.Stage;
+import dev.tallymark.engine.Engine;
+import dev.tallymark.engine.Engines;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.Oracle;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import dev.tallymark.simulator.Judge.Row;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one source means on one set of tables, by the naive oracle and by a single engine. */
+final class ProgramModel {
+  private record Model(List<Fact> facts, long horizon, Set<Row> rows) {}
+
+  private final Cluster cluster;
+  private final ProgramVersion version;
+  private final long since;
+  private final Map<String, List<List<Object>>> statics;
+  private final Oracle oracle;
+  private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
+  private final Map<Long, Set<Row>> finals = new HashMap<>();
+  private @Nullable Plan inOneProcess;
+  private @Nullable Model lastModel;
+
+  ProgramModel(
+      Cluster cluster,
+      ProgramVersion version,
+      long since,
+      Map<String, List<List<Object>>> statics) {
+    this.cluster = cluster;
+    this.version = version;
+    this.since = since;
+    this.statics = statics;
+    Schema schema = Revisions.schema(version.schemaRevision());
+    var seen = new TreeMap<>(statics);
+    seen.replaceAll(
+        (name, rows) -> rows.stream().map(row -> Revisions.seenIn(schema, name, row)).toList());
+    oracle =
+        new Oracle(
+            Revisions.textForOracle(version.schemaRevision()), seen, version.source(), since);
+  }
+
+  /** What follows from the facts up to a time. Only when every depot has closed for ever. */
+  Set<Row> followingFrom(long through) {
+    return earlyModels.computeIfAbsent(
+        through, _ -> modelOf(through, Math.min(horizon(), through)));
+  }
+
+  /** The answers that a progress covers. Only when every depot has closed for ever. */
+  Set<Row> coveredBy(long through) {
+    return through == Time.FOR_EVER
+        ? followingFrom(through)
+        : finals.computeIfAbsent(through, this::finalThrough);
+  }
+
+  /** Whether a row that a progress covers cannot be derived again later. */
+  boolean hasExactStamps() {
+    return Language.check(
+            Revisions.schema(version.schemaRevision()), new Source("program", version.source()))
+        .then(Analyzer::analyze)
+        .value()
+        .filter(ExactStamps::holdFor)
+        .isPresent();
+  }
+
+  private Map<String, List<byte[]>> tuples() {
+    var tuples = new TreeMap<String, List<byte[]>>();
+    statics.forEach((name, rows) -> tuples.put(name, rows.stream().map(Values::encode).toList()));
+    return tuples;
+  }
+
+  /**
+   * Whether it follows from the facts up to a time, and needs no later close. A row may have
+   * several derivations, and only an engine knows what each needs, so one engine must agree with
+   * the oracle.
+   */
+  boolean isFinalThrough(Row row, long through) {
+    return followingFrom(through).contains(row) && coveredBy(through).contains(row);
+  }
+
+  /** What one engine gives for the whole program, on the facts and closes up to a time. */
+  private Set<Row> finalThrough(long through) {
+    Genesis genesis = cluster.genesis().atRevision(version.schemaRevision());
+    Plan plan = planInOneProcess();
+    Stage stage = plan.stages().getFirst();
+    var rows = new HashSet<Row>();
+    Engine engine =
+        Engines.create(
+            new Engine.Setup(genesis.schema(), stage, tuples(), since),
+            (send, tuple) ->
+                rows.add(
+                    rowOf(
+                        plan.outputs().get(((Send.Answer) stage.sends().get(send)).output()),
+                        tuple.values())));
+    factsThrough(through)
+        .forEach(
+            fact ->
+                engine.fact(
+                    genesis.schema().streamNumber(fact.stream()),
+                    Values.encode(
+                        Revisions.seenIn(genesis.schema(), fact.stream(), fact.values()))));
+    engine.advance(
+        new Cut(
+            new Roster(cluster.depots().keySet()),
+            genesis.schema().streams().size(),
+            Math.min(horizon(), through),
+            (_, _) -> through));
+    return engine.run(Long.MAX_VALUE) ? rows : Set.of();
+  }
+
+  private Plan planInOneProcess() {
+    if (inOneProcess == null) {
+      var source = new Source("program", version.source());
+      inOneProcess =
+          Compiler.compile(
+                  Revisions.schema(version.schemaRevision()), source, new Layout.OneProcess())
+              .orElseThrow();
+    }
+    return inOneProcess;
+  }
+
+  long horizon() {
+    return cluster.depots().values().stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
+  }
+
+  List<Fact> factsThrough(long through) {
+    return cluster.depots().values().stream()
+        .flatMap(depot -> depot.facts().stream())
+        .filter(fact -> fact.clock() <= through)
+        .filter(fact -> Revisions.schema(version.schemaRevision()).streamNumber(fact.stream()) >= 0)
+        .toList();
+  }
+
+  /** Answers come by the thousand with no fact between them, so the last model is kept. */
+  Set<Row> modelOf(long through, long horizon) {
+    List<Fact> facts = factsThrough(through);
+    if (lastModel == null || lastModel.horizon != horizon || !lastModel.facts.equals(facts)) {
+      var rows = new LinkedHashSet<Row>();
+      oracle
+          .model(Revisions.forOracle(version.schemaRevision(), facts), horizon)
+          .forEach(
+              (relation, tuples) -> tuples.forEach(values -> rows.add(new Row(relation, values))));
+      lastModel = new Model(facts, horizon, Collections.unmodifiableSet(rows));
+    }
+    return lastModel.rows;
+  }
+
+  static Row rowOf(Relation relation, byte[] encoded) {
+    List<Object> values = new ArrayList<>(Values.decode(encoded));
+    for (int i = 0; i < values.size(); i++) {
+      if (relation.columns().get(i).type() == Type.FLOAT) {
+        values.set(i, Double.longBitsToDouble((Long) values.get(i)));
+      }
+    }
+    return new Row(relation.name(), values);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
+import dev.tallymark.simulator.Judge.Row;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a program means over all its versions. Of the catalog it takes only the sources and tables
+ * that were put, and their times. It works out for itself which is in force when.
+ */
+final class VersionModels {
+  /** One source and one set of tables give the answers that only the later of two times covers. */
+  private record Stretch(long after, long through, ProgramModel model) {}
+
+  private record Meaning(
+      String source, int schemaRevision, Map<String, List<List<Object>>> statics) {}
+
+  private final Cluster cluster;
+  private final Workload workload;
+  private final Deployment program;
+  private final Map<Meaning, ProgramModel> models = new HashMap<>();
+  private @Nullable List<Stretch> stretches;
+
+  VersionModels(Cluster cluster, Workload workload, Deployment program) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.program = program;
+  }
+
+  ProgramModel of(int number) {
+    ProgramVersion version = version(number);
+    return model(version, version.from(), lastFleet());
+  }
+
+  /**
+   * The rows that must come. This and all that follows only when every depot has closed for ever.
+   */
+  Set<Row> owed() {
+    var owed = new LinkedHashSet<Row>();
+    stretches()
+        .forEach(
+            one ->
+                one.model.followingFrom(one.through).stream()
+                    .filter(row -> owes(one, row, one.through))
+                    .forEach(owed::add));
+    return owed;
+  }
+
+  boolean isOwedBy(Row row, long progress) {
+    return stretches().stream()
+        .anyMatch(one -> one.after < progress && owes(one, row, Math.min(progress, one.through)));
+  }
+
+  /** Whether it follows from the facts up to that time, in some version. */
+  boolean followsFrom(Row row, long through) {
+    return stretches().stream().anyMatch(one -> one.model.followingFrom(through).contains(row));
+  }
+
+  boolean isInModel(Row row, int number) {
+    return of(number).followingFrom(Time.FOR_EVER).contains(row);
+  }
+
+  /**
+   * Whether that version may give it: not after the next one begins, and not before its own time.
+   */
+  boolean isInTenure(Row row, int number) {
+    ProgramModel model = of(number);
+    long from = version(number).from();
+    long until =
+        history().stream()
+            .filter(later -> later.number() > number)
+            .mapToLong(ProgramVersion::from)
+            .reduce(Time.FOR_EVER, Math::min);
+    boolean early =
+        from != Time.NEVER && model.coveredBy(from).contains(row) && model.hasExactStamps();
+    return (model.coveredBy(until).contains(row) && !early)
+        || model.coveredBy(Time.NEVER).contains(row);
+  }
+
+  private static boolean owes(Stretch stretch, Row row, long through) {
+    return stretch.model.isFinalThrough(row, through)
+        && (stretch.after == Time.NEVER || !stretch.model.coveredBy(stretch.after).contains(row));
+  }
+
+  private List<Stretch> stretches() {
+    if (stretches == null) {
+      Fleet fleet = lastFleet();
+      var sources = new TreeMap<Long, ProgramVersion>();
+      sources.put(program.requestedStart().start(), history().getFirst());
+      for (ProgramVersion version : history()) {
+        if (version.cause() == ProgramVersion.Cause.REPLACED) {
+          sources.tailMap(version.from()).clear();
+          sources.put(version.from(), version);
+        }
+      }
+      var times = new TreeSet<>(sources.keySet());
+      fleet
+          .revisions()
+          .tables()
+          .values()
+          .forEach(table -> times.add(Math.max(table.from(), sources.firstKey())));
+      stretches =
+          times.stream()
+              .map(
+                  time ->
+                      new Stretch(
+                          time,
+                          Objects.requireNonNullElse(times.higher(time), Time.FOR_EVER),
+                          model(sources.floorEntry(time).getValue(), time, fleet)))
+              .toList();
+    }
+    return stretches;
+  }
+
+  private ProgramModel model(ProgramVersion version, long after, Fleet fleet) {
+    var statics = new TreeMap<>(workload.statics());
+    for (StaticTable table : fleet.revisions().tables().values()) {
+      if (table.from() <= after) {
+        statics.put(table.relation(), table.rows().unpack().stream().map(Values::decode).toList());
+      }
+    }
+    long since = program.requestedStart().since().orElse(0);
+    return models.computeIfAbsent(
+        new Meaning(version.source(), version.schemaRevision(), statics),
+        _ -> new ProgramModel(cluster, version, since, statics));
+  }
+
+  private ProgramVersion version(int number) {
+    return history().stream()
+        .filter(one -> one.number() == number)
+        .findFirst()
+        .orElseThrow(
+            () -> new Violation("an answer has a version of its program", number, program));
+  }
+
+  private List<ProgramVersion> history() {
+    return requireNonNull(lastFleet().programs().get(program.name())).history();
+  }
+
+  /** The newest version of the catalog that has the program. */
+  private Fleet lastFleet() {
+    return cluster.fleets().descendingMap().values().stream()
+        .filter(
+            fleet ->
+                fleet.programs().get(program.name()) instanceof Deployment now
+                    && now.origin() == program.origin())
+        .findFirst()
+        .orElseThrow();
+  }
+}

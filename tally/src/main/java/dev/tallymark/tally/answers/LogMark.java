@@ -1,0 +1,8 @@
+package dev.tallymark.tally.answers;
+
+/**
+ * How far one node's log of a program's answers has come.
+ *
+ * @param highWater no subscriber of that log has had an answer or a progress past this time
+ */
+public record LogMark(long progress, long highWater) {}

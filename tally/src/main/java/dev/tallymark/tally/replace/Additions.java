@@ -1,0 +1,101 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.replace.Replacements.Added;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Adds programs, each with a version for every table that is in force after its start. */
+record Additions(Genesis genesis, Workers workers) {
+
+  void add(Catalog catalog, Change.AddProgram add, Consumer<Added> done) {
+    Fleet fleet = catalog.current();
+    Consumer<Change.AddProgram> propose =
+        change ->
+            catalog.propose(
+                change,
+                outcome -> {
+                  if (outcome == Catalog.Outcome.REFUSED
+                      && isOutdated(fleet, catalog.current(), add)) {
+                    add(catalog, add, done);
+                  } else {
+                    done.accept(new Added(outcome, Optional.empty()));
+                  }
+                });
+    if (!fleet.revisions().mayConcern(add.source()) || fleet.programs().containsKey(add.name())) {
+      propose.accept(add);
+      return;
+    }
+    var program =
+        new Deployment(
+            Deployment.NO_ID,
+            add.name(),
+            add.source(),
+            add.since(),
+            Deployment.NO_ID,
+            1,
+            add.author(),
+            0,
+            add.options());
+    RunPlanner.inBackground(
+        workers,
+        genesis,
+        planner ->
+            planner.plan(
+                program, firstVersions(program, fleet, planner), List.of(), Time.NEVER, fleet),
+        draft ->
+            propose.accept(
+                new Change.AddProgram(
+                    add.name(),
+                    add.source(),
+                    draft.since(),
+                    add.exactSince(),
+                    add.author(),
+                    draft.options())),
+        reason -> done.accept(new Added(Catalog.Outcome.REFUSED, Optional.of(reason))));
+  }
+
+  /** Whether it would be planned otherwise now. */
+  private static boolean isOutdated(Fleet then, Fleet now, Change.AddProgram add) {
+    return now.revisions().mayConcern(add.source())
+        && !now.programs().containsKey(add.name())
+        && (then.programs().containsKey(add.name())
+            || then.revisions().tables().size() != now.revisions().tables().size()
+            || !then.retention().equals(now.retention()));
+  }
+
+  /** The first begins with the tables that it reads, so that no early answer comes from them. */
+  private static Timeline firstVersions(Deployment program, Fleet fleet, RunPlanner planner) {
+    ProgramVersion plain = program.history().getFirst();
+    Set<String> reads = planner.reads(plain);
+    long start = program.requestedStart().start();
+    long from =
+        reads.stream()
+            .flatMap(relation -> fleet.revisions().tablesOf(relation).stream())
+            .mapToLong(StaticTable::from)
+            .filter(time -> time <= start)
+            .max()
+            .orElse(Time.NEVER);
+    var first =
+        new ProgramVersion(
+            1,
+            from,
+            plain.cause(),
+            plain.source(),
+            plain.schemaRevision(),
+            plain.localWork(),
+            fleet.revisions().tablesAfter(start, reads),
+            plain.author(),
+            plain.madeAt());
+    return new Timeline(List.of()).with(first, reads, fleet.revisions());
+  }
+}

@@ -1,0 +1,276 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.AnswerFence;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.answers.LogMark;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Carries out one {@link Revision}.
+ *
+ * <ol>
+ *   <li>Every tally node is asked how far the programs have come. If one is silent or the time has
+ *       passed, that is the end, and no subscriber has noticed.
+ *   <li>The new runs are planned.
+ *   <li>An {@link AnswerFence} goes into the catalog, and every tally node is asked again from
+ *       behind it. Now no subscriber can pass the time.
+ *   <li>One change of the catalog gives all the programs their runs and lifts the fence. It is
+ *       refused if the fence has gone.
+ * </ol>
+ *
+ * <p>If the fleet is to choose the time, planning comes after the fence. Nothing else is stored, so
+ * if this node stops at any step, the others lift the fence and nothing has changed.
+ */
+final class Cutover {
+  /** What all of a node's cutovers work with. */
+  record Context(Host host, Genesis genesis, Answers answers, LogPoll poll, Workers workers) {}
+
+  private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
+
+  private static final long POLL_MILLIS = 5_000;
+
+  /** Every node replied a moment ago, and answers are being held back meanwhile. */
+  private static final long FENCED_POLL_MILLIS = 3_000;
+
+  private static final long KEEP_MILLIS = 250;
+  private static final long RETRY_MILLIS = 100;
+  private static final int MAX_ATTEMPTS = 8;
+
+  private final Context context;
+  private final Catalog catalog;
+  private final Revision revision;
+  private final Consumer<ReplaceOutcome> done;
+  private final RunPlanner planner;
+  private final Alarm keeping;
+  private OptionalLong token = OptionalLong.empty();
+  private Fleet fleet;
+  private List<Deployment> programs = List.of();
+  private List<Long> unaffected = List.of();
+  private int attempts;
+
+  /** Whether a change has been proposed whose outcome is not known. */
+  private boolean inDoubt;
+
+  Cutover(Context context, Catalog catalog, Revision revision, Consumer<ReplaceOutcome> done) {
+    this.context = context;
+    this.catalog = catalog;
+    this.revision = revision;
+    this.done = done;
+    planner = new RunPlanner(context.genesis);
+    keeping = new Alarm(context.host.clock(), this::keepFence);
+    fleet = catalog.current();
+  }
+
+  void start() {
+    catalog.refresh(
+        fresh -> {
+          fleet = catalog.current();
+          if (fresh) {
+            revision.settledBy(fleet).ifPresentOrElse(this::finish, this::survey);
+          } else {
+            finish(new ReplaceOutcome.Unknown());
+          }
+        });
+  }
+
+  private void survey() {
+    List<Deployment> candidates = revision.candidates(fleet);
+    context.workers.map(
+        candidates,
+        one -> new Finding(one, revision.concerns(one, planner), revision.objection(one, planner)),
+        findings -> {
+          var objections = new TreeMap<String, String>();
+          findings.forEach(
+              one -> one.objection.ifPresent(reason -> objections.put(one.program.name(), reason)));
+          programs = findings.stream().filter(Finding::concerned).map(Finding::program).toList();
+          unaffected =
+              findings.stream().filter(one -> !one.concerned).map(one -> one.program.id()).toList();
+          if (objections.isEmpty()) {
+            poll(Optional.empty(), this::begin);
+          } else {
+            finish(new ReplaceOutcome.CannotStart(objections));
+          }
+        });
+  }
+
+  private void begin(LogPoll.Replies first) {
+    if (revision.at().isPresent()) {
+      long at = revision.at().getAsLong();
+      plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));
+    } else {
+      fence(
+          Time.NEVER,
+          (fence, replies) -> {
+            long at =
+                revision.earliest(highWater(replies).max().orElse(Time.NEVER), programs, fleet);
+            plan(replies, at, schedules -> commit(fence, at, schedules));
+          });
+    }
+  }
+
+  /** Goes on only if every node has replied, and none has passed the time. */
+  private void poll(Optional<AnswerFence> fence, Consumer<LogPoll.Replies> then) {
+    if (programs.isEmpty()) {
+      then.accept(new LogPoll.Replies(Collections.emptySortedMap(), List.of()));
+      return;
+    }
+    context.poll.ask(
+        origins(),
+        fence,
+        fence.isPresent() ? FENCED_POLL_MILLIS : POLL_MILLIS,
+        replies -> {
+          var passed = new TreeMap<String, Long>();
+          long[] reached = highWater(replies).toArray();
+          for (int i = 0; i < reached.length; i++) {
+            if (reached[i] > revision.at().orElse(LookBack.LAST_CLOCK)) {
+              passed.put(programs.get(i).name(), reached[i]);
+            }
+          }
+          if (!passed.isEmpty()) {
+            finish(new ReplaceOutcome.TooLate(passed));
+          } else if (!replies.silent().isEmpty()) {
+            finish(new ReplaceOutcome.Silent(replies.silent()));
+          } else {
+            then.accept(replies);
+          }
+        });
+  }
+
+  private void plan(LogPoll.Replies replies, long at, Consumer<List<Change.Schedule>> then) {
+    var subjects = new ArrayList<Revision.Subject>();
+    for (Deployment program : programs) {
+      List<Deployment> runs = program.versionRuns();
+      long saved = replies.of(subjects.size(), LogMark::progress).min().orElseThrow();
+      subjects.add(
+          new Revision.Subject(
+              program,
+              runs.stream().filter(run -> !context.answers.hasStopped(run)).toList(),
+              Math.max(saved, runs.getFirst().resumedFrom())));
+    }
+    Fleet basis = fleet;
+    context.workers.map(
+        subjects,
+        subject -> revision.plan(subject, at, basis, planner),
+        verdicts -> {
+          var failures = new TreeMap<String, String>();
+          var schedules = new ArrayList<Change.Schedule>();
+          for (int i = 0; i < verdicts.size(); i++) {
+            switch (verdicts.get(i)) {
+              case RunPlanner.Failure(String reason) ->
+                  failures.put(programs.get(i).name(), reason);
+              case RunPlanner.Draft(Deployment draft) ->
+                  schedules.add(new Change.Schedule(programs.get(i).id(), draft));
+            }
+          }
+          if (failures.isEmpty()) {
+            then.accept(schedules);
+          } else {
+            finish(new ReplaceOutcome.CannotStart(failures));
+          }
+        });
+  }
+
+  private void fence(long limit, BiConsumer<AnswerFence, LogPoll.Replies> then) {
+    long mine = context.host.random().nextLong();
+    token = OptionalLong.of(mine);
+    keeping.within(KEEP_MILLIS);
+    catalog.propose(
+        new Change.FenceAnswers(mine, revision.relation(), origins(), limit),
+        outcome -> {
+          Optional<AnswerFence> fence = catalog.current().revisions().fenceWith(mine);
+          if (fence.isPresent()) {
+            poll(fence, replies -> then.accept(fence.get(), replies));
+          } else if (outcome == Catalog.Outcome.UNKNOWN) {
+            finish(new ReplaceOutcome.Unknown());
+          } else {
+            retry();
+          }
+        });
+  }
+
+  private void commit(AnswerFence fence, long at, List<Change.Schedule> schedules) {
+    catalog.propose(
+        new Change.ScheduleRuns(
+            Optional.of(fence), revision.table(at, fleet), schedules, unaffected),
+        outcome -> {
+          if (outcome == Catalog.Outcome.CHANGED) {
+            token = OptionalLong.empty();
+            finish(new ReplaceOutcome.Done(at, programs.stream().map(Deployment::name).toList()));
+          } else {
+            inDoubt |= outcome == Catalog.Outcome.UNKNOWN;
+            retry();
+          }
+        });
+  }
+
+  /**
+   * Once the fence is lifted the change cannot be made any more, so the catalog shows if it was.
+   */
+  private void retry() {
+    lift(
+        lifted -> {
+          inDoubt &= !lifted;
+          if (inDoubt) {
+            finish(new ReplaceOutcome.Unknown());
+          } else if (++attempts == MAX_ATTEMPTS) {
+            finish(revision.settledBy(catalog.current()).orElse(new ReplaceOutcome.Refused()));
+          } else {
+            long wait = RETRY_MILLIS * attempts + context.host.random().nextLong(RETRY_MILLIS);
+            context.host.clock().after(wait, this::start);
+          }
+        });
+  }
+
+  private void finish(ReplaceOutcome outcome) {
+    lift(_ -> done.accept(outcome));
+  }
+
+  private void lift(Consumer<Boolean> then) {
+    if (token.isEmpty()) {
+      then.accept(true);
+      return;
+    }
+    var change = new Change.LiftFence(token.getAsLong());
+    token = OptionalLong.empty();
+    catalog.propose(
+        change,
+        outcome ->
+            then.accept(
+                outcome == Catalog.Outcome.CHANGED || outcome == Catalog.Outcome.ALREADY_SO));
+  }
+
+  private void keepFence() {
+    if (token.isPresent()) {
+      context.poll.keep(token.getAsLong());
+      keeping.within(KEEP_MILLIS);
+    }
+  }
+
+  /** For each program, over all nodes. */
+  private LongStream highWater(LogPoll.Replies replies) {
+    return IntStream.range(0, programs.size())
+        .mapToLong(i -> replies.of(i, LogMark::highWater).max().orElse(Time.NEVER));
+  }
+
+  private List<Long> origins() {
+    return programs.stream().map(Deployment::origin).toList();
+  }
+}

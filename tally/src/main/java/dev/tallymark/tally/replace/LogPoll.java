@@ -1,0 +1,198 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.AnswerFence;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.answers.LogMark;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Asks every tally node how far its logs of some programs have come, and answers such questions. It
+ * also lifts any fence whose owner has stopped asking about it.
+ */
+final class LogPoll {
+  /** The marks of each node that has replied, in the order of the origins that were asked about. */
+  record Replies(SortedMap<String, List<LogMark>> byNode, List<String> silent) {
+    LongStream of(int index, ToLongFunction<LogMark> part) {
+      return byNode.values().stream().mapToLong(marks -> part.applyAsLong(marks.get(index)));
+    }
+  }
+
+  private static final long ROUND_MILLIS = 100;
+  private static final long ORPHAN_MILLIS = 4_000;
+  private static final long LOOK_MILLIS = 500;
+  private static final long NO_FENCE = 0;
+
+  private enum Kind {
+    QUESTION,
+    REPLY,
+    FENCE_IN_USE
+  }
+
+  private record Poll(
+      byte[] question,
+      List<String> nodes,
+      SortedMap<String, List<LogMark>> replies,
+      Consumer<Replies> done) {}
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Answers answers;
+  private final Predicate<Lane> hasCaughtUp;
+  private final Map<Long, Poll> open = new HashMap<>();
+  private final Alarm look;
+
+  /** When each fence was last heard to be in use, by its token. */
+  private final Map<Long, Long> heardAt = new TreeMap<>();
+
+  /**
+   * The ids of the fences that this node can vouch for. One that it found before it had caught up
+   * may be holding back an answer that an earlier life of this node delivered, and forgot.
+   */
+  private final Set<Long> vouched = new HashSet<>();
+
+  LogPoll(Host host, Catalog catalog, Answers answers, Predicate<Lane> hasCaughtUp) {
+    this.host = host;
+    this.catalog = catalog;
+    this.answers = answers;
+    this.hasCaughtUp = hasCaughtUp;
+    look = new Alarm(host.clock(), this::liftOrphans);
+    host.network().listen(Topic.VERSIONS, this::receive);
+  }
+
+  /** To be called once the answers follow this version, so that its fences hold. */
+  void follow(Fleet fleet) {
+    Collection<AnswerFence> fences = fleet.revisions().fences().values();
+    heardAt.keySet().retainAll(fences.stream().map(AnswerFence::token).toList());
+    vouched.retainAll(fences.stream().map(AnswerFence::id).toList());
+    for (AnswerFence fence : fences) {
+      if (heardAt.putIfAbsent(fence.token(), now()) == null
+          && hasCaughtUpWith(fence.origins(), fleet)) {
+        vouched.add(fence.id());
+      }
+      look.within(LOOK_MILLIS);
+    }
+  }
+
+  /** Calls back once all have replied, or after so long. Each reply comes after a sync. */
+  void ask(List<Long> origins, Optional<AnswerFence> behind, long millis, Consumer<Replies> done) {
+    long name = host.random().nextLong();
+    byte[] question =
+        start(Kind.QUESTION, name)
+            .natural(catalog.current().version())
+            .natural(behind.map(AnswerFence::id).orElse(NO_FENCE))
+            .list(origins, (origin, out) -> out.natural(origin))
+            .toBytes();
+    open.put(name, new Poll(question, catalog.current().tallies(), new TreeMap<>(), done));
+    askAgain(name, now() + millis);
+  }
+
+  /** Tells every node that the fence is still wanted. */
+  void keep(long token) {
+    byte[] body = start(Kind.FENCE_IN_USE, token).toBytes();
+    catalog.current().tallies().forEach(node -> host.network().send(node, Topic.VERSIONS, body));
+  }
+
+  private void askAgain(long name, long deadline) {
+    if (!(open.get(name) instanceof Poll poll)) {
+      return;
+    }
+    if (now() >= deadline) {
+      finish(name, poll);
+    } else {
+      silent(poll).forEach(node -> host.network().send(node, Topic.VERSIONS, poll.question));
+      host.clock().after(ROUND_MILLIS, () -> askAgain(name, deadline));
+    }
+  }
+
+  private void receive(String from, byte[] body) {
+    var in = new In(body);
+    Kind kind = in.constant(Kind.values());
+    long name = in.fixed();
+    switch (kind) {
+      case QUESTION -> reply(from, name, in.natural(), in.natural(), in.list(In::natural));
+      case FENCE_IN_USE -> heardAt.replace(name, now());
+      case REPLY -> {
+        if (open.get(name) instanceof Poll poll && poll.nodes.contains(from)) {
+          poll.replies.putIfAbsent(from, in.list(_ -> new LogMark(in.signed(), in.signed())));
+          if (silent(poll).isEmpty()) {
+            finish(name, poll);
+          }
+        }
+      }
+    }
+  }
+
+  /** The sync also makes the fence durable here, so it holds across a restart. */
+  private void reply(String to, long name, long version, long fence, List<Long> origins) {
+    Fleet fleet = catalog.current();
+    if (fence == NO_FENCE
+        ? fleet.version() >= version && hasCaughtUpWith(origins, fleet)
+        : vouched.contains(fence)) {
+      answers.saveMarks(
+          origins,
+          marks -> {
+            Out out = start(Kind.REPLY, name);
+            out.list(marks, (mark, o) -> o.signed(mark.progress()).signed(mark.highWater()));
+            host.network().send(to, Topic.VERSIONS, out.toBytes());
+          });
+    }
+  }
+
+  private boolean hasCaughtUpWith(List<Long> origins, Fleet fleet) {
+    var wanted = new HashSet<>(origins);
+    return fleet.programs().values().stream()
+        .filter(program -> wanted.contains(program.origin()))
+        .flatMap(Deployment::runs)
+        .map(Deployment::priority)
+        .distinct()
+        .allMatch(hasCaughtUp);
+  }
+
+  private void liftOrphans() {
+    for (long token : List.copyOf(heardAt.keySet())) {
+      if (now() - heardAt.getOrDefault(token, now()) > ORPHAN_MILLIS) {
+        catalog.propose(new Change.LiftFence(token), _ -> {});
+      }
+      look.within(LOOK_MILLIS);
+    }
+  }
+
+  private void finish(long name, Poll poll) {
+    open.remove(name);
+    poll.done.accept(new Replies(poll.replies, silent(poll)));
+  }
+
+  private static List<String> silent(Poll poll) {
+    return poll.nodes.stream().filter(node -> !poll.replies.containsKey(node)).toList();
+  }
+
+  private static Out start(Kind kind, long name) {
+    return new Out().octet(kind.ordinal()).fixed(name);
+  }
+
+  private long now() {
+    return host.clock().steadyMillis();
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tallymark.tally.replace;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.StaticTable;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * A request to replace one program.
+ *
+ * @param origin of the program, so that a later one of the same name is left alone
+ * @param at empty if the fleet is to choose
+ */
+public record NewSource(
+    String name,
+    long origin,
+    String source,
+    int schemaRevision,
+    LocalWork localWork,
+    OptionalLong at,
+    String author,
+    long madeAt)
+    implements Revision {
+
+  @Override
+  public String relation() {
+    return "";
+  }
+
+  @Override
+  public Optional<ReplaceOutcome> settledBy(Fleet fleet) {
+    if (!(fleet.programs().get(name) instanceof Deployment program) || program.origin() != origin) {
+      return Optional.of(new ReplaceOutcome.Gone());
+    }
+    long since = program.sourceInForceFrom();
+    boolean same =
+        program.source().equals(source)
+            && program.options().localWork() == localWork
+            && at.orElse(since) == since;
+    return same ? Optional.of(new ReplaceOutcome.Done(since, List.of(name))) : Optional.empty();
+  }
+
+  @Override
+  public List<Deployment> candidates(Fleet fleet) {
+    return List.of(requireNonNull(fleet.programs().get(name)));
+  }
+
+  @Override
+  public boolean concerns(Deployment program, RunPlanner planner) {
+    return true;
+  }
+
+  @Override
+  public Optional<String> objection(Deployment program, RunPlanner planner) {
+    ProgramVersion last = program.history().getLast();
+    SortedSet<String> had = headings(planner.outputs(last));
+    SortedSet<String> has = headings(planner.outputs(version(last, 0, last.tables())));
+    return has.equals(had)
+        ? Optional.empty()
+        : Optional.of(
+            "its subscribers expect the outputs %s, but the new version has %s. Give that another name"
+                .formatted(String.join(" and ", had), String.join(" and ", has)));
+  }
+
+  @Override
+  public long earliest(long highWater, List<Deployment> programs, Fleet fleet) {
+    return Math.max(highWater, programs.getFirst().requestedStart().start());
+  }
+
+  @Override
+  public Optional<StaticTable> table(long time, Fleet fleet) {
+    return Optional.empty();
+  }
+
+  @Override
+  public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
+    Deployment program = subject.program();
+    ProgramVersion last = program.history().getLast();
+    Set<String> reads = planner.reads(version(last, time, Collections.emptySortedMap()));
+    ProgramVersion next = version(last, time, fleet.revisions().tablesAfter(time, reads));
+
+    StartPoint asked = program.requestedStart();
+    var widened = new StartPoint(Math.min(asked.start(), time), asked.since());
+    return planner.plan(
+        program.with(program.options().withRequested(widened)),
+        new Timeline(program.history()).with(next, reads, fleet.revisions()),
+        subject.healthy(),
+        Math.min(subject.covered(), time),
+        fleet);
+  }
+
+  private ProgramVersion version(ProgramVersion last, long from, SortedMap<String, String> tables) {
+    return new ProgramVersion(
+        last.number() + 1,
+        from,
+        ProgramVersion.Cause.REPLACED,
+        source,
+        schemaRevision,
+        localWork,
+        tables,
+        author,
+        madeAt);
+  }
+
+  private static SortedSet<String> headings(List<Relation> outputs) {
+    var headings = new TreeSet<String>();
+    for (Relation output : outputs) {
+      headings.add(
+          output.columns().stream()
+              .map(one -> one.name() + ": " + one.type().name().toLowerCase(Locale.ROOT))
+              .collect(Collectors.joining(", ", "`" + output.name() + "(", ")`")));
+    }
+    return headings;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tallymark.tally.replace;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * How a request for new versions ended. Unless it is {@link Done} or {@link Unknown}, nothing has
+ * changed.
+ */
+public sealed interface ReplaceOutcome {
+  /** The new versions give the answers after this time. */
+  record Done(long at, List<String> programs) implements ReplaceOutcome {}
+
+  /** For each of these programs, the time that an answer or a progress has reached. */
+  record TooLate(SortedMap<String, Long> reached) implements ReplaceOutcome {}
+
+  /** For each of these programs, why it cannot have the runs that it would need. */
+  record CannotStart(SortedMap<String, String> reasons) implements ReplaceOutcome {}
+
+  /** The program has been removed. */
+  record Gone() implements ReplaceOutcome {}
+
+  /** The catalog has no room, or other changes kept coming between. */
+  record Refused() implements ReplaceOutcome {}
+
+  /** These tally nodes did not say how far their subscribers have come. */
+  record Silent(List<String> nodes) implements ReplaceOutcome {}
+
+  /** The catalog did not answer. The same request again tells whether it was made. */
+  record Unknown() implements ReplaceOutcome {}
+}

@@ -1,0 +1,139 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.answers.LogMark;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** One tally node's part in giving programs new versions, and in ending the runs of old ones. */
+public final class Replacements {
+  /** {@code failure} is present if it was not proposed, because its versions cannot all run. */
+  public record Added(Catalog.Outcome outcome, Optional<String> failure) {}
+
+  private static final long LOOK_MILLIS = 1_000;
+  private static final long POLL_MILLIS = 1_000;
+
+  /** For so many looks it waits for nodes that are behind, which would have to copy the answers. */
+  private static final int LOOKS_FOR_LAGGARDS = 10;
+
+  private final Cutover.Context context;
+  private final Catalog catalog;
+
+  /** For each run that has finished here, by id, how many looks ago that was. */
+  private Map<Long, Integer> finished = Map.of();
+
+  /** {@code hasCaughtUp} says whether this node has caught up with a lane since it started. */
+  public Replacements(
+      Host host, Genesis genesis, Catalog catalog, Answers answers, Predicate<Lane> hasCaughtUp) {
+    this.catalog = catalog;
+    var poll = new LogPoll(host, catalog, answers, hasCaughtUp);
+    context = new Cutover.Context(host, genesis, answers, poll, new Workers(host));
+    poll.follow(catalog.current());
+    host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
+  }
+
+  /** To be called once the answers follow this version. */
+  public void follow(Fleet fleet) {
+    context.poll().follow(fleet);
+  }
+
+  /** Adds a program, with a version for each table that is in force after its start. */
+  public void add(Catalog asCaller, Change.AddProgram add, Consumer<Added> done) {
+    new Additions(context.genesis(), context.workers()).add(asCaller, add, done);
+  }
+
+  /** How far the program has come at this node, or its start. */
+  public long progress(Deployment program) {
+    return Math.max(context.answers().progress(program), program.requestedStart().start());
+  }
+
+  /** Calls back once. {@code asCaller} proposes the changes in the name of whoever asks. */
+  public void replace(Catalog asCaller, NewSource request, Consumer<ReplaceOutcome> done) {
+    new Cutover(context, asCaller, request, done).start();
+  }
+
+  /** The same for all the programs that read a static relation. */
+  public void replace(Catalog asCaller, NewTable request, Consumer<ReplaceOutcome> done) {
+    new Cutover(context, asCaller, request, done).start();
+  }
+
+  /**
+   * Runs a program's versions again from a progress, when no node has the answers after it. Calls
+   * back once.
+   */
+  public void goBack(Deployment program, long progress, Consumer<Catalog.Outcome> done) {
+    Fleet fleet = catalog.current();
+    List<Deployment> runs = program.versionRuns();
+    if (progress >= runs.getFirst().resumedFrom()) {
+      done.accept(Catalog.Outcome.UNKNOWN);
+      return;
+    }
+    RunPlanner.inBackground(
+        context.workers(),
+        context.genesis(),
+        planner -> planner.plan(program, new Timeline(program.history()), runs, progress, fleet),
+        draft -> {
+          if (draft.versionRuns().getFirst().resumedFrom() > progress) {
+            done.accept(Catalog.Outcome.REFUSED); // the versions of that time are forgotten
+            return;
+          }
+          List<Change.Schedule> schedules = List.of(new Change.Schedule(program.id(), draft));
+          catalog.propose(
+              new Change.ScheduleRuns(Optional.empty(), Optional.empty(), schedules, List.of()),
+              outcome ->
+                  done.accept(
+                      outcome == Catalog.Outcome.REFUSED ? Catalog.Outcome.UNKNOWN : outcome));
+        },
+        _ -> done.accept(Catalog.Outcome.REFUSED));
+  }
+
+  /** No run would give those answers again, so two nodes must have saved them (I8). */
+  private void endFinishedRuns() {
+    List<Deployment> runs = context.answers().finishedRuns();
+    Map<Long, Integer> before = finished;
+    finished =
+        runs.stream()
+            .collect(Collectors.toMap(Deployment::id, run -> before.getOrDefault(run.id(), 0) + 1));
+    if (runs.isEmpty()) {
+      context.host().clock().after(LOOK_MILLIS, this::endFinishedRuns);
+      return;
+    }
+    context
+        .poll()
+        .ask(
+            runs.stream().map(Deployment::origin).toList(),
+            Optional.empty(),
+            POLL_MILLIS,
+            replies -> {
+              List<Long> ids =
+                  IntStream.range(0, runs.size())
+                      .filter(i -> isSaved(runs.get(i), replies.of(i, LogMark::progress)))
+                      .mapToObj(i -> runs.get(i).id())
+                      .toList();
+              if (!ids.isEmpty()) {
+                catalog.propose(new Change.EndRuns(ids), _ -> {});
+              }
+              context.host().clock().after(LOOK_MILLIS, this::endFinishedRuns);
+            });
+  }
+
+  private boolean isSaved(Deployment run, LongStream progress) {
+    int nodes = catalog.current().tallies().size();
+    boolean patient = finished.getOrDefault(run.id(), 0) <= LOOKS_FOR_LAGGARDS;
+    return progress.filter(saved -> saved >= run.tenure().until()).count()
+        >= (patient ? nodes : Math.min(2, nodes));
+  }
+}

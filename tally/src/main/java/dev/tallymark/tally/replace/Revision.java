@@ -1,0 +1,49 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.StaticTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * What a {@link Cutover} is to bring about: a new source for one program, or a new table for many.
+ */
+interface Revision {
+  /** Empty if the fleet is to choose. */
+  OptionalLong at();
+
+  /** The static relation that gets a new table, or nothing. */
+  String relation();
+
+  /** The outcome, if the catalog alone decides it, as for a request that is made again. */
+  Optional<ReplaceOutcome> settledBy(Fleet fleet);
+
+  /** The programs that it may concern. */
+  List<Deployment> candidates(Fleet fleet);
+
+  /** Whether it does. On a worker's thread. */
+  boolean concerns(Deployment program, RunPlanner planner);
+
+  /** Why the program cannot be revised at any time. On a worker's thread. */
+  default Optional<String> objection(Deployment program, RunPlanner planner) {
+    return Optional.empty();
+  }
+
+  /** The time to choose, given the latest that any answer or progress of those programs has. */
+  long earliest(long highWater, List<Deployment> programs, Fleet fleet);
+
+  Optional<StaticTable> table(long at, Fleet fleet);
+
+  /** The program's runs, if it is revised at that time. On a worker's thread. */
+  RunPlanner.Verdict plan(Subject subject, long at, Fleet fleet, RunPlanner planner);
+
+  /**
+   * A program as it was found.
+   *
+   * @param healthy its runs that may go on
+   * @param covered a progress that every tally node has saved, or that the runs go on from
+   */
+  record Subject(Deployment program, List<Deployment> healthy, long covered) {}
+}

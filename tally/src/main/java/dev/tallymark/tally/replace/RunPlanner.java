@@ -1,0 +1,254 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Works out which runs a program needs for its versions, and plans the new ones. Any thread may use
+ * it.
+ */
+final class RunPlanner {
+  /** The draft of a program, or why there is none. */
+  sealed interface Verdict {}
+
+  record Draft(Deployment program) implements Verdict {}
+
+  record Failure(String reason) implements Verdict {}
+
+  /** Each version that still owes answers is evaluated beside the others. */
+  private static final int MAX_RUNS = 64;
+
+  /** A start makes a program costlier to plan than the draft that was accepted. */
+  private static final long STEPS = 3L * CompileBudget.STEPS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RunPlanner.class);
+
+  private record Text(String source, int schemaRevision) {}
+
+  /** {@code reads} are the static relations that its answers depend on. */
+  private record Traits(Set<String> reads, List<Relation> outputs, boolean exactStamps) {}
+
+  private final Genesis genesis;
+  private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
+
+  RunPlanner(Genesis genesis) {
+    this.genesis = genesis;
+  }
+
+  /** Plans one program on a worker's thread, and calls back on the node's. */
+  static void inBackground(
+      Workers workers,
+      Genesis genesis,
+      Function<RunPlanner, Verdict> work,
+      Consumer<Deployment> then,
+      Consumer<String> otherwise) {
+    workers.map(
+        List.of(new RunPlanner(genesis)),
+        work,
+        verdicts -> {
+          switch (verdicts.getFirst()) {
+            case Draft(Deployment draft) -> then.accept(draft);
+            case Failure(String reason) -> otherwise.accept(reason);
+          }
+        });
+  }
+
+  /** The static relations that it reads. If this build refuses it, all that it names. */
+  Set<String> reads(ProgramVersion version) {
+    return traitsOf(version)
+        .map(Traits::reads)
+        .orElseGet(
+            () ->
+                genesis.schema().statics().stream()
+                    .map(Relation::name)
+                    .filter(version.source()::contains)
+                    .collect(Collectors.toCollection(TreeSet::new)));
+  }
+
+  /** Each output with its columns, in the order of the source. */
+  List<Relation> outputs(ProgramVersion version) {
+    return traitsOf(version)
+        .map(Traits::outputs)
+        .orElseGet(
+            () -> Language.outputs(schemaOf(version), new Source("program", version.source())));
+  }
+
+  /**
+   * @param program gives the name, the lane and the requested start
+   * @param running the runs that may go on
+   * @param covered a progress that needs no run, since two nodes have saved its answers
+   */
+  Verdict plan(
+      Deployment program, Timeline timeline, List<Deployment> running, long covered, Fleet fleet) {
+    long start = Math.max(covered, program.requestedStart().start());
+    List<Timeline.Period> owing =
+        timeline.periods().stream()
+            .filter(one -> one.tenure().until() == Time.FOR_EVER || start < one.tenure().until())
+            .toList();
+    if (owing.size() > MAX_RUNS) {
+      return new Failure(
+          "%d versions of it would run at once, and %d may. Give a later `start`"
+              .formatted(owing.size(), MAX_RUNS));
+    }
+    var runs = new ArrayList<Deployment>();
+    for (Timeline.Period period : owing) {
+      long from = Math.min(Math.max(start, period.tenure().from()), LookBack.LAST_CLOCK);
+      Verdict verdict =
+          running.stream()
+              .filter(run -> mayGoOn(run, period, from))
+              .findFirst()
+              .<Verdict>map(run -> new Draft(run.forDepots().withTenure(period.tenure())))
+              .orElseGet(() -> newRun(program, period, from, fleet));
+      if (!(verdict instanceof Draft(Deployment run))) {
+        return verdict;
+      }
+      runs.add(run);
+    }
+    return new Draft(Deployment.of(runs, timeline.versions(), fleet.revisions().tables().size()));
+  }
+
+  /**
+   * A run whose stamps are not exact may already have hidden an early derivation behind a late one.
+   */
+  private boolean mayGoOn(Deployment run, Timeline.Period period, long from) {
+    return run.tenure().version() == period.tenure().version()
+        && run.startPoint().start() <= from
+        && (run.tenure().equals(period.tenure())
+            || traitsOf(period.version()).filter(Traits::exactStamps).isPresent());
+  }
+
+  private Verdict newRun(Deployment program, Timeline.Period period, long from, Fleet fleet) {
+    ProgramVersion version = period.version();
+    var scope = new RunScope(period.tenure().until(), version.tables(), outputOrder(program));
+    var startPoint = new StartPoint(from, program.requestedStart().since(), scope);
+    var source = new Source(program.name(), version.source());
+    var layout = new Layout.Fleet(fleet.shards().size(), version.localWork());
+    Result<CompiledProgram> result =
+        bounded(
+            source, () -> CompiledProgram.compile(schemaOf(version), layout, source, startPoint));
+    boolean ends = period.tenure().until() != Time.FOR_EVER;
+    String subject =
+        ends
+            ? "version %d must be evaluated from %s to %d"
+                .formatted(version.number(), timeText(from), period.tenure().until())
+            : "the new version must be evaluated from " + timeText(from);
+    if (!(result.value().orElse(null) instanceof CompiledProgram compiled)) {
+      return new Failure(
+          subject
+              + ", which cannot be planned"
+              + result.diagnostics().stream()
+                  .findFirst()
+                  .map(it -> ": " + it.message())
+                  .orElse(""));
+    }
+    long since = compiled.lookBack().earliest();
+    if (!fleet.retention().hasAllSince(since)) {
+      return new Failure(
+          "%s, which reads the facts from %s on, but those up to %d have expired"
+              .formatted(subject, timeText(since), fleet.retention().expiredThrough()));
+    }
+    ProgramOptions options =
+        ProgramOptions.DEFAULT
+            .withPriority(program.priority())
+            .withLocalWork(version.localWork())
+            .withRequested(program.requestedStart())
+            .withCompiled(compiled);
+    return new Draft(
+        new Deployment(
+                Deployment.NO_ID,
+                program.name(),
+                version.source(),
+                since,
+                program.origin(),
+                program.quotas(),
+                program.author(),
+                0,
+                options)
+            .withTenure(period.tenure()));
+  }
+
+  private List<String> outputOrder(Deployment program) {
+    List<String> order = program.startPoint().scope().outputs();
+    return order.isEmpty()
+        ? outputs(program.history().getLast()).stream().map(Relation::name).toList()
+        : order;
+  }
+
+  private Optional<Traits> traitsOf(ProgramVersion version) {
+    var text = new Text(version.source(), version.schemaRevision());
+    if (traits.get(text) instanceof Optional<Traits> known) {
+      return known;
+    }
+    var source = new Source("program", version.source());
+    Optional<Traits> found =
+        bounded(
+                source,
+                () ->
+                    Language.check(schemaOf(version), source)
+                        .then(Analyzer::analyze)
+                        .then(analysis -> Result.of(traitsOf(analysis), List.of())))
+            .value();
+    traits.put(text, found);
+    return found;
+  }
+
+  private static Traits traitsOf(Analysis analysis) {
+    Program program = analysis.program();
+    return new Traits(
+        ScopedProgram.staticsReadBy(analysis),
+        program.outputs().stream().map(program::relation).toList(),
+        ExactStamps.holdFor(analysis));
+  }
+
+  private Schema schemaOf(ProgramVersion version) {
+    return genesis.atRevision(version.schemaRevision()).schema();
+  }
+
+  /** A program that breaks the compiler breaks only its own request. */
+  private static <T> Result<T> bounded(Source source, Supplier<Result<T>> work) {
+    try {
+      return new CompileBudget(STEPS, () -> {}).limit(source, work);
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken bug) {
+      LOG.error("the compiler failed on {}", source.name(), bug);
+      return Result.refused(List.of());
+    }
+  }
+
+  private static String timeText(long time) {
+    return time == Time.NEVER ? "the beginning" : Long.toString(time);
+  }
+}

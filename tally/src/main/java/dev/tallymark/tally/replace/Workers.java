@@ -1,0 +1,61 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.node.Clock;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A few threads that compile, so that thousands of programs delay nothing else. */
+final class Workers {
+  private static final int THREADS = 4;
+
+  private final Host host;
+  private final List<Clock> threads = new ArrayList<>();
+
+  Workers(Host host) {
+    this.host = host;
+  }
+
+  /** Calls back on the node's thread, with the results in order. */
+  <T, R> void map(List<T> items, Function<T, R> work, Consumer<List<R>> done) {
+    int wanted = Math.clamp(items.size(), 1, THREADS);
+    while (threads.size() < wanted) {
+      threads.add(host.threads().start("versions-" + threads.size(), Lane.NORMAL).clock());
+    }
+    var job = new Job<>(items, work, done, wanted);
+    threads.subList(0, wanted).forEach(thread -> thread.after(0, () -> job.step(thread)));
+  }
+
+  private final class Job<T, R> {
+    private final List<T> items;
+    private final Function<T, R> work;
+    private final Consumer<List<R>> done;
+    private final Map<Integer, R> results = new ConcurrentSkipListMap<>();
+    private final AtomicInteger next = new AtomicInteger();
+    private final AtomicInteger busy;
+
+    Job(List<T> items, Function<T, R> work, Consumer<List<R>> done, int threads) {
+      this.items = items;
+      this.work = work;
+      this.done = done;
+      busy = new AtomicInteger(threads);
+    }
+
+    /** One item at a time, so that a small job need not wait for a large one. */
+    void step(Clock thread) {
+      int index = next.getAndIncrement();
+      if (index < items.size()) {
+        results.put(index, work.apply(items.get(index)));
+        thread.after(0, () -> step(thread));
+      } else if (busy.decrementAndGet() == 0) {
+        host.clock().after(0, () -> done.accept(List.copyOf(results.values())));
+      }
+    }
+  }
+}
