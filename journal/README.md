@@ -113,6 +113,12 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The Kafka source closes its depot](the-source-closes-its-depot.md): a clock would overtake unread records.
 - [A schema grows without rewriting a fact](a-schema-grows-without-rewriting-a-fact.md): rows without their defaults, programs that keep their revision, and what a new stream has closed.
 
+## Residency
+
+- [A twin has its final answers disclosed](twins-have-final-answers-disclosed.md): by two depots, and nothing ahead of the close.
+- [The ledger reserves on both disks, and caps are drawn from the catalog](the-ledger-reserves-ahead.md): so neither a crash nor a delay gets a value out uncounted.
+- [A depot does not hold scans back to cancel them](depots-do-not-cancel-scans.md): within a minute it would save 1.4% of them.
+
 ## Testing
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.
 - [Programs written from the reference](programs-written-from-the-reference.md): what random programs cannot show.

@@ -111,6 +111,11 @@ public final class ResidencyCommand extends RemoteCommand {
                     words(sent.path("clear")),
                     words(sent.path("tokens"))));
       }
+      for (JsonNode stay : program.path("offsite")) {
+        say(
+            "  rows for single facts of %s stay off site: %s"
+                .formatted(stay.path("stream").asString(), stay.path("kept").asString()));
+      }
       for (JsonNode kept : program.path("kept")) {
         say(
             "  keeps %s (%s) off site %s"

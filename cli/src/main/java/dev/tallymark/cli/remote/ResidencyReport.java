@@ -48,6 +48,7 @@ final class ResidencyReport {
           .addAll(export.path("columns").valueStream().filter(it -> !tokens.contains(it)).toList());
       sent.putArray("tokens").addAll(tokens);
     }
+    one.putArray("offsite").addAll(program.path("offsite").valueStream().toList());
     one.putArray("kept")
         .addAll(program.path("state").valueStream().filter(ResidencyReport::isOffsite).toList());
   }
