@@ -118,6 +118,11 @@ public final class Values {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  /** How many bytes of UTF-8 the symbol has that starts here. */
+  public static int symbolLength(byte[] buffer, int start) {
+    return (int) headAt(buffer, start);
+  }
+
   /** A hash of one column's value, the same in whichever tuple and column it stands. */
   public static long hash(byte[] values, int column) {
     int start = offset(values, column);

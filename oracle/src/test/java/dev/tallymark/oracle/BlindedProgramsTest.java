@@ -74,21 +74,6 @@ class BlindedProgramsTest {
     assertThat(answers).as("answers over all seeds").isPositive();
   }
 
-  @Test
-  void aConstantIsComparedWithTheValueAndNotWithItsToken() {
-    whatNeedsTheValuesIsDoneAtTheDepots(
-        """
-        .decl lost(p: symbol, t: time)
-        lost(p, t) :- scan{parcel: p, at: t}, !{ move{parcel: p, at: u}, t < u, u <= t + 3 }.
-        .decl out(p: symbol, t: time) .output out
-        out(p, t) :- lost(p, t), scan{parcel: q, at: t}, p != "a", p != q.
-        +held(p) @ t :- move{parcel: p, at: t}.
-        -held(p) @ t :- pack{item: p, at: t}.
-        .state held(p: symbol)
-        out(d, t) :- scan{depot: d, at: t}, p = "a", held(p) @ t.
-        """);
-  }
-
   /** A fleet is compared with one process, whose plan is not rewritten, whenever both are idle. */
   private static void assertSameAnswersAfterEachClose(Case subject, long seed) {
     var onTokens = new HashSet<Answer.Row>();

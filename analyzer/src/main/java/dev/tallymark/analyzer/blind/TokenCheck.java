@@ -156,7 +156,7 @@ public final class TokenCheck {
     }
     Set<Variable> awaited = TokenUses.variables(waits);
     for (int column : marks(relation)) {
-      if (column < table.row().size() && awaited.contains(table.row().get(column))) {
+      if (refusals.isEmpty() && awaited.contains(table.row().get(column))) {
         refusals.add(TokenRefusals.awaited(relation.span()));
       }
     }

@@ -70,7 +70,7 @@ public final class TokenUses {
     if (step instanceof Step.Decide decide) {
       Set<Variable> awaited = variables(decide.need());
       awaited.addAll(Variables.ofTerms(decide.order().stream().toList()));
-      if (uses.anyToken(awaited)) {
+      if (uses.misuses.isEmpty() && uses.anyToken(awaited)) {
         uses.misuses.add(TokenRefusals.awaited(uses.at(decide.point())));
       }
     }

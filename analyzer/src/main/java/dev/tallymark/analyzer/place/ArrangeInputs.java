@@ -126,7 +126,6 @@ final class ArrangeInputs {
       return Optional.empty();
     }
     return StreamSelection.of(relation, depots.steps, feeds, names)
-        .filter(StreamSelection::worksOnTokens)
         .filter(
             selection -> selection.hasClock() || (selection.linksSubject() && isNarrowElsewhere()))
         .flatMap(
@@ -135,7 +134,8 @@ final class ArrangeInputs {
                     .filter(key -> send.key().isEmpty() || send.key().contains(key))
                     .filter(key -> isAlwaysKnown(send, key))
                     .findFirst()
-                    .map(key -> new Input(send, selection, key)));
+                    .map(key -> new Input(send, selection, key)))
+        .filter(input -> input.selection.worksOnTokens(input.spec()));
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.ArrangementSpec.Guard;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.analyzer.rewrite.Feeds;
 import dev.tallymark.analyzer.rewrite.Namespace;
 import dev.tallymark.language.core.Column;
@@ -86,7 +87,8 @@ record StreamSelection(
 
   /** The least arrangement that it can be computed from. {@code key} is one of its own columns. */
   ArrangementSpec spec(int key) {
-    return new ArrangementSpec(streamNumber, streamColumn(key), usedColumns(), guards());
+    var plain = new ArrangementSpec(streamNumber, streamColumn(key), usedColumns(), guards());
+    return plain.withFlags(flags()).orElse(plain);
   }
 
   /** Whether, beyond its guards, it only computes and rules out single values. */
@@ -121,18 +123,40 @@ record StreamSelection(
     for (Guard guard : spec.guards()) {
       body.add(Literals.equal(whole.arguments().get(guard.column()), guard.constant()));
     }
-    List<Variable> row =
-        spec.columns().stream().map(c -> (Variable) whole.arguments().get(c)).toList();
+    var row = new ArrayList<Variable>();
+    spec.columns().forEach(column -> row.add((Variable) whole.arguments().get(column)));
+    for (ValueFlag flag : spec.flags()) {
+      row.add(names.fresh(stream.columns().get(flag.column()).name() + "_test", Type.NUMBER));
+      body.add(flag.definition(row.getLast(), whole));
+    }
     return new Step.Join(names.declare(name, row, body, span), List.copyOf(body));
   }
 
   /** What can stand for an atom of the relation, given a table with the arrangement's rows. */
   List<Literal> unfold(Atom use, String table, ArrangementSpec spec, Namespace names) {
-    var body = new ArrayList<Literal>();
-    body.add(
-        new Atom(table, spec.columns().stream().map(fact.arguments()::get).toList(), use.span()));
-    body.addAll(rest);
+    var row = new ArrayList<>(spec.columns().stream().map(fact.arguments()::get).toList());
+    spec.flags().forEach(_ -> row.add(names.fresh("test", Type.NUMBER)));
+    var body = new ArrayList<Literal>(List.of(new Atom(table, List.copyOf(row), use.span())));
+    for (Literal literal : rest) {
+      int flag = flagOf(literal).map(spec.flags()::indexOf).orElse(-1);
+      body.add(
+          flag >= 0 && literal instanceof Comparison test
+              ? new Comparison(
+                  test.operator(),
+                  row.get(spec.columns().size() + flag),
+                  new Term.Numeric(1, Type.NUMBER),
+                  test.span())
+              : literal);
+    }
     return unfold(use, head, body, names);
+  }
+
+  private Optional<ValueFlag> flagOf(Literal literal) {
+    return ValueFlag.deciding(literal, fact, stream);
+  }
+
+  private List<ValueFlag> flags() {
+    return rest.stream().flatMap(literal -> flagOf(literal).stream()).toList();
   }
 
   /** The body of a rule with that head, in terms of one use of it. Its own variables are fresh. */
@@ -195,8 +219,18 @@ record StreamSelection(
 
   /** Whether a shard could compute it from rows that have tokens for their blinded columns. */
   boolean worksOnTokens() {
-    // Its head is all variables: what the rules compute is among the rest.
-    var body = new ArrayList<>(rest);
+    return worksOnTokens(rest);
+  }
+
+  /** The same, where the rows also have the flags of this arrangement. */
+  boolean worksOnTokens(ArrangementSpec spec) {
+    return worksOnTokens(
+        rest.stream().filter(one -> flagOf(one).filter(spec.flags()::contains).isEmpty()).toList());
+  }
+
+  /** Its head is all variables, so what the rules compute is among these literals. */
+  private boolean worksOnTokens(List<Literal> onShards) {
+    var body = new ArrayList<>(onShards);
     body.add(fact);
     return TokenUses.areAllowed(
         new Step.Join(new Atom("", List.of(), fact.span()), body),

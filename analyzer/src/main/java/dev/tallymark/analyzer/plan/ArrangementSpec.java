@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,11 +20,17 @@ import java.util.stream.Stream;
  * @param columns in ascending order. They include the key, the clock and every guarded column.
  * @param guards the values that a fact must have to be included, in ascending order of column
  * @param home the one shard that gets every row, for rules that search by keys of any shard
+ * @param flags they follow the columns in each row
  */
 public record ArrangementSpec(
-    int stream, int key, List<Integer> columns, List<Guard> guards, OptionalInt home) {
+    int stream,
+    int key,
+    List<Integer> columns,
+    List<Guard> guards,
+    OptionalInt home,
+    List<ValueFlag> flags) {
   public ArrangementSpec(int stream, int key, List<Integer> columns, List<Guard> guards) {
-    this(stream, key, columns, guards, OptionalInt.empty());
+    this(stream, key, columns, guards, OptionalInt.empty(), List.of());
   }
 
   /** A column that must equal a constant. */
@@ -42,6 +49,7 @@ public record ArrangementSpec(
         && key == other.key
         && home.equals(other.home)
         && columns.containsAll(other.columns)
+        && flags.containsAll(other.flags)
         && other.guards.containsAll(guards);
   }
 
@@ -53,14 +61,37 @@ public record ArrangementSpec(
         && guards.equals(other.guards);
   }
 
+  /** It takes the other's flags too, unless it would then have too many. */
   public ArrangementSpec withColumnsOf(ArrangementSpec other) {
     List<Integer> union =
         Stream.concat(columns.stream(), other.columns.stream()).distinct().sorted().toList();
-    return new ArrangementSpec(stream, key, union, guards, home);
+    var wider = new ArrangementSpec(stream, key, union, guards, home, flags);
+    return wider.withFlags(other.flags).orElse(wider);
+  }
+
+  /** Empty if it would have too many. */
+  public Optional<ArrangementSpec> withFlags(List<ValueFlag> more) {
+    List<ValueFlag> union =
+        Stream.concat(flags.stream(), more.stream()).distinct().sorted(ValueFlag.ORDER).toList();
+    return Optional.of(new ArrangementSpec(stream, key, columns, guards, home, union))
+        .filter(_ -> union.size() <= ValueFlag.MOST_PER_ARRANGEMENT);
+  }
+
+  /** How many values a row has. */
+  public int width() {
+    return columns.size() + flags.size();
+  }
+
+  /** For each value of a row, its position in the rows of an arrangement that covers this one. */
+  public int[] positionsIn(ArrangementSpec wider) {
+    return IntStream.concat(
+            columns.stream().mapToInt(wider.columns::indexOf),
+            flags.stream().mapToInt(flag -> wider.columns.size() + wider.flags.indexOf(flag)))
+        .toArray();
   }
 
   public ArrangementSpec gatheredAt(int shard) {
-    return new ArrangementSpec(stream, key, columns, guards, OptionalInt.of(shard));
+    return new ArrangementSpec(stream, key, columns, guards, OptionalInt.of(shard), flags);
   }
 
   /** The position of the key in a row. */
@@ -75,7 +106,10 @@ public record ArrangementSpec(
 
   public List<Type> types(Schema schema) {
     List<Column> all = schema.streams().get(stream).columns();
-    return columns.stream().map(column -> all.get(column).type()).toList();
+    return Stream.concat(
+            columns.stream().map(column -> all.get(column).type()),
+            flags.stream().map(_ -> Type.NUMBER))
+        .toList();
   }
 
   /** The positions in a row that hold tokens. */
@@ -100,6 +134,8 @@ public record ArrangementSpec(
         && columns.contains(relation.indexOf(Column.Role.CLOCK))
         && guards.stream().allMatch(guard -> columns.contains(guard.column))
         && columns.getLast() < relation.columns().size()
+        && flags.size() <= ValueFlag.MOST_PER_ARRANGEMENT
+        && flags.stream().allMatch(flag -> flag.isAllowedIn(relation))
         && guards.stream()
             .noneMatch(guard -> relation.columns().get(guard.column).role() == Column.Role.BLINDED)
         && columns.stream().noneMatch(c -> relation.columns().get(c).role() == Column.Role.PRIVATE);
@@ -109,6 +145,7 @@ public record ArrangementSpec(
     out.natural(stream).natural(key).list(columns, (column, o) -> o.natural(column));
     out.list(guards, ArrangementSpec::writeGuard).flag(home.isPresent());
     home.ifPresent(out::natural);
+    out.list(flags, ValueFlag::write);
   }
 
   public static ArrangementSpec read(In in) {
@@ -117,7 +154,8 @@ public record ArrangementSpec(
         in.index(),
         in.list(In::index),
         in.list(ArrangementSpec::readGuard),
-        in.flag() ? OptionalInt.of(in.index()) : OptionalInt.empty());
+        in.flag() ? OptionalInt.of(in.index()) : OptionalInt.empty(),
+        in.list(ValueFlag::read));
   }
 
   private static void writeGuard(Guard guard, Out out) {

@@ -11,6 +11,7 @@ import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.analyzer.share.FindExtracts;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Column;
@@ -50,7 +51,9 @@ class BlindingTest {
   }
 
   private static Plan plan(String rules) {
-    return compile(rules, Plans.SHARDED).orElseThrow();
+    Result<Plan> result = compile(rules, Plans.SHARDED);
+    assertThat(result.diagnostics()).isEmpty();
+    return result.orElseThrow();
   }
 
   private static List<ArrangementSpec> arrangements(Plan plan) {
@@ -121,6 +124,27 @@ class BlindingTest {
             r(q, t) :- packed{item: "P1", container: c}, packed{item: q, container: c, at: t}, q != "P1".
             """);
     assertThat(arrangements(plan)).singleElement().matches(spec -> spec.guards().isEmpty());
+  }
+
+  @Test
+  void aPrefixIsTestedByAFlagInTheRowsThatProgramsShare() {
+    Plan plan =
+        plan(
+            """
+            r(p, t) :- scan{parcel: p, at: t}, substr(p, 0, 2) = "NG",
+                       !{ scan{parcel: p, at: u}, t < u, u <= t + 1d }.
+            """);
+    assertThat(FindExtracts.in(plan).extracts()).isEmpty();
+    assertThat(arrangements(plan))
+        .allMatch(spec -> spec.guards().isEmpty())
+        .flatExtracting(ArrangementSpec::flags)
+        .containsExactly(new ValueFlag(0, 0, 2, "NG"));
+  }
+
+  @Test
+  void aShardComparesNoTokenWithAnOpenValue() {
+    String rule = "r(p, t) :- scan{parcel: p, at: t}, scan{route: x, at: t}, p != x.";
+    assertThat(compile(rule, Plans.SHARDED).value()).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tallymark.bench.contrast;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.bench.run.Workload;
+import dev.tallymark.bench.traffic.NorthgateSchema;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.SmallFleet;
@@ -12,7 +13,6 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Genesis;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,7 +26,8 @@ record Setting(long seed, Genesis genesis, Script script) {
 
   /** Two tally nodes for each shard. {@code home} is the repository. */
   static Setting of(Path home, long seed, int shards, Script script) throws IOException {
-    String schema = Files.readString(home.resolve("examples/northgate/schema.dl"));
+    // The other designs have no tokens, and some of the loads compute from parcel numbers.
+    String schema = NorthgateSchema.withoutBlinding(home);
     var statics = new TreeMap<String, List<byte[]>>();
     script
         .geography()

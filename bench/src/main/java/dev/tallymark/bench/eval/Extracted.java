@@ -1,15 +1,21 @@
 package dev.tallymark.bench.eval;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Step;
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.bench.traffic.Fact;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.query.Substring;
+import dev.tallymark.engine.token.Blinder;
+import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Schema;
@@ -37,6 +43,7 @@ final class Extracted {
   private record Sender(long extract, Engine engine, List<Tuple> sent) {}
 
   private final Schema schema;
+  private final Blinder blinder = new Blinder(SmallFleet.cipher());
   private final List<Sender> senders = new ArrayList<>();
   private final Map<Guard, Set<Integer>> guarded = new HashMap<>();
 
@@ -53,8 +60,9 @@ final class Extracted {
       }
       var sent = new ArrayList<Tuple>();
       var setup = new Engine.Setup(schema, stage, genesis.statics(), Time.NEVER);
-      senders.add(
-          new Sender(extract.id(), Engines.create(setup, (_, tuple) -> sent.add(tuple)), sent));
+      int[] blinded = Blinder.columnsOf(stage)[0];
+      Engine engine = Engines.create(setup, (_, tuple) -> sent.add(blinder.blind(tuple, blinded)));
+      senders.add(new Sender(extract.id(), engine, sent));
     }
   }
 
@@ -66,11 +74,13 @@ final class Extracted {
       List<Object> values = fact.values();
       byte[] encoded = Values.encode(values);
       int stream = schema.streamNumber(fact.stream());
+      byte[] blinded =
+          blinder.blind(encoded, schema.streams().get(stream).columnsWith(Column.Role.BLINDED));
       long clock = (Long) values.get(schema.streams().get(stream).indexOf(Column.Role.CLOCK));
       for (int i = 0; i < counts.length; i++) {
         RowOrder.Wanted wanted = arrangements.get(i);
         if (clock >= wanted.since()
-            && project(stream, values, encoded, wanted.spec(), rows.get(i))) {
+            && project(stream, values, blinded, wanted.spec(), rows.get(i))) {
           counts[i]++;
         }
       }
@@ -106,6 +116,12 @@ final class Extracted {
     for (int column : spec.columns()) {
       int from = Values.offset(encoded, column);
       out.raw(encoded, from, Values.offset(encoded, column + 1) - from);
+    }
+    for (ValueFlag flag : spec.flags()) {
+      byte[] utf8 = ((String) values.get(flag.column())).getBytes(UTF_8);
+      Substring part = Substring.of(utf8, 0, utf8.length, flag.start(), flag.length());
+      String text = new String(utf8, part.from(), part.to() - part.from(), UTF_8);
+      Values.writeNumber(out, text.equals(flag.text()) ? 1 : 0);
     }
     return true;
   }

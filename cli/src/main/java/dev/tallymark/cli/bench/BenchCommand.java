@@ -12,6 +12,7 @@ import dev.tallymark.bench.run.Report;
 import dev.tallymark.bench.run.Settings;
 import dev.tallymark.bench.run.Workload;
 import dev.tallymark.bench.traffic.Hot;
+import dev.tallymark.bench.traffic.NorthgateSchema;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.TrafficFiles;
@@ -52,6 +53,11 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--shards", description = "How many shards.")
   private int shards = 1;
+
+  @Option(
+      names = "--no-blinding",
+      description = "The fleet that it starts sends parcel numbers in the clear, for comparison.")
+  private boolean inTheClear;
 
   @Option(
       names = "--rate",
@@ -184,7 +190,7 @@ public final class BenchCommand implements Callable<Integer> {
         var options =
             new ArrayList<>(
                 List.of(
-                    "--schema=" + home.resolve("examples/northgate/schema.dl"),
+                    "--schema=" + schema(home, scratch),
                     "--static=" + written,
                     "--depots=" + depots,
                     "--tallies=" + tallies,
@@ -202,6 +208,13 @@ public final class BenchCommand implements Callable<Integer> {
       }
       return report;
     }
+  }
+
+  private Path schema(Path home, ScratchFleet scratch) throws IOException {
+    return inTheClear
+        ? Files.writeString(
+            scratch.directory("schema").resolve("schema.dl"), NorthgateSchema.withoutBlinding(home))
+        : NorthgateSchema.file(home);
   }
 
   private Settings settings() {

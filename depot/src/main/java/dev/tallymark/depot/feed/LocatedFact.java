@@ -2,9 +2,11 @@ package dev.tallymark.depot.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.query.Substring;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,16 @@ final class LocatedFact {
   /** Whether the column has this encoded value. */
   boolean has(int column, byte[] value) {
     return Arrays.equals(bytes, starts[column], starts[column + 1], value, 0, value.length);
+  }
+
+  /** Whether that part of the symbol in the flag's column is this text. */
+  boolean has(ValueFlag flag, byte[] text) {
+    int first = starts[flag.column()];
+    int end = starts[flag.column() + 1];
+    Substring part =
+        Substring.of(
+            bytes, end - Values.symbolLength(bytes, first), end, flag.start(), flag.length());
+    return Arrays.equals(bytes, part.from(), part.to(), text, 0, text.length);
   }
 
   int shardBy(int key, int shards) {

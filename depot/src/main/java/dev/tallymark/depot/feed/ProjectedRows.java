@@ -24,14 +24,14 @@ final class ProjectedRows {
 
     void offer(OutgoingFact outgoing, long clock) {
       if (projection.selects(outgoing.stored(), clock)) {
-        LocatedFact fact = outgoing.leaving();
-        int shard = projection.shardOf(fact, counts.length);
+        int shard = projection.shardOf(outgoing.leaving(), counts.length);
         Out out = rows[shard];
         if (out == null) {
           out = new Out();
           rows[shard] = out;
         }
-        projection.write(fact, out);
+        projection.write(outgoing.leaving(), out);
+        projection.writeFlags(outgoing.stored(), out);
         counts[shard]++;
       }
     }

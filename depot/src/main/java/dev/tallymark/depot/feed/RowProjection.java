@@ -1,6 +1,9 @@
 package dev.tallymark.depot.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallymark.analyzer.plan.ArrangementSpec;
+import dev.tallymark.analyzer.plan.ValueFlag;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Invariant;
@@ -34,6 +37,9 @@ final class RowProjection {
   private final int[] runFirsts;
 
   private final int[] runEnds;
+  private final ValueFlag[] flags;
+  private final byte[][] flagTexts;
+
   private final Identity whole;
   private final Identity fromSince;
 
@@ -51,6 +57,9 @@ final class RowProjection {
         spec.guards().stream()
             .map(guard -> Values.encode(List.of(guard.value())))
             .toArray(byte[][]::new);
+    flags = spec.flags().toArray(ValueFlag[]::new);
+    flagTexts =
+        spec.flags().stream().map(flag -> flag.text().getBytes(UTF_8)).toArray(byte[][]::new);
     whole = new Identity(spec.hashCode(), Time.NEVER, spec);
     fromSince = new Identity(whole.hash + Long.hashCode(since), since, spec);
   }
@@ -86,9 +95,17 @@ final class RowProjection {
     return home >= 0 ? home : fact.shardBy(key, shards);
   }
 
+  /** The fact has tokens in its blinded columns. */
   void write(LocatedFact fact, Out out) {
     for (int run = 0; run < runFirsts.length; run++) {
       fact.copy(runFirsts[run], runEnds[run], out);
+    }
+  }
+
+  /** Ends a row with what its flags say of the fact's blinded values. */
+  void writeFlags(LocatedFact stored, Out out) {
+    for (int i = 0; i < flags.length; i++) {
+      Values.writeNumber(out, stored.has(flags[i], flagTexts[i]) ? 1 : 0);
     }
   }
 }

@@ -37,7 +37,7 @@ final class ArrangedTable implements RowSource {
   void bind(Arrangement other) {
     Invariant.check(other.spec().covers(spec), "an arrangement has all that its readers read");
     arrangement = other;
-    columns = spec.columns().stream().mapToInt(other.spec().columns()::indexOf).toArray();
+    columns = spec.positionsIn(other.spec());
   }
 
   Arrangement arrangement() {

@@ -81,7 +81,7 @@ public final class Arrangement {
     clockColumn = spec.clockIndex(schema);
     keys = new SymbolTable(values.seed(), values.disk());
     decoder = new RowDecoder(spec.types(schema), keyColumn, keys, values);
-    row = new long[fieldOf(spec.columns().size())];
+    row = new long[fieldOf(spec.width())];
     arrivals = new ArrivalOrder(limits.earlyKeys());
   }
 
@@ -158,7 +158,7 @@ public final class Arrangement {
   /** Gives up its keys at once, and hands over its rows. It may not be used again. */
   public DiscardedRows discard() {
     int[] symbolFields =
-        IntStream.range(0, spec.columns().size())
+        IntStream.range(0, spec.width())
             .filter(decoder::isInDictionary)
             .map(Arrangement::fieldOf)
             .toArray();
@@ -413,7 +413,7 @@ public final class Arrangement {
         }
         prefetched = sum;
       }
-      for (int column = 0; column < spec.columns().size(); column++) {
+      for (int column = 0; column < spec.width(); column++) {
         if (decoder.isInDictionary(column)) {
           values.release((int) oldest.get(i, fieldOf(column)));
         }

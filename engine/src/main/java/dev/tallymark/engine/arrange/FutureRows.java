@@ -37,7 +37,7 @@ public final class FutureRows {
 
   public FutureRows(Arrangement rows) {
     this.rows = rows;
-    columns = IntStream.range(0, rows.spec().columns().size()).toArray();
+    columns = IntStream.range(0, rows.spec().width()).toArray();
   }
 
   /** So many rows have come from the depots, or from a checkpoint. */

@@ -43,29 +43,11 @@ final class Texts {
     };
   }
 
-  /**
-   * As in Soufflé, positions count bytes, a bad start gives "", and a negative length the rest.
-   * Unlike there, no character is cut in two: the result has those that start within the range.
-   */
   long substr(long symbol, long start, long length) {
     byte[] text = symbols.utf8(symbol);
     machine.charge(text.length / BYTES_PER_FUEL);
-    if (start < 0 || start > text.length) {
-      return of("");
-    }
-    long rest = text.length - start;
-    int from = characterStart(text, (int) start);
-    int to = characterStart(text, (int) (start + (length < 0 ? rest : Math.min(length, rest))));
-    return symbols.intern(text, from, to - from);
-  }
-
-  /** The first position from this one on that is not inside a character. */
-  private static int characterStart(byte[] utf8, int position) {
-    int at = position;
-    while (at < utf8.length && (utf8[at] & 0xC0) == 0x80) {
-      at++;
-    }
-    return at;
+    Substring part = Substring.of(text, 0, text.length, start, length);
+    return symbols.intern(text, part.from(), part.to() - part.from());
   }
 
   /** Changes each character by itself, so that no locale and no neighbour has a say. */
