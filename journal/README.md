@@ -61,6 +61,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Narrow recursions share what they gather](narrow-recursions-share-what-they-gather.md): the sum of 3,000 programs, and its largest terms.
 - [A burst of deploys is backfilled in one pass](a-burst-of-deploys-is-backfilled-in-one-pass.md): and history is skipped, even past a wrong clock.
 - [A state keeps only what has held for a day](a-state-keeps-only-what-has-held-for-a-day.md): the rest is searched among the facts.
+- [Rows are compressed once, room is reserved at deploy, and a full lane gives up the fewest programs](rows-are-compressed-once-and-room-is-reserved.md): where the bytes go at the full size.
 - [Arranged rows are packed by the bit](arranged-rows-are-packed-by-the-bit.md): and cold keys go to disk.
 - [Work that would crowd a depot is planned on the shards](large-local-state-moves-to-the-shards.md): 53 GiB of state at the hub, and who decides that more may leave.
 - [Recursions and streaming counts of one subject are recomputed from its rows](steps-of-one-subject-are-recomputed.md): a scratch engine in place of state.

@@ -205,6 +205,7 @@ final class AnswerLog {
   void expireThrough(long time) {
     if (time > expiredThrough) {
       expiredThrough = time;
+      tail.expireThrough(time);
       disk.write(new Batch().put(keyOf(EXPIRED).toBytes(), new Out().signed(time).toBytes()));
       wake();
     }

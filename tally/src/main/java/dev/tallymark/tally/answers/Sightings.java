@@ -22,7 +22,14 @@ final class Sightings {
     Allowance(long bytes) {
       words = bytes / Long.BYTES;
     }
+
+    long freeBytes() {
+      return words * Long.BYTES;
+    }
   }
+
+  /** The date of a row that has no time in it. */
+  static final long NO_DATE = Time.NEVER + 1;
 
   private static final int FIRST_WORDS = 32;
   private static final int MOST_WORDS = 1 << 20;
@@ -32,10 +39,16 @@ final class Sightings {
   private static final class Filter {
     final long[] words;
     int rows;
+    long earliest = Time.FOR_EVER;
     long latest = Time.NEVER;
 
     Filter(int size) {
       words = new long[size];
+    }
+
+    /** Whether it holds rows from before that time, and none that stay for ever. */
+    boolean beganBy(long time) {
+      return earliest != NO_DATE && earliest <= time;
     }
 
     int place(long hash) {
@@ -46,6 +59,7 @@ final class Sightings {
   private final Allowance allowance;
   private final ArrayDeque<Filter> filters = new ArrayDeque<>();
   private long forgottenThrough;
+  private long expiredThrough = Time.NEVER;
 
   /** No row of the log so far is later than {@code latest}. */
   Sightings(Allowance allowance, long latest) {
@@ -55,7 +69,7 @@ final class Sightings {
 
   /** Any function of the row alone would be safe. It is never {@link Time#NEVER}. */
   static long dateOf(Relation relation, byte[] values) {
-    long date = Time.NEVER + 1;
+    long date = NO_DATE;
     for (int column = 0; column < relation.columns().size(); column++) {
       if (relation.columns().get(column).type() == Type.TIME) {
         date = Math.max(date, Values.number(values, column));
@@ -98,12 +112,23 @@ final class Sightings {
     Filter filter = filters.getLast();
     filter.words[filter.place(hash)] |= bitsOf(hash);
     filter.rows++;
+    filter.earliest = Math.min(filter.earliest, date);
     filter.latest = Math.max(filter.latest, date);
   }
 
   /** No row of the log is later. */
   long latest() {
     return filters.stream().mapToLong(filter -> filter.latest).reduce(forgottenThrough, Math::max);
+  }
+
+  /** Answers up to this time have expired, so hardly any row with such a date will come again. */
+  void expireThrough(long time) {
+    expiredThrough = time;
+    while (filters.size() > 1
+        && filters.getFirst().beganBy(time)
+        && filters.getFirst().latest <= time) {
+      forgetOldest();
+    }
   }
 
   /** From now on it says "perhaps" to everything. */
@@ -116,7 +141,10 @@ final class Sightings {
 
   private void extend() {
     int last = filters.isEmpty() ? 0 : filters.getLast().words.length;
-    int size = Math.clamp(allowance.words < 4L * last ? last : 4L * last, FIRST_WORDS, MOST_WORDS);
+    // One that took longer to fill than answers are kept is large enough.
+    boolean enough =
+        allowance.words < 4L * last || (last > 0 && filters.getLast().beganBy(expiredThrough));
+    int size = Math.clamp(enough ? last : 4L * last, FIRST_WORDS, MOST_WORDS);
     while (!filters.isEmpty() && (allowance.words < size || filters.size() == MOST_FILTERS)) {
       forgetOldest();
     }

@@ -83,6 +83,10 @@ final class Tail {
     write();
   }
 
+  void expireThrough(long time) {
+    sightings.expireThrough(time);
+  }
+
   long progress() {
     return progress;
   }
