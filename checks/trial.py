@@ -224,7 +224,8 @@ class Trial:
         files = [*(fleet.dir / "logs").iterdir(), *(f for t in fleet.tallies for f in Path(fleet.nodes[t]["data"]).rglob("*"))]
         if fleet.config.get("proxy"):
             files.append(fleet.tap)
-            self.probe("private", "é".encode() in fleet.tap.read_bytes(), "the tap shows no parcel, so it proves nothing")
+            tapped = fleet.tap.read_bytes()
+            self.probe("private", "é".encode() in tapped or b"token:" in tapped, "the tap shows no parcel, so it proves nothing")
         for file in files:
             try:
                 text = file.read_bytes()

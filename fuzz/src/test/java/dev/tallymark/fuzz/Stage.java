@@ -132,7 +132,9 @@ final class Stage {
   }
 
   private static Genesis genesis() {
-    var schema = Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
+    // Blinding would refuse many of the attacks before they ran.
+    String text = read("schema.dl").replace(" blinded,", ",");
+    var schema = Language.schema(new Source("schema.dl", text)).orElseThrow();
     return new Genesis(
         schema,
         Map.of(

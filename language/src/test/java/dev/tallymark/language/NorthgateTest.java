@@ -26,7 +26,7 @@ class NorthgateTest {
         .startsWith("scan", "scan_late", "dispatch", "dispatch_late");
     assertThat(streams.get(3).columns())
         .containsExactly(
-            new Column("parcel", Type.SYMBOL, Column.Role.PLAIN),
+            new Column("parcel", Type.SYMBOL, Column.Role.BLINDED),
             new Column("depot", Type.SYMBOL, Column.Role.OWNER),
             new Column("next", Type.SYMBOL, Column.Role.PLAIN),
             new Column("at", Type.TIME, Column.Role.PLAIN),

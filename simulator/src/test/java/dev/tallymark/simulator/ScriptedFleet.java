@@ -57,8 +57,12 @@ final class ScriptedFleet {
 
   private static final Path NORTHGATE =
       Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
+
+  /** Nothing is blinded, so that tests can read the wire and compute from parcel numbers. */
   static final Schema SCHEMA =
-      Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
+      Language.schema(new Source("schema.dl", read("schema.dl").replace(" blinded,", ",")))
+          .orElseThrow();
+
   private static final long PATIENCE_MILLIS = 60_000;
 
   final World world;
@@ -130,11 +134,9 @@ final class ScriptedFleet {
     return new ScriptedFleet(1, depots, tallyNodes, 1, Quotas.DEFAULT, _ -> 1 << 30, true);
   }
 
-  /** Parcel numbers are blinded, whether or not the example's schema says so. */
+  /** Parcel numbers are blinded, as the example's schema says. */
   static ScriptedFleet blinded(int depots, int tallyNodes, int shards) {
-    String text =
-        read("schema.dl").replaceAll("(parcel|item|container): symbol(?! blinded)", "$0 blinded");
-    Schema schema = Language.schema(new Source("schema.dl", text)).orElseThrow();
+    Schema schema = Language.schema(new Source("schema.dl", read("schema.dl"))).orElseThrow();
     return new ScriptedFleet(
         schema, 1, depots, tallyNodes, shards, Quotas.DEFAULT, _ -> 1 << 30, false);
   }

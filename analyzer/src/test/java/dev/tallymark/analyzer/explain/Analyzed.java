@@ -20,8 +20,14 @@ import java.util.List;
 public final class Analyzed {
   public static final Path NORTHGATE =
       Path.of(System.getProperty("tallymark.home"), "examples", "northgate");
+
+  /** Nothing is blinded, so that tests can compute from parcel numbers anywhere. */
   public static final Schema SCHEMA =
-      Language.schema(read(NORTHGATE.resolve("schema.dl"))).orElseThrow();
+      Language.schema(
+              new Source(
+                  "schema.dl",
+                  read(NORTHGATE.resolve("schema.dl")).text().replace(" blinded,", ",")))
+          .orElseThrow();
 
   private Analyzed() {}
 

@@ -1,8 +1,10 @@
 package dev.tallymark.cli.cluster;
 
+import dev.tallymark.bench.traffic.NorthgateSchema;
 import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A fleet of real processes with the Northgate schema, started and stopped by the commands. */
 public final class Cluster implements AutoCloseable {
-  public static final Path SCHEMA = Shell.HOME.resolve("examples/northgate/schema.dl");
+  /** Northgate's with nothing blinded, so that tests can compute from parcel numbers anywhere. */
+  public static final Path SCHEMA = withoutBlinding();
 
   private final Path dir;
   private final HttpClient http;
@@ -23,6 +26,15 @@ public final class Cluster implements AutoCloseable {
     this.dir = dir;
     file = Json.MAPPER.readTree(Files.readString(dir.resolve("cluster.json")));
     http = Trust.of(file.path("authority").stringValueOpt()).http();
+  }
+
+  private static Path withoutBlinding() {
+    try {
+      Path file = Files.createTempFile(Shell.HOME.resolve("cli/target"), "schema", ".dl");
+      return Files.writeString(file, NorthgateSchema.withoutBlinding(Shell.HOME));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** {@code options} go to {@code up}. With no {@code --static} among them, one is made up. */

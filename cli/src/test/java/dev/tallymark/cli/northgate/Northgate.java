@@ -8,10 +8,12 @@ import dev.tallymark.bench.play.Inbox;
 import dev.tallymark.bench.play.OneMachine;
 import dev.tallymark.bench.play.Player;
 import dev.tallymark.bench.run.Workload;
+import dev.tallymark.bench.traffic.NorthgateSchema;
 import dev.tallymark.bench.traffic.Profile;
 import dev.tallymark.bench.traffic.Traffic;
 import dev.tallymark.bench.traffic.TrafficFiles;
 import dev.tallymark.cli.cluster.Cluster;
+import dev.tallymark.cli.cluster.Shell;
 import dev.tallymark.client.Patience;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,7 +39,7 @@ final class Northgate implements AutoCloseable {
   private final Map<String, Inbox> inboxes = new LinkedHashMap<>();
 
   Northgate(Path temp, long seed, int depots) throws Exception {
-    this(temp, seed, depots, Cluster.SCHEMA);
+    this(temp, seed, depots, NorthgateSchema.file(Shell.HOME));
   }
 
   Northgate(Path temp, long seed, int depots, Path schema) throws Exception {
