@@ -9,7 +9,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>tallymark-connect</artifactId>
-  <description>Kafka and webhooks. It is built when `tallymark connect` is first run.</description>
+  <description>Kafka, PostgreSQL and webhooks. It is built when `tallymark connect` is first run.</description>
 
   <properties>
     <kafka.version>4.2.2</kafka.version>
@@ -25,6 +25,12 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.13</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

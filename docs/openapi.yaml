@@ -301,6 +301,8 @@ paths:
       description: Takes an analyst's token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: relation, in: query, description: 'Only this output.', schema: {type: string}}
+        - {name: where, in: query, description: 'A column, one of = != < <= > >=, and a value. All must hold.', schema: {type: array, items: {type: string}}}
         - {name: Last-Event-ID, in: header, description: 'Resumes after that event, at any tally node.', schema: {type: string}}
       responses:
         '200':
@@ -336,6 +338,64 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Held'}}}
         '403': {$ref: '#/components/responses/Problem', description: 'Its rows would pass a cap on disclosures.'}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/rows:
+    get:
+      operationId: pageOfAnswers
+      tags: [programs]
+      summary: 'One page of the answers so far'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: relation, in: query, description: 'Only this output.', schema: {type: string}}
+        - {name: where, in: query, description: 'A column, one of = != < <= > >=, and a value. All must hold.', schema: {type: array, items: {type: string}}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: after, in: query, description: 'The `next` of the page before.', schema: {type: string}}
+      responses:
+        '200':
+          description: 'A page may be short, or empty, while `more` is true.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/AnswerPage'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'A parameter is wrong.'}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/why:
+    post:
+      operationId: why
+      tags: [programs]
+      summary: 'Why a row is an answer, or is not'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [relation, row], properties: {relation: {type: string}, row: {$ref: '#/components/schemas/Row'}}}}}
+      responses:
+        '200':
+          description: 'The verdict, and what it rests on.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'The relation is no output, or a column or value is wrong.'}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'Its facts have expired, or it has too many candidates.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/ask:
+    post:
+      operationId: ask
+      tags: [programs]
+      summary: 'Run a program once over history'
+      description: Takes an analyst's token. Closing the connection cancels it.
+      parameters:
+        - {name: start, in: query, description: 'As for adding a program. By default, as early as the facts that are kept allow.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: since, in: query, description: 'As for adding a program.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: through, in: query, description: 'By default, how far every depot has closed the streams that it reads.', schema: {$ref: '#/components/schemas/TimeIn'}}
+        - {name: progress, in: query, description: 'Adds a `question` line, and a `progress` line each second.', schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: 'Its source.'}}}
+      responses:
+        '200':
+          description: 'One Answer on each line, and then `{"done": true}`. Without that line the answers are not complete.'
+          content: {application/x-ndjson: {schema: {type: string}}}
+        '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/seals/{id}:
     get:
@@ -834,6 +894,47 @@ components:
         row: {$ref: '#/components/schemas/Row'}
         final: {const: true}
         seal: {$ref: '#/components/schemas/Seal'}
+    AnswerPage:
+      type: object
+      required: [answers, more, next]
+      properties:
+        answers: {type: array, items: {$ref: '#/components/schemas/Answer'}}
+        outputs: {type: object, description: 'The columns of each output.', additionalProperties: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}}
+        more: {type: boolean, description: 'Whether the node has further answers now.'}
+        next: {type: string}
+        origin: {type: integer, format: int64, description: 'Differs if the name has come to hold another program.'}
+        through: {$ref: '#/components/schemas/Time'}
+        expired_through: {$ref: '#/components/schemas/Time'}
+        suspended: {type: string}
+    Explanation:
+      type: object
+      required: [verdict, facts, awaits, tree]
+      properties:
+        verdict: {enum: [derived, refuted, waiting, no candidate]}
+        facts: {type: array, description: 'The deciding facts, without their private columns.', items: {$ref: '#/components/schemas/Row'}}
+        awaits: {type: array, items: {type: string}}
+        tree: {type: array, items: {$ref: '#/components/schemas/Reason'}}
+        version: {type: integer, description: 'The version of the program whose rules it goes by.'}
+        more: {type: boolean, description: 'More rows match than the tree shows.'}
+        incomplete: {type: boolean, description: 'Some node of the tree lacks children.'}
+        unreachable: {type: array, items: {type: string}, description: 'Depots whose facts could not be read.'}
+        written_off: {type: array, items: {type: string}}
+        start: {$ref: '#/components/schemas/Time'}
+        since: {$ref: '#/components/schemas/Time'}
+    Reason:
+      type: object
+      required: [kind, row]
+      properties:
+        kind: {enum: [rule, fact, static, absent, aggregate, candidate, refutation]}
+        relation: {type: string}
+        row: {$ref: '#/components/schemas/Row'}
+        times: {type: array, items: {type: string}, description: 'The columns of the row that are times.'}
+        text: {type: string, description: 'The rule or subgoal, as it is written.'}
+        value: {type: [string, number]}
+        needs: {type: array, items: {type: object, properties: {stream: {type: string}, through: {$ref: '#/components/schemas/Time'}, depots: {type: array, items: {type: string}}}}}
+        more: {type: boolean, description: 'Its children are a sample.'}
+        incomplete: {type: boolean}
+        because: {type: array, items: {$ref: '#/components/schemas/Reason'}}
     Through:
       description: 'The data of a `progress` or an `expired` event.'
       type: object

@@ -144,6 +144,9 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Estimates come from samples of the depots' logs, and refuse only what surely cannot fit](estimates-come-from-sampled-logs-and-refuse-cautiously.md): memory, growth and backfill before a deploy.
 - [A checkpoint that cannot be read is derived again](an-unreadable-checkpoint-is-derived-again.md): it once cost a depot its whole store.
 
+## Questions
+- [Questions and explanations run as ordinary programs](questions-run-as-ordinary-programs.md): no second evaluator, and how a run knows that it has every fact.
+
 ## Measuring
 - [The baseline](baseline.md): the first commit that ran whole, on 600 depots.
 - [Two billion facts](two-billion-facts.md): what only the full size showed.

@@ -9,6 +9,7 @@ import "./styles/base.css";
 import "./styles/parts.css";
 import "./styles/write.css";
 import "./styles/fleet.css";
+import "./styles/questions.css";
 
 takeTokenFromLinks();
 createRoot(document.getElementById("root")!).render(

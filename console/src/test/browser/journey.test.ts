@@ -100,6 +100,40 @@ describe("an analyst, with a real fleet", () => {
     await shoot(page, "seal");
   });
 
+  test("asks why there is that alert, and why there is not another", async () => {
+    const reasons = page.getByRole("list", { name: "Reasons" });
+    await click("button", "Why?");
+    await reasons.getByText("fact", { exact: true }).waitFor();
+    expect(await reasons.innerText()).toMatch(/scan[^]*P1[^]*2026-03-02 08:00:00[^]*holds/);
+    await shoot(page, "why-answer");
+    await click("button", "Close");
+
+    await click("button", "Why not…?");
+    await page.getByRole("dialog").getByLabel("parcel").fill("P2");
+    await click("button", "Explain");
+    await see("It awaits d000, d001, d002.");
+    await shoot(page, "why-not");
+    await click("button", "Close");
+  });
+
+  test("runs the draft on the real facts, and sees a chart", async () => {
+    await click("link", "Write");
+    await click("tab", "Ask");
+    await click("button", "Run on real facts");
+    await see("complete through 2026-03-03 09:00:00");
+    expect(await rows(page, "Answers of the question").count()).toBe(2);
+    const chart = page.getByRole("figure", { name: "Answers over time" });
+    expect(await chart.locator("rect title").allTextContents()).toEqual([
+      "2026-03-02 08:00:00: 1",
+      "2026-03-02 08:30:00: 1",
+    ]);
+    await shoot(page, "ask");
+    await click("link", "Watch");
+    await click("button", "Chart");
+    await chart.waitFor();
+    await shoot(page, "chart");
+  });
+
   test("sees markup in a fact as text, which does not run", async () => {
     await rows(page, "Answers").getByText(MARKUP).click();
     await page.getByRole("complementary", { name: "Seal" }).getByText(MARKUP).waitFor();

@@ -63,6 +63,27 @@ export type Answer = {
   seal: { id: string | null; needs: Need[]; written_off?: string[] };
 };
 export type Mark = { depot: string; stream: string; through: number; count: number };
+export type Reason = {
+  kind: "rule" | "fact" | "static" | "absent" | "aggregate" | "candidate" | "refutation";
+  relation?: string;
+  row: Row;
+  times?: string[];
+  text?: string;
+  value?: Value;
+  needs?: Need[];
+  more?: boolean;
+  incomplete?: boolean;
+  because?: Reason[];
+};
+export type Explanation = {
+  verdict: "derived" | "refuted" | "waiting" | "no candidate";
+  awaits: string[];
+  tree: Reason[];
+  more?: boolean;
+  unreachable?: string[];
+  start?: number;
+  since?: number;
+};
 export type Trial = {
   answers: { relation: string; row: Row; needs: Need[] }[];
   undefined_results: number;

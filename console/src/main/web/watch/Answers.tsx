@@ -1,15 +1,17 @@
-import { Download, Hourglass, Pause, Play, Stamp, Zap } from "lucide-react";
+import { ChartColumn, Download, Hourglass, ListTree, Pause, Play, Stamp, Zap } from "lucide-react";
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
-import type { Accepted, Relation } from "../api/types";
+import type { Accepted, Relation, Row } from "../api/types";
 import { cell, count, need, some, time } from "../format";
 import { Badge, Filter, matcher, Tabs } from "../ui/Bits";
+import { Chart } from "../ui/Chart";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Loading, Notice } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { HeldBackNotice } from "../why/Holders";
 import { csv, download } from "./csv";
+import { Explain } from "./Explain";
 import { Feed, type Kept, NOTHING, type Snapshot } from "./feed";
 import { Seal } from "./Seal";
 
@@ -72,6 +74,8 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
   const { answers, through, dropped } = paused ?? live;
   const [filter, setFilter] = useState("");
   const [open, setOpen] = useState<Kept>();
+  const [explained, setExplained] = useState<{ row?: Row }>();
+  const [charted, setCharted] = useState(false);
   const wanted = useDeferredValue(filter);
   const rows = useMemo(() => filtered(answers, relation, wanted), [answers, relation, wanted]);
   const own = useMemo(() => rowColumns(relation, rows), [relation, rows]);
@@ -107,6 +111,14 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
           {some(rows.length, "answer")}
           {through !== null && ` · complete through ${time(through)}`}
         </span>
+        <button onClick={() => setExplained({})}>
+          <ListTree /> Why not…?
+        </button>
+        {relation.columns.some(({ type }) => type === "time") && (
+          <button aria-pressed={charted} onClick={() => setCharted(!charted)}>
+            <ChartColumn /> Chart
+          </button>
+        )}
         <button onClick={() => setPaused(paused ? undefined : live)}>
           {paused ? (
             <>
@@ -125,6 +137,15 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
           <Download /> Export CSV
         </button>
       </div>
+      {charted && <Chart key={relation.name} relation={relation} rows={rows} />}
+      {explained && (
+        <Explain
+          program={name}
+          relation={relation}
+          row={explained.row}
+          onClose={() => setExplained(undefined)}
+        />
+      )}
       <div className="beside">
         <Table
           label="Answers"
@@ -135,7 +156,14 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
           isOpen={(one) => one.key === open?.key}
           empty={nothing}
         />
-        {sealed && <Seal answer={sealed} relation={relation} onClose={() => setOpen(undefined)} />}
+        {sealed && (
+          <Seal
+            answer={sealed}
+            relation={relation}
+            onExplain={() => setExplained(sealed)}
+            onClose={() => setOpen(undefined)}
+          />
+        )}
       </div>
     </>
   );

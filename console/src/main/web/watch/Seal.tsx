@@ -1,4 +1,4 @@
-import { Stamp, X } from "lucide-react";
+import { ListTree, Stamp, X } from "lucide-react";
 import { Fragment, useState } from "react";
 import { useSeal } from "../api/queries";
 import type { Answer, Mark, Relation } from "../api/types";
@@ -28,10 +28,12 @@ const COLUMNS: TableColumn<Mark>[] = [
 export function Seal({
   answer,
   relation,
+  onExplain,
   onClose,
 }: {
   answer: Answer;
   relation: Relation;
+  onExplain: () => void;
   onClose: () => void;
 }) {
   const { id, needs } = answer.seal;
@@ -43,6 +45,9 @@ export function Seal({
         <span className="grow">
           <Badge tone="good">final</Badge>
         </span>
+        <button onClick={onExplain}>
+          <ListTree /> Why?
+        </button>
         <button className="quiet" aria-label="Close the seal" onClick={onClose}>
           <X />
         </button>

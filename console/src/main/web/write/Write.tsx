@@ -7,6 +7,7 @@ import type { Accepted, Analysis, ProgramDetail, Schema } from "../api/types";
 import { some } from "../format";
 import { Badge, Tabs, useSettled } from "../ui/Bits";
 import { Empty, Loaded, Loading, Notice } from "../ui/States";
+import { AskPanel } from "./AskPanel";
 import { Deploy } from "./Deploy";
 import { Editor, type EditorHandle } from "./Editor";
 import { examplesFor } from "./examples";
@@ -17,7 +18,7 @@ import { TrialPanel } from "./TrialPanel";
 
 const DRAFT = "tallymark.draft";
 const TYPING_MS = 300;
-const TABS = ["Plan", "Rules", "Trial", "Schema"] as const;
+const TABS = ["Plan", "Rules", "Trial", "Ask", "Schema"] as const;
 
 export default function Write({ from }: { from?: string }) {
   return <Loaded query={useSchema()}>{(schema) => <Desk schema={schema} from={from} />}</Loaded>;
@@ -123,6 +124,9 @@ function Desk({ schema, from }: { schema: Schema; from?: string }) {
         {tab === "Plan" && (shown ? <Plan analysis={shown} schema={schema} /> : nothing)}
         {tab === "Rules" && (shown ? <RulesPanel analysis={shown} /> : nothing)}
         {tab === "Schema" && <SchemaPanel schema={schema} />}
+        <div className="pane" hidden={tab !== "Ask"}>
+          <AskPanel source={source} schema={schema} ready={!!ready} />
+        </div>
         <div className="pane" hidden={tab !== "Trial"}>
           {shown ? (
             <TrialPanel source={source} analysis={shown} schema={schema} ready={!!ready} />

@@ -89,7 +89,7 @@ public final class Compiler {
   }
 
   /** Whoever runs a plan with an end must still drop the answers that are stamped later. */
-  private static Result<Compiled> plan(Analysis whole, Layout layout, StartPoint startPoint) {
+  static Result<Compiled> plan(Analysis whole, Layout layout, StartPoint startPoint) {
     long until = startPoint.scope().until();
     return until == Time.FOR_EVER || ExactStamps.holdFor(whole)
         ? planFromStart(whole, layout, startPoint)

@@ -43,7 +43,17 @@ final class Help {
           new Group("For analysts, without a fleet", List.of("explain", "test", "eval", "lsp")),
           new Group(
               "For analysts, on a fleet",
-              List.of("deploy", "programs", "tail", "waiting", "held", "seal", "verify")),
+              List.of(
+                  "deploy",
+                  "programs",
+                  "ask",
+                  "tail",
+                  "export",
+                  "why",
+                  "waiting",
+                  "held",
+                  "seal",
+                  "verify")),
           OPERATORS,
           new Group(
               "For developers of Tallymark",

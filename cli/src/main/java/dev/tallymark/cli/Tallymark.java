@@ -16,9 +16,11 @@ import dev.tallymark.cli.fleet.RestoreCommand;
 import dev.tallymark.cli.fleet.SalvageCommand;
 import dev.tallymark.cli.fleet.UpCommand;
 import dev.tallymark.cli.lsp.LspCommand;
+import dev.tallymark.cli.remote.AskCommand;
 import dev.tallymark.cli.remote.CapCommand;
 import dev.tallymark.cli.remote.DeployCommand;
 import dev.tallymark.cli.remote.DepotCommand;
+import dev.tallymark.cli.remote.ExportCommand;
 import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
 import dev.tallymark.cli.remote.ProgramsCommand;
@@ -30,6 +32,7 @@ import dev.tallymark.cli.remote.TailCommand;
 import dev.tallymark.cli.remote.TokenCommand;
 import dev.tallymark.cli.remote.VerifyCommand;
 import dev.tallymark.cli.remote.WaitingCommand;
+import dev.tallymark.cli.remote.WhyCommand;
 import dev.tallymark.cli.trial.TestCommand;
 import java.io.PrintWriter;
 import java.util.List;
@@ -52,7 +55,10 @@ import picocli.CommandLine.Model.CommandSpec;
       LspCommand.class,
       DeployCommand.class,
       ProgramsCommand.class,
+      AskCommand.class,
       TailCommand.class,
+      ExportCommand.class,
+      WhyCommand.class,
       WaitingCommand.class,
       HeldCommand.class,
       SealCommand.class,

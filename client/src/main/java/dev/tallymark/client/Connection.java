@@ -55,18 +55,20 @@ public final class Connection implements AutoCloseable {
     return switch (fields.getOrDefault("event", "")) {
       case "progress" -> Optional.of(new Event.Progress(data.required("through").longValue()));
       case "expired" -> Optional.of(new Event.Expired(data.required("through").longValue()));
-      case "answer" ->
-          Optional.of(
-              new Event.Answer(
-                  data.required("relation").stringValue(),
-                  data.required("row"),
-                  data.path("final").asBoolean(false),
-                  data.at("/seal/id").stringValueOpt(),
-                  data.at("/seal/needs").valueStream().map(Connection::need).toList(),
-                  data.at("/seal/since").longValueOpt(),
-                  data.at("/seal/written_off").valueStream().map(JsonNode::asString).toList()));
+      case "answer" -> Optional.of(answer(data));
       default -> Optional.empty();
     };
+  }
+
+  static Event.Answer answer(JsonNode data) {
+    return new Event.Answer(
+        data.required("relation").stringValue(),
+        data.required("row"),
+        data.path("final").asBoolean(false),
+        data.at("/seal/id").stringValueOpt(),
+        data.at("/seal/needs").valueStream().map(Connection::need).toList(),
+        data.at("/seal/since").longValueOpt(),
+        data.at("/seal/written_off").valueStream().map(JsonNode::asString).toList());
   }
 
   private static Event.Need need(JsonNode json) {

@@ -55,10 +55,22 @@ final class Nodes {
 
   JsonNode once(URI node, String method, String path, String body)
       throws IOException, InterruptedException {
+    return send(request(node, path).method(method, HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  /** For a call that may work for longer than a node usually takes to reply. */
+  JsonNode postSlow(String path, String body) throws IOException, InterruptedException {
+    return insist(
+        node ->
+            send(
+                request(node, path)
+                    .timeout(patience.silence())
+                    .POST(HttpRequest.BodyPublishers.ofString(body))));
+  }
+
+  private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
     HttpResponse<String> response =
-        http.send(
-            request(node, path).method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
-            HttpResponse.BodyHandlers.ofString());
+        http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     if (response.statusCode() / 100 != 2) {
       throw failure(response.statusCode(), response.body());
     }
@@ -70,6 +82,18 @@ final class Nodes {
       throws IOException, InterruptedException {
     HttpRequest.Builder request = request(node, path);
     lastEventId.ifPresent(id -> request.header("Last-Event-ID", id));
+    return open(request);
+  }
+
+  /** The same for a call with a body, whose reply may be slow to begin. */
+  Lines post(URI node, String path, String body) throws IOException, InterruptedException {
+    return open(
+        request(node, path)
+            .timeout(patience.silence())
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  private Lines open(HttpRequest.Builder request) throws IOException, InterruptedException {
     var response = http.send(request.build(), HttpResponse.BodyHandlers.ofPublisher());
     var lines = new Lines(response.body(), patience.silence());
     if (response.statusCode() == 200) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -154,6 +155,31 @@ public final class TallyClient {
                     json.required("stream").stringValue(),
                     json.required("through").longValue()))
         .toList();
+  }
+
+  /**
+   * Runs a program once over history, and returns when the listener has had all of its answers.
+   * Interrupting the thread cancels it. Nothing stays deployed.
+   */
+  public void ask(Question question, Question.Listener listener)
+      throws IOException, InterruptedException {
+    question.run(nodes, listener);
+  }
+
+  /**
+   * Why a row is an answer, or is not: its {@code verdict}, {@code facts}, {@code awaits} and
+   * {@code tree}. The row may leave columns out.
+   */
+  public JsonNode why(String program, String relation, Map<String, ?> row)
+      throws IOException, InterruptedException {
+    String body = JsonMapper.shared().writeValueAsString(Map.of("relation", relation, "row", row));
+    return nodes.postSlow(path(program) + "/why", body);
+  }
+
+  /** Some of the answers so far. If a node is lost between two pages, some may come again. */
+  public AnswerQuery.Page page(String program, AnswerQuery query)
+      throws IOException, InterruptedException {
+    return AnswerQuery.Page.of(nodes.call("GET", path(program) + "/rows" + query.query(), ""));
   }
 
   public List<Mark> evidence(String seal) throws IOException, InterruptedException {

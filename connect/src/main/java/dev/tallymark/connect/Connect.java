@@ -9,11 +9,16 @@ import picocli.CommandLine.Command;
 @Command(
     name = "tallymark connect",
     description =
-        "Connects a fleet to Kafka and to webhooks. Each runs until it is killed, which is always safe.",
+        "Connects a fleet to Kafka, PostgreSQL and webhooks. Each runs until it is killed, which is always safe.",
     mixinStandardHelpOptions = true,
     version = "tallymark ${sys:tallymark.version:-(built from source)}",
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {KafkaSourceCommand.class, KafkaSinkCommand.class, WebhookCommand.class})
+    subcommands = {
+      KafkaSourceCommand.class,
+      KafkaSinkCommand.class,
+      PostgresCommand.class,
+      WebhookCommand.class
+    })
 public final class Connect {
   private Connect() {}
 

@@ -69,6 +69,7 @@ public final class DepotNode implements Depot {
     calls = new Calls(host, new Routing());
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
+    LogEndReplies.serve(host, catalog, committed);
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }

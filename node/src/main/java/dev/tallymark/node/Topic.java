@@ -36,5 +36,10 @@ public enum Topic {
   WRONG_KEY,
 
   /** Between tally nodes: how far subscribers have come, while a program is being replaced. */
-  VERSIONS
+  VERSIONS,
+
+  /** Between a tally node and a depot's owner: where its log ends, when a question is asked. */
+  LOG_END,
+  /** Between tally nodes: whether a question is complete, and that its node lives. */
+  QUESTION
 }

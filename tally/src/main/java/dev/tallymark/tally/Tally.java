@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
 import dev.tallymark.tally.view.SiteTrouble;
 import dev.tallymark.tally.view.View;
@@ -29,6 +30,7 @@ public interface Tally {
   record Answer(
       Relation relation,
       byte[] values,
+      long stamp,
       Need need,
       Optional<String> seal,
       String cursor,
@@ -63,6 +65,16 @@ public interface Tally {
      * The next events, about {@code max} at most. The subscriber is woken when there may be more.
      */
     List<Event> poll(int max);
+
+    /** How many of the answers that this node has now are still to be polled, at most. */
+    default long unread() {
+      return 0;
+    }
+
+    /** Resumes after all that has been polled, at any tally node. */
+    default String cursor() {
+      return "";
+    }
 
     /** Whether the program has been removed. */
     boolean ended();
@@ -151,6 +163,14 @@ public interface Tally {
   /** Gives programs and static relations new versions. */
   default Replacements replacements() {
     throw new UnsupportedOperationException("this node only serves answers");
+  }
+
+  default List<Relation> outputs(Deployment program) {
+    return List.of();
+  }
+
+  default Questions questions() {
+    throw new UnsupportedOperationException("this node runs no questions");
   }
 
   /** Why the program's answers have stopped, if they have. */

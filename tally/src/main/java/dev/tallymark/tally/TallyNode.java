@@ -2,6 +2,7 @@ package dev.tallymark.tally;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Kennel;
@@ -27,8 +28,11 @@ import dev.tallymark.tally.answers.AnswerLane;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.copy.Note;
 import dev.tallymark.tally.disclose.Disclosures;
+import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
+import dev.tallymark.tally.question.Questions;
 import dev.tallymark.tally.replace.Replacements;
+import dev.tallymark.tally.twin.DrainCheck;
 import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.upgrade.Version1Programs;
 import dev.tallymark.tally.view.Lookout;
@@ -74,6 +78,7 @@ public final class TallyNode implements Tally {
   private final Map<Lane, AnswerMender> menders = new EnumMap<>(Lane.class);
   private final SiteReports sites;
   private final Lookout lookout;
+  private final Questions questions;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
@@ -119,6 +124,7 @@ public final class TallyNode implements Tally {
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
+    questions = new Questions(host, genesis, catalog, answers, this::checkTwin);
     plans.replanWhereNeeded(catalog.current());
     askForVersion();
     host.network().listen(Topic.FLOW, this::receiveForward);
@@ -177,6 +183,16 @@ public final class TallyNode implements Tally {
   @Override
   public Optional<String> suspended(Deployment program) {
     return answers.suspended(program);
+  }
+
+  @Override
+  public List<Relation> outputs(Deployment program) {
+    return planOf(program).plan().outputs();
+  }
+
+  @Override
+  public Questions questions() {
+    return questions;
   }
 
   @Override
@@ -320,6 +336,14 @@ public final class TallyNode implements Tally {
                 question
                     .apply(twin)
                     .ifPresent(said -> host.clock().after(0, () -> reply.accept(said))));
+  }
+
+  private void checkTwin(LaneShard shard, DrainCheck check, Consumer<List<Place>> reply) {
+    threadOf(shard)
+        .hand(
+            twin ->
+                twin.check(check)
+                    .ifPresent(ends -> host.clock().after(0, () -> reply.accept(ends))));
   }
 
   private ShardThread threadOf(LaneShard place) {

@@ -41,12 +41,12 @@ public final class PrivateColumns {
     return sources.keySet().stream().anyMatch(position -> position.relation().equals(relation));
   }
 
-  Optional<String> source(String relation, int column) {
+  public Optional<String> source(String relation, int column) {
     return Optional.ofNullable(sources.get(new Position(relation, column)));
   }
 
   /** The variables that hold private values anywhere in a body, each with its source. */
-  Map<Variable, String> variables(List<Literal> body) {
+  public Map<Variable, String> variables(List<Literal> body) {
     var found = new LinkedHashMap<Variable, String>();
     for (Atom atom : Literals.atoms(body)) {
       for (int i = 0; i < atom.arguments().size(); i++) {

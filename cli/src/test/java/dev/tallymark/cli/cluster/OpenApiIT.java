@@ -130,6 +130,10 @@ class OpenApiIT {
         () ->
             !api.call(tally, "GET", MISSING + "/waiting", "", 200).json().get("depots").isEmpty());
     api.call(tally, "GET", MISSING + "/held", "", 200);
+    api.call(tally, "GET", MISSING + "/rows?where=depot=d000&limit=5", "", 200);
+    api.call(tally, "POST", "/v1/ask?start=0", program("missing"), 200);
+    String why = "{\"relation\": \"missing\", \"row\": {\"parcel\": \"P3\"}}";
+    api.call(tally, "POST", MISSING + "/why", why, 200);
     var reply =
         tally.http().send(tally.request(MISSING + "/answers").build(), BodyHandlers.ofLines());
     api.check(

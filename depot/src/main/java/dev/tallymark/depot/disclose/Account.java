@@ -1,10 +1,12 @@
 package dev.tallymark.depot.disclose;
 
+import dev.tallymark.node.fleet.QuestionName;
+
 /** Whom a depot's ledger charges: a program, by its name, and a person. */
 public record Account(String program, String author) implements Comparable<Account> {
   /** All questions of one kind share an account, since each has a name of its own. */
   public static Account of(String program, String author) {
-    return new Account(program, author);
+    return new Account(QuestionName.account(program), author);
   }
 
   @Override

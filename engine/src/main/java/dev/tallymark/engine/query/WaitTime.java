@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The time of a wait, computed over the integers, as the analyzer derived it. Only the final value
  * is cut to 64 bits: a time beyond them is for ever, and one below them asks for no wait.
  */
-final class WaitTime {
+public final class WaitTime {
   private static final BigInteger NEVER = BigInteger.valueOf(Time.NEVER);
   private static final BigInteger FOR_EVER = BigInteger.valueOf(Time.FOR_EVER);
 
@@ -30,7 +30,7 @@ final class WaitTime {
   private LongUnaryOperator periodEdge = LongUnaryOperator.identity();
 
   /** {@code leaves} gives a register for each part of the term that is not arithmetic. */
-  WaitTime(Term term, ToIntFunction<Term> leaves) {
+  public WaitTime(Term term, ToIntFunction<Term> leaves) {
     if (term instanceof Term.Call call && CalendarPeriods.areUsedBy(call)) {
       functor = call.functor();
       register = -1;
@@ -61,7 +61,7 @@ final class WaitTime {
   }
 
   /** Puts the time in the register {@code result}, and says whether it has a value. */
-  boolean compute(long[] registers, int result) {
+  public boolean compute(long[] registers, int result) {
     try {
       registers[result] = narrow(registers);
       return true;

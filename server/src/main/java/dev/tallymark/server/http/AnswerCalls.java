@@ -43,6 +43,16 @@ final class AnswerCalls {
         });
   }
 
+  void page(Exchange exchange) {
+    Session<Tally> session = ProgramCalls.servingCritical(exchange, supervisor);
+    ProgramCalls.find(
+        session,
+        program -> {
+          session.requireServing(tally -> tally.health(program.priority()));
+          new AnswerPage(session, schema.get(), program).read();
+        });
+  }
+
   void waiting(Exchange exchange) {
     Session<Tally> session = ProgramCalls.serving(exchange, supervisor);
     ProgramCalls.find(

@@ -23,6 +23,7 @@ final class AnswerStream {
   private final Exchange exchange;
   private final Supplier<Schema> schema;
   private Tally.@Nullable Subscription subscription;
+  private AnswerFilter filter = AnswerFilter.ALL;
   private long since;
   private boolean scheduled;
   private boolean spoke;
@@ -35,9 +36,12 @@ final class AnswerStream {
 
   void start(Deployment program, Optional<String> cursor) {
     since = program.startPoint().since().orElse(0);
+    if (AnswerFilter.isAskedFor(exchange)) {
+      filter = AnswerFilter.of(exchange, session.ask(it -> it.role().outputs(program)));
+    }
     subscription =
         session
-            .ask(machines -> subscribe(machines.role(), program, cursor))
+            .ask(machines -> subscribe(machines.role(), program, cursor, this::wake))
             .orElseThrow(
                 () ->
                     new Problem(
@@ -50,10 +54,11 @@ final class AnswerStream {
     pump();
   }
 
-  private Optional<Tally.Subscription> subscribe(
-      Tally tally, Deployment program, Optional<String> cursor) {
+  /** Empty if no node made the cursor. */
+  static Optional<Tally.Subscription> subscribe(
+      Tally tally, Deployment program, Optional<String> cursor, Runnable wake) {
     try {
-      return Optional.of(tally.subscribe(program, cursor, this::wake));
+      return Optional.of(tally.subscribe(program, cursor, wake));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }
@@ -78,7 +83,10 @@ final class AnswerStream {
     if (exchange.response().writeQueueFull()) {
       return;
     }
-    List<Tally.Event> events = session.ask(_ -> source.poll(Tally.Subscription.EVENTS_A_POLL));
+    List<Tally.Event> events =
+        session.ask(_ -> source.poll(Tally.Subscription.EVENTS_A_POLL)).stream()
+            .filter(filter::passes)
+            .toList();
     if (!events.isEmpty()) {
       spoke = true;
       exchange.response().write(Events.text(schema.get(), since, events));

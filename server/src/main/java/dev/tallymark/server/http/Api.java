@@ -33,6 +33,9 @@ public final class Api {
   private static final String PRIORITY = PROGRAM + "/priority";
   private static final String VERSIONS = PROGRAM + "/versions";
   private static final String STATIC = "/v1/statics/:name";
+  private static final String ASK = "/v1/ask";
+  private static final String ROWS = PROGRAM + "/rows";
+  private static final String WHY = PROGRAM + "/why";
   private static final String SNAPSHOT = "/v1/snapshot";
   private static final String ME = "/v1/me";
   private static final String SEAL = "/v1/seals/:id";
@@ -86,6 +89,9 @@ public final class Api {
     routes.add("PUT", PROGRAM, elsewhere);
     routes.add("DELETE", PROGRAM, elsewhere);
     routes.add("POST", RESUME, elsewhere);
+    routes.add("POST", ASK, elsewhere);
+    routes.add("POST", WHY, elsewhere);
+    routes.add("GET", ROWS, elsewhere);
     routes.add("PUT", PRIORITY, elsewhere);
     routes.add("GET", VERSIONS, elsewhere);
     routes.add("PUT", STATIC, elsewhere);
@@ -134,6 +140,7 @@ public final class Api {
     routes.add(
         "PUT", PRIORITY, gate.forAnalysts(new PriorityCalls(supervisor, bodies, restarts)::put));
     routes.add("GET", ANSWERS, gate.forAnalysts(answers::answers));
+    routes.add("GET", ROWS, gate.forAnalysts(answers::page));
     routes.add("GET", WAITING, gate.forAnalysts(answers::waiting));
     routes.add("GET", HELD, gate.forAnalysts(answers::held));
     routes.add("GET", SEAL, gate.forAnalysts(answers::seal));
@@ -167,6 +174,9 @@ public final class Api {
     routes.add("GET", "/v1/fleet", gate.forAnalysts(fleet::fleet));
     routes.add("GET", "/v1/fleet/programs", gate.forAnalysts(fleet::programs));
     routes.add("GET", "/v1/fleet/lateness", gate.forAnalysts(fleet::lateness));
+    var questions = new QuestionThreads(genesis);
+    routes.add("POST", ASK, gate.forAnalysts(new AskCall(supervisor, bodies, questions)::post));
+    routes.add("POST", WHY, gate.forAnalysts(new WhyCall(supervisor, bodies, questions)::post));
     var drafts = new DraftCalls(genesis, bodies);
     routes.add("POST", "/v1/drafts/analysis", gate.forAnalysts(drafts::analysis));
     routes.add("POST", "/v1/drafts/estimate", gate.forAnalysts(programs::estimate));

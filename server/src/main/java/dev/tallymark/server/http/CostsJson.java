@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Leash;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.view.TwinView;
@@ -23,6 +24,9 @@ final class CostsJson {
     ObjectNode json = Json.object().put("now", now);
     ArrayNode list = json.putArray("programs");
     for (Deployment program : view.fleet().programs().values()) {
+      if (QuestionName.isQuestion(program.name())) {
+        continue;
+      }
       View.Output output = requireNonNull(view.outputs().get(program.id()));
       ObjectNode one =
           list.addObject()

@@ -34,6 +34,18 @@ final class Events {
     return text.finish();
   }
 
+  /** Answers alone, each as one line of JSON. */
+  static String lines(Schema schema, long since, List<Tally.Answer> answers) {
+    var text = new JsonText();
+    for (Tally.Answer answer : answers) {
+      text.json().writeStartObject();
+      answer(text, schema, since, answer);
+      text.json().writeEndObject();
+      text.raw("\n");
+    }
+    return text.finish();
+  }
+
   private static String nameOf(Tally.Event event) {
     return switch (event) {
       case Tally.Answer _ -> "answer";

@@ -132,6 +132,11 @@ public final class Exchange {
     return values.stream().findFirst();
   }
 
+  /** For a parameter that may be given several times. */
+  List<String> queries(String name) {
+    return queryParameters().getAll(name);
+  }
+
   Set<String> queryNames() {
     return request().query() == null ? Set.of() : queryParameters().names();
   }
@@ -183,6 +188,12 @@ public final class Exchange {
 
   void after(long millis, Runnable step) {
     loop.after(millis, () -> step(step));
+  }
+
+  /** Unlike {@link #after}, this keeps nothing once the exchange is over, so it may be long. */
+  void deadline(long millis, Runnable step) {
+    long timer = loop.vertx().setTimer(millis, _ -> step(step));
+    whenFinished(() -> loop.vertx().cancelTimer(timer));
   }
 
   /** Repeats a step until the exchange is over. */

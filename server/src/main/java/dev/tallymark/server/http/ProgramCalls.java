@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramQuota;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
@@ -88,7 +89,7 @@ final class ProgramCalls {
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
           Deployment program = programs(session).get(name);
-          if (program != null) {
+          if (program != null && !QuestionName.isQuestion(name)) {
             then.accept(program);
           } else if (fresh) {
             throw new Problem(
@@ -313,7 +314,9 @@ final class ProgramCalls {
         _ -> {
           ObjectNode body = Json.object();
           ArrayNode list = body.putArray("programs");
-          programs(session).values().forEach(program -> list.add(summary(session, program)));
+          programs(session).values().stream()
+              .filter(program -> !QuestionName.isQuestion(program.name()))
+              .forEach(program -> list.add(summary(session, program)));
           exchange.reply(200, body);
         });
   }

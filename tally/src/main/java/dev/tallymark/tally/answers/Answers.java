@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
@@ -210,6 +211,11 @@ public final class Answers {
 
   OptionalLong keptMillis() {
     return fleet.retention().answersMillis();
+  }
+
+  /** The origins of the one-off questions. */
+  Set<Long> questions() {
+    return QuestionName.among(fleet).stream().map(Deployment::origin).collect(Collectors.toSet());
   }
 
   NavigableMap<Long, AnswerLog> byOrigin() {

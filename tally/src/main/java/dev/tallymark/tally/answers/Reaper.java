@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -54,7 +55,12 @@ final class Reaper {
   private void expire(long keep) {
     var seen = new HashMap<Long, Long>();
     long latest = Time.NEVER;
+    Set<Long> questions = answers.questions();
     for (AnswerLog log : answers.byOrigin().values()) {
+      if (questions.contains(log.program())) {
+        // Its answers are about the past, and go as soon as its caller has read them.
+        continue;
+      }
       long progress = progressSeen.getOrDefault(log.program(), Time.NEVER);
       // When every depot has left, time stands still.
       seen.put(log.program(), log.progress() == Time.FOR_EVER ? progress : log.progress());

@@ -111,6 +111,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public long unread() {
+    return log.isRemoved() ? 0 : log.length() - position;
+  }
+
+  @Override
   public boolean ended() {
     return log.isRemoved();
   }
@@ -148,10 +153,17 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             : Optional.of(new SealId(log.program(), need, stored.tuple().stamp()).encode());
     String cursor = named.isEmpty() || position % ANSWERS_A_LONG_CURSOR == 0 ? cursor() : "";
     return new Tally.Answer(
-        stored.relation(), stored.tuple().values(), need, seal, cursor, stored.version());
+        stored.relation(),
+        stored.tuple().values(),
+        stored.tuple().stamp(),
+        need,
+        seal,
+        cursor,
+        stored.version());
   }
 
-  private String cursor() {
+  @Override
+  public String cursor() {
     return new Bookmark(
             log.program(),
             log.name(),

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** The links from every twin of every shard to one receiver, and its places in their outboxes. */
 public final class Inbox {
@@ -88,6 +89,12 @@ public final class Inbox {
 
   public long silentMillis(int shard, String node) {
     return links.get(new TwinName(shard, node)) instanceof Inlink link ? link.silentMillis() : 0;
+  }
+
+  /** Whether it has taken all up to these places, which are in the order of their shards. */
+  public boolean hasAll(List<Place> places) {
+    return IntStream.range(0, places.size())
+        .allMatch(shard -> trails.of(shard).has(places.get(shard)));
   }
 
   public boolean hasHeardEveryShard() {

@@ -135,6 +135,14 @@ public final class Outbox {
     return length;
   }
 
+  /** Seals all that has been added, and says where that ends. */
+  public Place sealEnd() {
+    if (length() > (statement == null ? 0 : statement.length)) {
+      repeat();
+    }
+    return new Place(lives.current(), length);
+  }
+
   /** The twin's checkpoint has the length as it is now. */
   public void checkpointed() {
     checkpointed = length;

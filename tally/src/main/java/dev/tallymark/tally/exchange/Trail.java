@@ -24,6 +24,10 @@ public final class Trail {
     return known == null || known < place.position();
   }
 
+  boolean has(Place place) {
+    return positions.getOrDefault(place.life(), 0L) >= place.position();
+  }
+
   List<Place> places() {
     return positions.entrySet().stream().map(at -> new Place(at.getKey(), at.getValue())).toList();
   }

@@ -35,6 +35,7 @@ import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.disclose.DisclosureQueue;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Outbox;
+import dev.tallymark.tally.exchange.Place;
 import dev.tallymark.tally.exchange.Trail;
 import java.util.ArrayList;
 import java.util.List;
@@ -305,6 +306,17 @@ public final class Twin {
   /** Who holds the program back. Empty if it cannot say just now. */
   public Optional<List<Tally.Waiting>> waiting(long program) {
     return waitingReplies.of(program);
+  }
+
+  /** Where its outboxes end, if they now have all that the check asks for. Answers come last. */
+  public Optional<List<Place>> check(DrainCheck check) {
+    boolean met = check.isMetBy(frontier, inbox, evaluations);
+    if (!leaving.isEmpty() || !evaluations.areAtRest()) {
+      turn.within(0);
+    }
+    return met && leaving.isEmpty() && !notary.limits().containsKey(check.program())
+        ? Optional.of(outboxes.all().map(Outbox::sealEnd).toList())
+        : Optional.empty();
   }
 
   public Readings readings() {

@@ -1,0 +1,67 @@
+package dev.tallymark.analyzer;
+
+import dev.tallymark.analyzer.lookback.FirstFact;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RestrictedProgram;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.seal.Time;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The plan of a one-off question.
+ *
+ * @param covered says which answers it gives. It is what was asked for, unless facts have expired.
+ */
+public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
+  /** A window that is rounded to buckets can take several steps to leave the expired facts. */
+  private static final int MAX_STEPS = 12;
+
+  /**
+   * Plans for as many of these answers as the facts after {@code expiredThrough} can give. If they
+   * can give none, the plan reads expired facts, and the catalog will refuse it.
+   */
+  public static Result<QuestionPlan> of(
+      Program program, Layout layout, StartPoint asked, long expiredThrough) {
+    return Analyzer.analyze(ScopedProgram.of(program, asked.scope()))
+        .then(analysis -> plan(analysis, layout, kept(analysis, asked, expiredThrough)));
+  }
+
+  private static Result<QuestionPlan> plan(Analysis analysis, Layout layout, StartPoint covered) {
+    return Compiler.plan(analysis, layout, FirstFact.narrow(analysis, covered))
+        .then(compiled -> Result.of(new QuestionPlan(compiled, covered), List.of()));
+  }
+
+  private static StartPoint kept(Analysis analysis, StartPoint asked, long expiredThrough) {
+    if (expiredThrough == Time.NEVER || firstRead(analysis, asked) > expiredThrough) {
+      return asked;
+    }
+    long start = Math.max(asked.start(), expiredThrough);
+    for (int step = 0; step < MAX_STEPS && start <= LookBack.LAST_CLOCK; step++) {
+      var later = new StartPoint(start, asked.since(), asked.scope());
+      long first = firstRead(analysis, later);
+      if (first > expiredThrough) {
+        return later;
+      }
+      if (first <= asked.firstFact()) {
+        break;
+      }
+      // The first step is exact for a window of a fixed length. Later ones grow.
+      start += (expiredThrough + 1 - first) << Math.max(0, 2 * (step - 1));
+    }
+    // It reads everything. If it waits for nothing, then fewer facts give only true answers.
+    return analysis.points().stream().noneMatch(Analysis.Waits.class::isInstance)
+        ? new StartPoint(asked.start(), OptionalLong.of(expiredThrough + 1), asked.scope())
+        : asked;
+  }
+
+  private static long firstRead(Analysis analysis, StartPoint startPoint) {
+    return RestrictedProgram.of(analysis, FirstFact.narrow(analysis, startPoint))
+        .lookBack()
+        .earliest();
+  }
+}

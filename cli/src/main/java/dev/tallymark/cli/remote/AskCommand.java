@@ -1,0 +1,126 @@
+package dev.tallymark.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallymark.client.Event;
+import dev.tallymark.client.Question;
+import dev.tallymark.client.Refused;
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code tallymark ask}. */
+@Command(
+    name = "ask",
+    description = "Runs a program once over history, and prints its final answers.",
+    footer = {
+      "%nNothing stays deployed, and Ctrl-C cancels it. It exits with 0 only if the answers are complete.",
+      "Example: tallymark ask late.dl --start now-6h --csv > late.csv"
+    })
+public final class AskCommand extends RemoteCommand {
+  /** Progress comes about once a second, and is shown once in so many times. */
+  private static final int REPORTS_A_NOTE = 3;
+
+  @Parameters(paramLabel = "FILE", description = "The program, or - for standard input.")
+  private String file;
+
+  @Option(
+      names = "--start",
+      paramLabel = "T",
+      converter = Times.TimeConverter.class,
+      description = "The answers that became final after this time. Default: all that are kept.")
+  private @Nullable Long start;
+
+  @Option(
+      names = "--through",
+      paramLabel = "T",
+      converter = Times.TimeConverter.class,
+      description = "The answers up to this time, once it is closed. Default: what is closed now.")
+  private @Nullable Long through;
+
+  @Option(
+      names = "--since",
+      paramLabel = "T",
+      converter = Times.TimeConverter.class,
+      description = "Hides the facts before this time, which may change the answers.")
+  private @Nullable Long since;
+
+  @Option(names = "--relation", paramLabel = "NAME", description = "Only this output.")
+  private @Nullable String relation;
+
+  @Option(names = "--csv", description = "Prints CSV, for a spreadsheet.")
+  private boolean csv;
+
+  @Override
+  Exit run(Fleet fleet) throws IOException, InterruptedException {
+    var question =
+        new Question(Whereabouts.read(file), optional(start), optional(since), optional(through));
+    var listener = new Printing();
+    try {
+      fleet.subscriber().ask(question, listener);
+    } catch (Refused e) {
+      if (e.status() != 422) {
+        throw e;
+      }
+      String detail = e.problem().path("detail").asString();
+      throw new Failure(Exit.NO, detail.replace("--> question.dl:", "--> " + file + ":"));
+    }
+    out().flush();
+    note(Table.count(listener.answers, "answer") + listener.covered + ".");
+    return Exit.DONE;
+  }
+
+  private static OptionalLong optional(@Nullable Long time) {
+    return time == null ? OptionalLong.empty() : OptionalLong.of(time);
+  }
+
+  private final class Printing implements Question.Listener {
+    private @Nullable AnswerPrinter printer;
+    private String covered = "";
+    private long answers;
+    private int reports;
+
+    @Override
+    public void started(JsonNode question) {
+      AnswerPrinter.Format plain = json ? AnswerPrinter.Format.JSON : AnswerPrinter.Format.TEXT;
+      printer =
+          new AnswerPrinter(
+              out(),
+              csv ? AnswerPrinter.Format.CSV : plain,
+              AnswerPrinter.chosen(question.path("outputs"), relation));
+      covered =
+          time(question, "start", " after ")
+              + time(question, "since", " on the facts since ")
+              + (question.path("through").isNumber()
+                  ? time(question, "through", ", complete through ")
+                  : ", since some depot has closed nothing yet");
+    }
+
+    @Override
+    public void answer(Event.Answer answer) {
+      requireNonNull(printer).print(answer);
+      answers += relation == null || relation.equals(answer.relation()) ? 1 : 0;
+    }
+
+    @Override
+    public void progress(JsonNode progress) {
+      if (++reports % REPORTS_A_NOTE == 0) {
+        JsonNode percent = progress.at("/backfill/percent");
+        note(
+            percent.isNumber()
+                ? "Reading history: " + percent.asInt() + "%."
+                : "Waiting for the depots"
+                    + time(progress, "through", ", which have reached ")
+                    + ".");
+      }
+    }
+
+    private static String time(JsonNode json, String member, String words) {
+      return json.path(member).isNumber() ? words + Times.show(json.path(member).asLong()) : "";
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tallymark.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A one-off question over history.
+ *
+ * @param source a program
+ * @param start by default, as early as the facts that are kept allow
+ * @param since hides the facts before it, which may change the answers
+ * @param through by default, how far every depot has closed
+ */
+public record Question(
+    String source, OptionalLong start, OptionalLong since, OptionalLong through) {
+  /** A question that has broken off this often is not asked again. */
+  private static final int MAX_TRIES = 3;
+
+  /** Hears the answers, and how the question is going. */
+  @FunctionalInterface
+  public interface Listener {
+    void answer(Event.Answer answer);
+
+    /** Comes first, with its {@code start}, {@code through} and {@code outputs}. */
+    default void started(JsonNode question) {}
+
+    /** Comes about once a second. */
+    default void progress(JsonNode progress) {}
+  }
+
+  public static Question of(String source) {
+    return new Question(source, OptionalLong.empty(), OptionalLong.empty(), OptionalLong.empty());
+  }
+
+  public Question startingAt(long time) {
+    return new Question(source, OptionalLong.of(time), since, through);
+  }
+
+  public Question through(long time) {
+    return new Question(source, start, since, OptionalLong.of(time));
+  }
+
+  /** If a node is lost, it asks another about the same times, and passes on only what is new. */
+  void run(Nodes nodes, Listener listener) throws IOException, InterruptedException {
+    var reading = new Reading(this, listener);
+    for (int tries = 1; ; tries++) {
+      Lines lines = nodes.insist(node -> reading.question.open(nodes, node));
+      try (lines) {
+        reading.readToTheEnd(lines);
+        return;
+      } catch (Refused e) {
+        throw e;
+      } catch (IOException e) {
+        if (tries == MAX_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Lines open(Nodes nodes, URI node) throws IOException, InterruptedException {
+    var path = new StringBuilder("/v1/ask?progress=true");
+    start.ifPresent(time -> path.append("&start=").append(time));
+    since.ifPresent(time -> path.append("&since=").append(time));
+    through.ifPresent(time -> path.append("&through=").append(time));
+    return nodes.post(node, path.toString(), source);
+  }
+
+  private static final class Reading {
+    private final Listener listener;
+    private final Set<UUID> seen = new HashSet<>();
+    private Question question;
+    private boolean started;
+
+    Reading(Question question, Listener listener) {
+      this.question = question;
+      this.listener = listener;
+    }
+
+    void readToTheEnd(Lines lines) throws IOException, InterruptedException {
+      for (String line = lines.next(); line != null; line = lines.next()) {
+        JsonNode json = JsonMapper.shared().readTree(line);
+        if (json.path("done").asBoolean(false)) {
+          return;
+        } else if (json.has("error")) {
+          int status = json.at("/error/status").asInt();
+          throw status < 500
+              ? new Refused(status, json.get("error"))
+              : new IOException(status + ": " + json.get("error"));
+        } else if (json.has("question")) {
+          begin(json.get("question"));
+        } else if (json.has("progress")) {
+          listener.progress(json.get("progress"));
+        } else if (json.has("row")) {
+          Event.Answer answer = Connection.answer(json);
+          if (seen.add(answer.digest(""))) {
+            listener.answer(answer);
+          }
+        }
+      }
+      throw new IOException("the node ended the question before it was complete");
+    }
+
+    private void begin(JsonNode json) {
+      if (!started) {
+        started = true;
+        question =
+            new Question(
+                question.source,
+                json.path("start").longValueOpt(),
+                json.path("since").longValueOpt(),
+                json.path("through").longValueOpt());
+        listener.started(json);
+      }
+    }
+  }
+}

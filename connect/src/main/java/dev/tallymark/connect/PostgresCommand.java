@@ -1,0 +1,119 @@
+package dev.tallymark.connect;
+
+import dev.tallymark.client.AnswerQuery;
+import dev.tallymark.client.Refused;
+import dev.tallymark.client.TallyClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tallymark connect postgres}. */
+@Command(
+    name = "postgres",
+    sortOptions = false,
+    description = "Keeps a program's answers in PostgreSQL, each once, in a table for each output.")
+final class PostgresCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresCommand.class);
+  private static final int ANSWERS_A_TRANSACTION = 5_000;
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  /**
+   * The classes of SQLSTATE that trying again cannot mend: bad data, a constraint, a wrong
+   * password, no such database or schema, and a missing right or column.
+   */
+  private static final List<String> HOPELESS = List.of("22", "23", "28", "3D", "3F", "42", "54");
+
+  @Option(names = "--program", required = true, paramLabel = "NAME", description = "Its name.")
+  private String program;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "URL",
+      description = "Such as jdbc:postgresql://db.example/reports?user=tallymark.")
+  private String url;
+
+  @Option(names = "--password-file", paramLabel = "FILE", description = "Holds the password.")
+  private @Nullable Path passwordFile;
+
+  @Option(
+      names = "--schema",
+      paramLabel = "NAME",
+      description = "Where the tables go. It is created if need be (default: tallymark).")
+  private String schema = "tallymark";
+
+  @Option(
+      names = "--every",
+      paramLabel = "SPAN",
+      description = "How often to look for new answers (default: 500ms).")
+  private Duration every = Duration.ofMillis(500);
+
+  @Mixin private FleetOptions fleet;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!url.startsWith("jdbc:postgresql:")) {
+      throw new Stop("--to takes a URL that begins with jdbc:postgresql:.");
+    }
+    TallyClient tally = fleet.tallies();
+    var properties = new Properties();
+    properties.setProperty("socketTimeout", "120");
+    properties.setProperty("reWriteBatchedInserts", "true");
+    if (passwordFile != null) {
+      properties.setProperty("password", Files.readString(passwordFile).strip());
+    }
+    while (true) {
+      try (Connection database = DriverManager.getConnection(url, properties)) {
+        copy(tally, database);
+      } catch (SQLException e) {
+        if (HOPELESS.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
+          throw new Stop("PostgreSQL refused: " + e.getMessage());
+        }
+        LOG.warn("still trying PostgreSQL: {}", e.getMessage());
+        Thread.sleep(RETRY);
+      }
+    }
+  }
+
+  /** Each connection goes on from the database's own cursor, which may be older after a crash. */
+  private void copy(TallyClient tally, Connection database)
+      throws SQLException, InterruptedException {
+    var tables = new PostgresTables(database, schema, program);
+    Optional<String> cursor = tables.open(page(tally, 1, Optional.empty()).json());
+    while (true) {
+      AnswerQuery.Page page = page(tally, ANSWERS_A_TRANSACTION, cursor);
+      tables.store(page);
+      cursor = Optional.of(page.next());
+      if (!page.more()) {
+        Thread.sleep(every);
+      }
+    }
+  }
+
+  private AnswerQuery.Page page(TallyClient tally, int limit, Optional<String> after)
+      throws InterruptedException {
+    while (true) {
+      try {
+        return tally.page(program, new AnswerQuery(Optional.empty(), List.of(), limit, after));
+      } catch (Refused e) {
+        throw new Stop("The fleet refused a call with " + e.getMessage());
+      } catch (IOException e) {
+        LOG.warn("still trying the tally nodes: {}", e.getMessage());
+      }
+    }
+  }
+}

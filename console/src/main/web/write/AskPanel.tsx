@@ -1,0 +1,147 @@
+import { Download, History, Play, Square } from "lucide-react";
+import { useEffect, useRef, useState } from "react";
+import { ask, type Asked, MOST_ANSWERS } from "../api/ask";
+import { json } from "../api/http";
+import type { Fleet, Schema } from "../api/types";
+import { count, some, time } from "../format";
+import { Badge, Tabs } from "../ui/Bits";
+import { Chart } from "../ui/Chart";
+import { rowColumns } from "../ui/rowColumns";
+import { Empty, Notice } from "../ui/States";
+import { Table } from "../ui/Table";
+import { csv, download } from "../watch/csv";
+
+const HOUR = 3_600_000;
+const SPANS = [
+  ["the last hour", HOUR],
+  ["the last 6 hours", 6 * HOUR],
+  ["the last 24 hours", 24 * HOUR],
+  ["all history", 0],
+] as const;
+
+/** Under a manual clock the present is the furthest close, if any is known. */
+async function startOf(span: number, schema: Schema): Promise<number | undefined> {
+  if (span === 0) return undefined;
+  if (schema.clock === "wall") return Date.now() - span;
+  const closes = Object.values((await json<Fleet>("fleet")).leading).filter((one) => one !== null);
+  return closes.length > 0 ? Math.max(...closes) - span : undefined;
+}
+
+export function AskPanel(props: { source: string; schema: Schema; ready: boolean }) {
+  const { source, schema, ready } = props;
+  const [span, setSpan] = useState<number>(schema.clock === "wall" ? HOUR : 0);
+  const [asked, setAsked] = useState<Asked & { source: string }>();
+  const running = useRef<AbortController>(undefined);
+  useEffect(() => () => running.current?.abort(), []);
+
+  async function run() {
+    running.current?.abort();
+    const own = (running.current = new AbortController());
+    const show = (news: Asked) => running.current === own && setAsked({ ...news, source });
+    try {
+      await ask(source, await startOf(span, schema), own.signal, show);
+    } catch (error) {
+      show({ state: "failed", answers: [], outputs: [], trouble: (error as Error).message });
+    }
+  }
+
+  return (
+    <>
+      <div className="toolbar">
+        <label htmlFor="ask-span">The answers of</label>
+        <select id="ask-span" value={span} onChange={(event) => setSpan(+event.target.value)}>
+          {SPANS.map(([words, millis]) => (
+            <option key={millis} value={millis}>
+              {words}
+            </option>
+          ))}
+        </select>
+        <span className="grow" />
+        {asked?.state === "running" ? (
+          <button onClick={() => running.current?.abort()}>
+            <Square /> Cancel
+          </button>
+        ) : (
+          <button className="primary" disabled={!ready} onClick={run}>
+            <Play /> Run on real facts
+          </button>
+        )}
+      </div>
+      {asked ? (
+        <Outcome asked={asked} old={asked.source !== source} />
+      ) : (
+        <Empty icon={History} title="Ask the depots">
+          <p>
+            The draft runs once over the stored facts, behind all deployed programs. Nothing stays
+            deployed.
+          </p>
+        </Empty>
+      )}
+    </>
+  );
+}
+
+function Outcome({ asked, old }: { asked: Asked; old: boolean }) {
+  const [chosen, setChosen] = useState("");
+  const relation = asked.outputs.find(({ name }) => name === chosen) ?? asked.outputs[0];
+  const rows = asked.answers.filter((answer) => answer.relation === relation?.name);
+  const complete = asked.state === "complete";
+  return (
+    <>
+      {asked.trouble && <Notice tone="bad">{asked.trouble}</Notice>}
+      {asked.state === "too many" && (
+        <Notice tone="warn">
+          This page stops at about {count(MOST_ANSWERS)} answers. The command line gives them all.
+        </Notice>
+      )}
+      <div className="toolbar">
+        <h2>{some(rows.length, "final answer")}</h2>
+        <span className="grow" role="status">
+          <Standing asked={asked} /> {old && <Badge tone="warn">changed since this run</Badge>}
+        </span>
+        <button
+          disabled={!relation || !complete}
+          onClick={() => download(`${relation!.name}.csv`, csv(relation!, rows))}
+        >
+          <Download /> Export CSV
+        </button>
+      </div>
+      {asked.outputs.length > 1 && (
+        <Tabs
+          tabs={asked.outputs.map(({ name }) => name)}
+          chosen={relation!.name}
+          onChoose={setChosen}
+        />
+      )}
+      {relation && (
+        <>
+          <Chart key={relation.name} relation={relation} rows={rows} />
+          <Table
+            label="Answers of the question"
+            rows={rows}
+            columns={rowColumns(relation, rows)}
+            empty={complete && <p className="none">None, up to what every depot has closed.</p>}
+          />
+        </>
+      )}
+      {(asked.start != null || asked.since != null) && (
+        <p className="muted foot">
+          {asked.start != null && `These are the answers after ${time(asked.start)}. `}
+          {asked.since != null && `Facts before ${time(asked.since)} have expired.`}
+        </p>
+      )}
+    </>
+  );
+}
+
+function Standing({ asked: { state, through, percent } }: { asked: Asked }) {
+  if (state === "running") {
+    return <Badge tone="plain">reading{percent === undefined ? "…" : `, ${percent}%`}</Badge>;
+  }
+  if (state !== "complete") return <Badge tone="warn">not complete</Badge>;
+  return through == null ? (
+    <Badge tone="warn">some depot has closed nothing yet</Badge>
+  ) : (
+    <Badge tone="good">complete through {time(through)}</Badge>
+  );
+}

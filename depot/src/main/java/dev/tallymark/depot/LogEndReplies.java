@@ -1,0 +1,31 @@
+package dev.tallymark.depot;
+
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.link.LogEnd;
+import dev.tallymark.seal.Mark;
+import java.util.List;
+
+/** Tells a tally node where the committed log ends, so that a question can cover all of it. */
+final class LogEndReplies {
+  private LogEndReplies() {}
+
+  static void serve(Host host, Catalog catalog, CommittedLog log) {
+    host.network()
+        .listen(
+            Topic.LOG_END,
+            (from, body) -> {
+              long round = LogEnd.decodeRequest(body);
+              if (log.leads() && catalog.current().tallies().contains(from)) {
+                host.network().send(from, Topic.LOG_END, endOf(log, round).encode());
+              }
+            });
+  }
+
+  private static LogEnd endOf(CommittedLog log, long round) {
+    CommittedLog.Prefix all = log.prefix(log.length());
+    List<Long> closes = all.marks().stream().map(Mark::through).toList();
+    return new LogEnd(round, all.position(), closes, all.horizon());
+  }
+}

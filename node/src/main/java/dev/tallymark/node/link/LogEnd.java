@@ -1,0 +1,36 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import java.util.List;
+
+/**
+ * A depot's reply to a tally node that has asked where its committed log ends.
+ *
+ * @param round as the tally node gave it
+ * @param closes by stream number
+ * @param horizon the greatest finite close
+ */
+public record LogEnd(long round, long position, List<Long> closes, long horizon) {
+  public static byte[] encodeRequest(long round) {
+    return new Out().fixed(round).toBytes();
+  }
+
+  public static long decodeRequest(byte[] body) {
+    return new In(body).fixed();
+  }
+
+  public byte[] encode() {
+    return new Out()
+        .fixed(round)
+        .natural(position)
+        .list(closes, (close, out) -> out.signed(close))
+        .signed(horizon)
+        .toBytes();
+  }
+
+  public static LogEnd decode(byte[] body) {
+    var in = new In(body);
+    return new LogEnd(in.fixed(), in.natural(), in.list(In::signed), in.signed());
+  }
+}

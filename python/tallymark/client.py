@@ -1,0 +1,236 @@
+"""The calls of an analyst, at whichever tally node answers."""
+
+import collections
+import datetime
+import http.client
+import json
+import pathlib
+import ssl
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
+
+# A node says something on every stream at least every 15 s, and explains a row within 120 s.
+SILENCE_SECONDS = 45
+WHY_SECONDS = 130
+QUESTION_TRIES = 3
+REMEMBERED_ANSWERS = 1_000_000
+
+Answer = collections.namedtuple("Answer", "relation row seal")
+Answer.__doc__ = "A final answer. Its row is a dict, with times in milliseconds since 1970."
+
+
+class Refused(Exception):
+    """A node understood the call and said no. `problem` has its reply."""
+
+    def __init__(self, problem):
+        super().__init__(problem.get("detail"))
+        self.problem = problem
+        self.status = problem.get("status")
+
+
+class Unavailable(Exception):
+    """No node gave a whole reply in time. It is safe to make the call again."""
+
+
+class Answers(list):
+    """All the answers that were asked for, which are complete through the time `through`."""
+
+    def __init__(self, outputs, through):
+        super().__init__()
+        self.outputs = outputs
+        self.through = through
+
+    def frame(self, relation=None):
+        """One output as a pandas DataFrame, with times in UTC."""
+        import pandas
+
+        if relation is None and len(self.outputs) != 1:
+            raise ValueError("name one of the outputs: " + ", ".join(self.outputs))
+        relation = relation or next(iter(self.outputs))
+        rows = [answer.row for answer in self if answer.relation == relation]
+        types = {"symbol": "string", "unsigned": "uint64", "float": "float64"}
+        columns = {}
+        for column in self.outputs[relation]:
+            values = pandas.Series([row[column["name"]] for row in rows], dtype="object")
+            values = values.astype(types.get(column["type"], "int64"))
+            if column["type"] == "time":
+                values = values.astype("datetime64[ms]").dt.tz_localize("UTC")
+            columns[column["name"]] = values
+        return pandas.DataFrame(columns)
+
+
+class Client:
+    """A call that gets no reply goes to the next node, for `patience` seconds."""
+
+    def __init__(self, urls, token, authority=None, patience=120):
+        """`authority` is the text of the fleet's authority.pem, if it has TLS of its own."""
+        self._urls = collections.deque([urls] if isinstance(urls, str) else urls)
+        self._token = token
+        self._tls = ssl.create_default_context(cadata=authority)
+        self._patience = patience
+
+    @classmethod
+    def from_cluster(cls, path):
+        """With the nodes and the analysts' token of a cluster.json, or of its directory."""
+        path = pathlib.Path(path)
+        cluster = json.loads((path / "cluster.json" if path.is_dir() else path).read_text())
+        urls = [node["url"] for node in cluster["nodes"] if node["role"] == "tally"]
+        return cls(urls, cluster["analyst_token"], cluster.get("authority"))
+
+    def deploy(self, name, source, start=None, since=None, priority=None):
+        """Starts a program, and returns its analysis."""
+        query = {"start": _millis(start), "since": _millis(since), "priority": priority}
+        return self._call("PUT", _program(name), query, source)
+
+    def delete(self, name):
+        try:
+            self._call("DELETE", _program(name))
+        except Refused as refusal:
+            # An attempt whose reply was lost may have deleted it.
+            if refusal.status != 404:
+                raise
+
+    def ask(self, source, start=None, through=None, since=None):
+        """Runs a program once over history. It returns all of its answers, or raises."""
+        query = {"start": _millis(start), "through": _millis(through), "since": _millis(since)}
+        for _ in range(QUESTION_TRIES):
+            try:
+                with self._open("POST", "/v1/ask", dict(query, progress="true"), source) as reply:
+                    return _read_question(reply)
+            except (OSError, http.client.HTTPException) as error:
+                last = error
+        raise Unavailable(f"the question broke off: {last}")
+
+    def answers(self, name, relation=None, where=()):
+        """A program's answers so far. `where` has conditions such as "depot=d007"."""
+        query = {"relation": relation, "where": [where] if isinstance(where, str) else list(where)}
+        found, seen, page = None, set(), {"more": True, "next": None}
+        while page["more"]:
+            paging = {"limit": 10_000, "after": page["next"]}
+            page = self._call("GET", _program(name) + "/rows", {**query, **paging})
+            if found is None:
+                outputs = page.get("outputs", {})
+                found = Answers({relation: outputs[relation]} if relation else outputs, None)
+            found.through = page.get("through", found.through)
+            for answer in map(_answer, page["answers"]):
+                if _identity(answer) not in seen:
+                    seen.add(_identity(answer))
+                    found.append(answer)
+        return found
+
+    def why(self, name, relation, row):
+        """Why a row is an answer, or is not. The row may leave columns out."""
+        body = json.dumps({"relation": relation, "row": row}, default=_millis)
+        return self._call("POST", _program(name) + "/why", body=body, timeout=WHY_SECONDS)
+
+    def subscribe(self, name, through=None):
+        """Yields all answers so far and then each new one, until they are complete `through` a time.
+
+        If its node is lost it goes on at another, and leaves out the answers that come again.
+        """
+        cursor, seen, end = None, collections.OrderedDict(), _millis(through)
+        while True:
+            headers = {"Last-Event-ID": cursor} if cursor else {}
+            try:
+                with self._open("GET", _program(name) + "/answers", headers=headers) as reply:
+                    for event in _events(reply):
+                        cursor = event.get("id", cursor)
+                        data = json.loads(event["data"])
+                        if event["event"] == "answer" and _identity(_answer(data)) not in seen:
+                            seen[_identity(_answer(data))] = True
+                            if len(seen) > REMEMBERED_ANSWERS:
+                                seen.popitem(last=False)
+                            yield _answer(data)
+                        elif event["event"] == "progress" and end is not None:
+                            if data["through"] >= end:
+                                return
+            except (OSError, http.client.HTTPException):
+                self._urls.rotate(-1)
+
+    def _call(self, method, path, query=None, body=None, timeout=SILENCE_SECONDS):
+        def read(reply):
+            with reply:
+                return json.loads(reply.read() or "null")
+
+        return self._open(method, path, query, body, timeout=timeout, then=read)
+
+    def _open(self, method, path, query=None, body=None, headers=None, timeout=SILENCE_SECONDS,
+              then=lambda reply: reply):
+        given = {name: value for name, value in (query or {}).items() if value is not None}
+        target = path + ("?" + urllib.parse.urlencode(given, doseq=True) if given else "")
+        deadline = time.monotonic() + self._patience
+        while True:
+            request = urllib.request.Request(
+                self._urls[0] + target,
+                data=None if body is None else body.encode(),
+                headers={"Authorization": "Bearer " + self._token, **(headers or {})},
+                method=method)
+            try:
+                return then(urllib.request.urlopen(request, timeout=timeout, context=self._tls))
+            except urllib.error.HTTPError as error:
+                last = error.read().decode(errors="replace")
+                if error.code < 500 and error.code not in (408, 429):
+                    raise Refused(json.loads(last)) from None
+            except (OSError, http.client.HTTPException) as error:
+                last = error
+            if time.monotonic() > deadline:
+                raise Unavailable(f"no tally node gave a reply. The last said: {last}")
+            self._urls.rotate(-1)
+            time.sleep(0.2)
+
+
+def _read_question(reply):
+    answers = None
+    for line in map(json.loads, _whole_lines(reply)):
+        if "row" in line:
+            answers.append(_answer(line))
+        elif "question" in line:
+            answers = Answers(line["question"]["outputs"], line["question"]["through"])
+        elif line.get("done"):
+            return answers
+        elif "error" in line and line["error"]["status"] < 500:
+            raise Refused(line["error"])
+    raise ConnectionError("its answers are not complete")
+
+
+def _whole_lines(reply):
+    return (line.decode().rstrip("\n") for line in reply if line.endswith(b"\n"))
+
+
+def _events(reply):
+    event = {}
+    for line in _whole_lines(reply):
+        name, _, value = line.partition(": ")
+        if name:
+            event[name] = value
+        elif not line:
+            if "data" in event:
+                yield event
+            event = {}
+
+
+def _answer(data):
+    return Answer(data["relation"], data["row"], data["seal"])
+
+
+def _identity(answer):
+    return answer.relation, json.dumps(answer.row)
+
+
+def _program(name):
+    return "/v1/programs/" + urllib.parse.quote(name, safe="")
+
+
+def _millis(moment):
+    """Takes milliseconds, ISO 8601, or a datetime. The last two must have an offset."""
+    if isinstance(moment, str):
+        moment = datetime.datetime.fromisoformat(moment.replace("Z", "+00:00"))
+    if not isinstance(moment, datetime.datetime):
+        return None if moment is None else int(moment)
+    if moment.tzinfo is None:
+        raise ValueError("a time must have its zone, as in tzinfo=datetime.timezone.utc")
+    return (moment - EPOCH) // datetime.timedelta(milliseconds=1)

@@ -1,0 +1,148 @@
+package dev.tallymark.server;
+
+import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.core.CompileBudget;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.CostConstants;
+import dev.tallymark.node.estimate.Estimate;
+import dev.tallymark.node.estimate.Estimator;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.seal.Invariant;
+import dev.tallymark.tally.question.Caller;
+import dev.tallymark.tally.question.QuestionFailed;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compiles one-off questions within the limits that programs have. It has threads of its own, so
+ * that no burst of questions delays a deploy. Its methods wait, and are for a question's thread.
+ */
+public final class QuestionCompiler {
+  private static final Logger LOG = LoggerFactory.getLogger(QuestionCompiler.class);
+  private static final int THREADS = 2;
+  private static final int MAX_WAITING = 1_024;
+
+  /** A question's bounds make it costlier to plan than its draft, which must not undo a verdict. */
+  private static final int TIMES_THE_BUDGET = 3;
+
+  /** Whose work it is, and whether they have gone away. */
+  public record Client(String name, BooleanSupplier gone) {}
+
+  private final Genesis genesis;
+  private final FairExecutor threads = new FairExecutor("question", THREADS, MAX_WAITING);
+
+  public QuestionCompiler(Genesis genesis) {
+    this.genesis = genesis;
+  }
+
+  public <T> T compute(Client client, Source source, Supplier<Result<T>> passes) {
+    var outcome = new CompletableFuture<Result<T>>();
+    threads.execute(client.name, () -> run(client, source, passes, outcome));
+    try {
+      Result<T> result = outcome.get();
+      return result.value().orElseThrow(() -> new QuestionFailed(result.diagnostics()));
+    } catch (InterruptedException _) {
+      throw new CancellationException();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof QuestionFailed failed) {
+        throw failed;
+      }
+      LOG.error("the compiler failed on a question", e.getCause());
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "The compiler failed on this question. That is a defect in Tallymark, and the node's log has the details.");
+    }
+  }
+
+  /** Work that would crowd a depot goes to the shards, as it does for a program. */
+  public Caller.Accepted accept(
+      Client client,
+      Source source,
+      FleetProfile fleet,
+      Function<Layout, Result<QuestionPlan>> planner) {
+    Caller.Accepted atDepots =
+        compute(client, source, () -> accept(source, LocalWork.AT_DEPOTS, planner));
+    if (fleet.depots().isEmpty() || atDepots.compiled().outline().remainder().isEmpty()) {
+      return atDepots;
+    }
+    try {
+      Estimate estimate = estimate(client, source, fleet, atDepots);
+      if (!estimate.crowdsADepot(fleet)) {
+        return atDepots;
+      }
+      Caller.Accepted onShards =
+          compute(client, source, () -> accept(source, LocalWork.ON_SHARDS, planner));
+      return estimate(client, source, fleet, onShards).isFarBetterThan(estimate)
+          ? onShards
+          : atDepots;
+    } catch (QuestionFailed _) {
+      return atDepots;
+    }
+  }
+
+  private Estimate estimate(
+      Client client, Source source, FleetProfile fleet, Caller.Accepted accepted) {
+    Compiler.Compiled compiled = accepted.plan().compiled();
+    return compute(
+        client,
+        source,
+        () ->
+            Result.of(
+                Estimator.estimate(
+                    genesisOf(accepted),
+                    fleet,
+                    CostConstants.DEFAULT,
+                    compiled.plan(),
+                    compiled.lookBack()),
+                List.of()));
+  }
+
+  private Result<Caller.Accepted> accept(
+      Source source, LocalWork localWork, Function<Layout, Result<QuestionPlan>> planner) {
+    return planner
+        .apply(new Layout.Fleet(genesis.fleet().shards().size(), localWork))
+        .then(
+            plan ->
+                CompiledProgram.of(source, plan.compiled().plan(), plan.compiled().lookBack())
+                    .then(made -> checked(source, new Caller.Accepted(plan, made, localWork))));
+  }
+
+  private Result<Caller.Accepted> checked(Source source, Caller.Accepted accepted) {
+    var budget = new CompileBudget(StartupCost.STEPS * TIMES_THE_BUDGET, () -> {});
+    return new StartupCost(genesisOf(accepted), source, budget)
+        .check(accepted.plan().compiled().plan(), accepted.compiled().outline())
+        .then(_ -> Result.of(accepted, List.of()));
+  }
+
+  private Genesis genesisOf(Caller.Accepted accepted) {
+    return genesis.atRevision(accepted.compiled().plan().schemaRevision());
+  }
+
+  private static <T> void run(
+      Client client,
+      Source source,
+      Supplier<Result<T>> passes,
+      CompletableFuture<Result<T>> outcome) {
+    try {
+      var guard = new CompileGuard(client.gone);
+      guard.run();
+      outcome.complete(
+          new CompileBudget(CompileBudget.STEPS * TIMES_THE_BUDGET, guard).limit(source, passes));
+    } catch (RuntimeException | StackOverflowError | Invariant.Broken e) {
+      outcome.completeExceptionally(e);
+    }
+  }
+}

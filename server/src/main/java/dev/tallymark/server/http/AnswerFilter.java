@@ -1,0 +1,113 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.Tally;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** The answers that a request's {@code relation} and {@code where} parameters ask for. */
+record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
+  static final AnswerFilter ALL = new AnswerFilter(Optional.empty(), List.of());
+
+  private static final int MAX_CONDITIONS = 32;
+  private static final Pattern CONDITION = Pattern.compile("(?s)([^=!<>]+)(<=|>=|!=|=|<|>)(.*)");
+
+  /** One column compared with a constant. */
+  record Condition(int column, String operator, Term constant) {
+    boolean holds(List<Object> row) {
+      int order = compare(row.get(column));
+      return switch (operator) {
+        case "=" -> order == 0;
+        case "!=" -> order != 0;
+        case "<" -> order < 0;
+        case "<=" -> order <= 0;
+        case ">" -> order > 0;
+        default -> order >= 0;
+      };
+    }
+
+    private int compare(Object value) {
+      if (!(constant instanceof Term.Numeric(long bits, Type type))) {
+        return Arrays.compare(
+            ((String) value).codePoints().toArray(),
+            ((Term.Symbol) constant).value().codePoints().toArray());
+      }
+      return switch (type) {
+        case FLOAT ->
+            Double.compare(Double.longBitsToDouble((Long) value), Double.longBitsToDouble(bits));
+        case UNSIGNED -> Long.compareUnsigned((Long) value, bits);
+        default -> Long.compare((Long) value, bits);
+      };
+    }
+  }
+
+  static boolean isAskedFor(Exchange exchange) {
+    return exchange.query("relation").isPresent() || !exchange.queries("where").isEmpty();
+  }
+
+  static AnswerFilter of(Exchange exchange, List<Relation> outputs) {
+    List<String> where = exchange.queries("where");
+    Optional<String> name = exchange.query("relation");
+    if (name.isEmpty() && where.isEmpty()) {
+      return ALL;
+    }
+    if (where.size() > MAX_CONDITIONS) {
+      throw new Problem(400, "Give `where` at most " + MAX_CONDITIONS + " times.");
+    }
+    Relation relation =
+        name.isEmpty() && outputs.size() == 1
+            ? outputs.getFirst()
+            : RowValues.output(outputs, name.orElse(""));
+    return new AnswerFilter(
+        Optional.of(relation.name()), where.stream().map(it -> condition(relation, it)).toList());
+  }
+
+  /** Every event that is no answer passes. */
+  boolean passes(Tally.Event event) {
+    if (relation.isEmpty() || !(event instanceof Tally.Answer answer)) {
+      return true;
+    }
+    if (!answer.relation().name().equals(relation.get())) {
+      return false;
+    }
+    List<Object> row = Values.decode(answer.values());
+    return conditions.stream().allMatch(condition -> condition.holds(row));
+  }
+
+  private static Condition condition(Relation relation, String text) {
+    Matcher parts = CONDITION.matcher(text);
+    if (!parts.matches()) {
+      throw new Problem(
+          400, "`where` is a column, one of = != < <= > >=, and a value, as in `depot=d007`.");
+    }
+    int position = RowValues.column(relation, parts.group(1));
+    Column column = relation.columns().get(position);
+    return new Condition(
+        position, parts.group(2), RowValues.parse(column, json(column.type(), parts.group(3))));
+  }
+
+  /** In a query, an offset's plus sign has often been read as a space. */
+  private static JsonNode json(Type type, String text) {
+    if (type == Type.SYMBOL) {
+      return Json.tree(text);
+    }
+    if (text.matches("-?\\d{1,20}")) {
+      return Json.tree(new BigInteger(text));
+    }
+    return Json.tree(
+        text.matches("-?\\d{1,30}(\\.\\d{1,30})?([eE]-?\\d{1,3})?")
+            ? new BigDecimal(text)
+            : text.replace(' ', '+'));
+  }
+}

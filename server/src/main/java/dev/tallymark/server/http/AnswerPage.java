@@ -1,0 +1,100 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.Tally;
+import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One reply of {@code GET /v1/programs/{name}/rows}. It reads the answers a batch at a time, as a
+ * subscriber does, so a filter that matches nothing holds up nobody else.
+ */
+final class AnswerPage {
+  private static final int USUAL_LIMIT = 1_000;
+  private static final int MAX_LIMIT = 10_000;
+  private static final long MAX_BYTES = 4 << 20;
+
+  /** A page ends after looking at about so many answers, however few have passed the filter. */
+  private static final int MAX_POLLS = 200_000 / Tally.Subscription.EVENTS_A_POLL;
+
+  private final Session<Tally> session;
+  private final Schema schema;
+  private final long since;
+  private final int limit;
+  private final AnswerFilter filter;
+  private final Tally.Subscription subscription;
+  private final List<Tally.Answer> answers = new ArrayList<>();
+  private final ObjectNode rest = Json.object();
+  private long bytes;
+  private int polls;
+
+  AnswerPage(Session<Tally> session, Schema schema, Deployment program) {
+    this.session = session;
+    this.schema = schema;
+    Exchange exchange = session.exchange();
+    since = program.startPoint().since().orElse(0);
+    limit = exchange.query("limit").map(AnswerPage::limit).orElse(USUAL_LIMIT);
+    List<Relation> outputs = session.ask(machines -> machines.role().outputs(program));
+    filter = AnswerFilter.of(exchange, outputs);
+    rest.put("origin", program.origin()).putObject("outputs");
+    outputs.forEach(it -> rest.withObjectProperty("outputs").set(it.name(), AskJson.columns(it)));
+    Optional<String> after = exchange.query("after");
+    subscription =
+        session
+            .ask(machines -> AnswerStream.subscribe(machines.role(), program, after, () -> {}))
+            .orElseThrow(() -> new Problem(400, "`after` must be the `next` of an earlier page."));
+    session.whenFinished(subscription::cancel);
+  }
+
+  void read() {
+    session.exchange().requireValidToken();
+    int wanted = Math.min(limit - answers.size(), Tally.Subscription.EVENTS_A_POLL);
+    session.ask(_ -> subscription.poll(wanted)).stream().filter(filter::passes).forEach(this::take);
+    boolean more = session.ask(_ -> subscription.unread()) > 0;
+    if (more && answers.size() < limit && bytes < MAX_BYTES && ++polls < MAX_POLLS) {
+      session.exchange().later(this::read);
+      return;
+    }
+    if (session.ask(_ -> subscription.ended())) {
+      throw new Problem(404, "The program has been removed.");
+    }
+    rest.put("more", more).put("next", session.<String>ask(_ -> subscription.cursor()));
+    session
+        .exchange()
+        .reply(
+            "application/json",
+            session.exchange().loop().vertx().executeBlocking(this::body, false));
+  }
+
+  private void take(Tally.Event event) {
+    switch (event) {
+      case Tally.Answer answer -> {
+        answers.add(answer);
+        bytes += answer.values().length;
+      }
+      case Tally.Progress progress -> rest.put("through", progress.through());
+      case Tally.Expired expired -> rest.put("expired_through", expired.through());
+      case Tally.Status status -> status.suspended().ifPresent(why -> rest.put("suspended", why));
+    }
+  }
+
+  /** No line of JSON has a line break in it. */
+  private Buffer body() {
+    String list = Events.lines(schema, since, answers).strip().replace('\n', ',');
+    return Buffer.buffer("{\"answers\":[" + list + "]," + rest.toString().substring(1) + "\n");
+  }
+
+  private static int limit(String text) {
+    int limit = text.matches("\\d{1,5}") ? Integer.parseInt(text) : 0;
+    if (limit < 1 || limit > MAX_LIMIT) {
+      throw new Problem(400, "`limit` must be from 1 to " + MAX_LIMIT + ".");
+    }
+    return limit;
+  }
+}

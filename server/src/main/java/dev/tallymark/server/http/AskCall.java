@@ -1,0 +1,191 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.seal.Time;
+import dev.tallymark.server.Json;
+import dev.tallymark.server.host.Supervisor;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Ask;
+import dev.tallymark.tally.question.Question;
+import dev.tallymark.tally.question.QuestionFailed;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code POST /v1/ask}: a program's answers over history, one on each line. */
+final class AskCall {
+  private static final long MAX_MINUTES = 30;
+
+  /** A question that fails sooner than this still gets a status that says so. */
+  private static final long HEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Supervisor<Tally> supervisor;
+  private final Bodies bodies;
+  private final QuestionThreads threads;
+
+  AskCall(Supervisor<Tally> supervisor, Bodies bodies, QuestionThreads threads) {
+    this.supervisor = supervisor;
+    this.bodies = bodies;
+    this.threads = threads;
+  }
+
+  void post(Exchange exchange) {
+    Optional<StartPoint> start = StartJson.ofQuery(exchange);
+    OptionalLong through = through(exchange);
+    boolean verbose = exchange.query("progress").filter("true"::equals).isPresent();
+    bodies.whole(
+        exchange,
+        ProgramCalls.MAX_SOURCE_BYTES,
+        bytes -> {
+          var source = new Source("question.dl", ProgramCalls.decode(bytes));
+          Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
+          // A question is gone when it ends, so the audit log has to keep what was asked.
+          exchange.remarks().put("source", source.text());
+          threads.start(
+              session,
+              steps ->
+                  new Reply(exchange, steps, start(steps, source, start, through), verbose).send(),
+              problem -> fail(exchange, problem));
+          exchange.deadline(
+              TimeUnit.MINUTES.toMillis(MAX_MINUTES),
+              () ->
+                  fail(
+                      exchange,
+                      new Problem(
+                          408,
+                          "A question may take %d minutes. Give a later `start`, or a `through` that every depot has closed."
+                              .formatted(MAX_MINUTES))));
+        });
+  }
+
+  private static Ask start(
+      QuestionThreads.Steps steps,
+      Source source,
+      Optional<StartPoint> start,
+      OptionalLong through) {
+    try {
+      return new Ask(steps, source, start, through);
+    } catch (QuestionFailed failed) {
+      if (failed.kind() != QuestionFailed.Kind.EXPIRED) {
+        throw failed;
+      }
+      String detail =
+          failed.getMessage()
+              + " Give a later `start`, bound its rules in time, or give a `since` after the expired"
+              + " facts. That hides all earlier facts, so answers may differ.";
+      throw new Problem(422, detail)
+          .with("expired_through", steps.fleet().retention().expiredThrough())
+          .with(
+              "diagnostics",
+              List.of(Json.object().put("severity", "error").put("message", detail)));
+    }
+  }
+
+  private static OptionalLong through(Exchange exchange) {
+    return exchange
+        .query("through")
+        .map(
+            text -> {
+              OptionalLong time = Times.ofQuery(text);
+              if (time.isEmpty()
+                  || !(Times.isClock(time.getAsLong()) || time.getAsLong() == Time.FOR_EVER)) {
+                throw new Problem(
+                    400, "`through` must be %s, within 2^53 ms of 1970.".formatted(Times.FORMS));
+              }
+              return time;
+            })
+        .orElse(OptionalLong.empty());
+  }
+
+  /** Once the status has been sent, the last line says what went wrong, in place of "done". */
+  private static void fail(Exchange exchange, Problem problem) {
+    if (!exchange.response().headWritten()) {
+      throw problem;
+    }
+    exchange.response().write(Json.object().set("error", problem.body()) + "\n");
+    exchange.end();
+  }
+
+  /** Writes on the question's thread, and reads no more answers than the socket takes. */
+  private record Reply(Exchange exchange, QuestionThreads.Steps steps, Ask ask, boolean verbose) {
+    void send() {
+      long startedAt = System.nanoTime();
+      long toldAt = startedAt;
+      long count = 0;
+      if (verbose) {
+        write(Json.object().set("question", AskJson.question(ask)) + "\n");
+      }
+      while (true) {
+        Question.Batch batch = ask.next();
+        count += batch.answers().size();
+        long now = System.nanoTime();
+        if (!batch.answers().isEmpty() || now - startedAt > HEAD_NANOS) {
+          write(
+              Events.lines(
+                  steps.genesis().schema(), ask.covered().since().orElse(0), batch.answers()));
+        }
+        if (batch.state() instanceof Question.Complete complete) {
+          finish(complete);
+          return;
+        }
+        if (verbose
+            && now - toldAt > PROGRESS_NANOS
+            && batch.state() instanceof Question.Running(long through)) {
+          ObjectNode progress = AskJson.progress(through, count, ask.usage());
+          write(Json.object().set("progress", progress) + "\n");
+          toldAt = System.nanoTime();
+        }
+      }
+    }
+
+    private void finish(Question.Complete complete) {
+      ObjectNode last = Json.object().put("done", true);
+      if (!complete.writtenOff().isEmpty()) {
+        last.set("written_off", Json.tree(complete.writtenOff()));
+      }
+      exchange.later(
+          () -> {
+            begin();
+            exchange.response().write(last + "\n");
+            exchange.end();
+          });
+    }
+
+    private void write(String text) {
+      steps.<Boolean>onLoop(
+          done -> {
+            begin();
+            if (!text.isEmpty()) {
+              exchange.response().write(text);
+            }
+            if (exchange.response().writeQueueFull()) {
+              exchange.response().drainHandler(_ -> done.accept(true));
+            } else {
+              done.accept(true);
+            }
+          });
+    }
+
+    private void begin() {
+      exchange.requireValidToken();
+      if (!exchange.response().headWritten()) {
+        exchange.response().putHeader("X-Accel-Buffering", "no");
+        header("Tallymark-Start", ask.covered().start());
+        header("Tallymark-Since", ask.covered().firstFact());
+        header("Tallymark-Through", ask.through());
+        exchange.beginStream("application/x-ndjson");
+      }
+    }
+
+    private void header(String name, long time) {
+      if (time != Time.NEVER) {
+        exchange.response().putHeader(name, Long.toString(time));
+      }
+    }
+  }
+}

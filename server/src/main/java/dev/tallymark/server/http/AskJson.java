@@ -1,0 +1,48 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.server.Json;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Ask;
+import java.util.Locale;
+import java.util.Optional;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The lines that {@code ask} adds for a caller who wants to follow its progress. */
+final class AskJson {
+  private AskJson() {}
+
+  static ObjectNode question(Ask ask) {
+    ObjectNode json =
+        Json.object()
+            .put("start", FleetJson.time(ask.covered().start()))
+            .put("since", FleetJson.time(ask.covered().firstFact()))
+            .put("through", FleetJson.time(ask.through()));
+    ObjectNode outputs = json.putObject("outputs");
+    ask.outputs().forEach(output -> outputs.set(output.name(), columns(output)));
+    return json;
+  }
+
+  static ArrayNode columns(Relation relation) {
+    ArrayNode columns = Json.MAPPER.createArrayNode();
+    relation
+        .columns()
+        .forEach(
+            column ->
+                columns
+                    .addObject()
+                    .put("name", column.name())
+                    .put("type", column.type().name().toLowerCase(Locale.ROOT)));
+    return columns;
+  }
+
+  static ObjectNode progress(long through, long answers, Optional<Tally.Usage> usage) {
+    ObjectNode json = Json.object().put("through", FleetJson.time(through)).put("answers", answers);
+    usage
+        .map(known -> UsageJson.of(known).at("/meters/backfill"))
+        .filter(backfill -> !backfill.isMissingNode())
+        .ifPresent(backfill -> json.set("backfill", backfill));
+    return json;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.tallymark.server.http;
+
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.server.CompilingExaminer;
+import dev.tallymark.server.QuestionCompiler;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Caller;
+import dev.tallymark.tally.question.QuestionFailed;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Gives each call of {@code ask} and {@code why} a virtual thread, which mostly waits. It bounds
+ * how many there are, and ends each when its caller goes away.
+ */
+final class QuestionThreads {
+  private static final int MAX_OPEN = 256;
+
+  /** Analysts may share a token, so this is generous. It still leaves room for others. */
+  private static final int MAX_OPEN_PER_AUTHOR = 192;
+
+  private final Genesis genesis;
+  private final QuestionCompiler compiler;
+  private final Map<String, Integer> openByAuthor = new HashMap<>();
+  private int open;
+
+  QuestionThreads(Genesis genesis) {
+    this.genesis = genesis;
+    compiler = new QuestionCompiler(genesis);
+  }
+
+  /** On the loop. {@code failed} is called there too, with what the steps threw. */
+  void start(Session<Tally> session, Consumer<Steps> steps, Consumer<Problem> failed) {
+    Exchange exchange = session.exchange();
+    String author = exchange.bearer().name();
+    if (open >= MAX_OPEN || openByAuthor.getOrDefault(author, 0) >= MAX_OPEN_PER_AUTHOR) {
+      throw new Problem(
+          429,
+          "This node runs %d questions at once, and %d for one person. Ask again shortly."
+              .formatted(MAX_OPEN, MAX_OPEN_PER_AUTHOR));
+    }
+    open++;
+    openByAuthor.merge(author, 1, Integer::sum);
+    var caller = new Steps(session, author);
+    Thread thread =
+        Thread.ofVirtual().name("asking").start(() -> run(exchange, caller, steps, failed));
+    exchange.whenFinished(
+        () -> {
+          open--;
+          openByAuthor.computeIfPresent(author, (_, count) -> count == 1 ? null : count - 1);
+          caller.gone = true;
+          thread.interrupt();
+        });
+  }
+
+  private static void run(
+      Exchange exchange, Steps caller, Consumer<Steps> steps, Consumer<Problem> failed) {
+    try {
+      steps.accept(caller);
+    } catch (CancellationException _) {
+      // Nobody is left to tell.
+    } catch (QuestionFailed e) {
+      exchange.later(() -> failed.accept(problemOf(e)));
+    } catch (Problem problem) {
+      exchange.later(() -> failed.accept(problem));
+    } catch (RuntimeException | Error bug) {
+      exchange.later(
+          () -> {
+            throw new IllegalStateException(bug);
+          });
+    }
+  }
+
+  private static Problem problemOf(QuestionFailed failed) {
+    String detail = String.valueOf(failed.getMessage());
+    return switch (failed.kind()) {
+      case UNAVAILABLE -> new Problem(503, detail);
+      case REFUSED, EXPIRED ->
+          new Problem(422, detail)
+              .with("diagnostics", CompilingExaminer.json(failed.diagnostics()));
+    };
+  }
+
+  /** One call's way to the node, from its own thread. */
+  final class Steps implements Caller {
+    private final Session<Tally> session;
+    private final QuestionCompiler.Client client;
+    private volatile boolean gone;
+
+    private Steps(Session<Tally> session, String author) {
+      this.session = session;
+      client = new QuestionCompiler.Client(author, () -> gone);
+    }
+
+    @Override
+    public String author() {
+      return client.name();
+    }
+
+    @Override
+    public Genesis genesis() {
+      return genesis;
+    }
+
+    @Override
+    public <T> T await(Call<T> call) {
+      return onLoop(
+          done ->
+              session.<T>await(
+                  (machines, reply) ->
+                      call.make(
+                          new Node(machines.role(), machines.catalog(), session::whenFinished),
+                          reply),
+                  done));
+    }
+
+    /** Runs a step of the handler, and waits until that calls back. */
+    <T> T onLoop(Consumer<Consumer<T>> step) {
+      var reply = new CompletableFuture<T>();
+      session.exchange().later(() -> step.accept(reply::complete));
+      try {
+        if (!gone) {
+          return reply.get();
+        }
+      } catch (InterruptedException | ExecutionException _) {
+        // The caller has gone.
+      }
+      throw new CancellationException();
+    }
+
+    @Override
+    public <T> T compute(Source source, Supplier<Result<T>> passes) {
+      return compiler.compute(client, source, passes);
+    }
+
+    @Override
+    public Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner) {
+      FleetProfile fleet =
+          await((node, done) -> done.accept(node.tally().profile(Lane.BACKGROUND)));
+      return compiler.accept(client, source, fleet, planner);
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.fakes.Weather;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.oracle.Case;
+import dev.tallymark.oracle.Event;
+import dev.tallymark.oracle.Fact;
+import dev.tallymark.oracle.random.IndirectNegations;
+import dev.tallymark.oracle.random.RandomCases;
+import dev.tallymark.oracle.random.WindowedPrograms;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Ask;
+import dev.tallymark.tally.question.QuestionFailed;
+import dev.tallymark.tally.why.Explanation;
+import dev.tallymark.tally.why.Explanation.Verdict;
+import dev.tallymark.tally.why.Reason;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Holds {@code ask} and {@code why} to the oracle, on random programs, part of the way through
+ * their histories. {@code -Dquestions.seeds=N} runs more, from {@code -Dquestions.first}.
+ */
+class RandomQuestionsTest {
+  private static final long FIRST = Long.getLong("questions.first", 0);
+  private static final long SEEDS = Long.getLong("questions.seeds", 40);
+
+  /**
+   * @param answers the rows that the program itself has given
+   * @param withoutMore the oracle's rows, if the depots close and have no more facts
+   * @param withFewer its rows on parts of the facts, each of which has a candidate
+   */
+  private record Expected(
+      Set<List<Object>> answers, Set<List<Object>> withoutMore, Set<List<Object>> withFewer) {}
+
+  private final Map<String, Integer> outcomes = new ConcurrentSkipListMap<>();
+
+  @Test
+  void askGivesTheAnswersThatAProgressCovers() {
+    forEachSeed(Trial::ask);
+    assertThat(outcomes.get("answers")).isGreaterThan((int) SEEDS / 2);
+  }
+
+  @Test
+  void noVerdictOfWhyIsWrong() {
+    forEachSeed(Trial::why);
+    assertThat(outcomes).containsKeys("DERIVED", "WAITING", "REFUTED", "NO_CANDIDATE");
+    assertThat(outcomes.getOrDefault("refused", 0)).isLessThanOrEqualTo((int) SEEDS / 20);
+  }
+
+  private void forEachSeed(Consumer<Trial> check) {
+    List<String> failures =
+        LongStream.range(FIRST, FIRST + SEEDS)
+            .parallel()
+            .boxed()
+            .flatMap(
+                seed -> {
+                  var trial = new Trial(seed);
+                  try {
+                    if (trial.begin()) {
+                      check.accept(trial);
+                    }
+                    return Stream.empty();
+                  } catch (AssertionError | RuntimeException e) {
+                    return Stream.of(
+                        "seed %d: %s at %s\n%s"
+                            .formatted(
+                                seed,
+                                e,
+                                Stream.of(e.getStackTrace()).limit(4).toList(),
+                                trial.subject.program()));
+                  }
+                })
+            .toList();
+    System.out.println(outcomes);
+    assertThat(failures).isEmpty();
+  }
+
+  private final class Trial {
+    final Case subject;
+    private final Random random;
+    private final QuestionFleet fleet;
+    private final StartPoint startPoint;
+    private final List<Event> played;
+    private Cut closes;
+
+    Trial(long seed) {
+      random = new Random(new SplittableRandom(seed).nextLong());
+      Case open =
+          switch ((int) (seed % 4)) {
+            case 0 -> RandomCases.around(WindowedPrograms.of(random), seed);
+            case 1 -> RandomCases.around(IndirectNegations.of(random), seed);
+            default -> RandomCases.withoutLateStreams(seed);
+          };
+      subject = random.nextInt(4) == 0 ? RandomCases.blinded(open) : open;
+      fleet = new QuestionFleet(seed, subject.schema(), subject.statics(), 1 + random.nextInt(3));
+      startPoint =
+          subject.since() > 0 ? StartPoint.hidingBefore(subject.since()) : StartPoint.BEGINNING;
+      int events = subject.history().size();
+      played = subject.history().subList(0, events - random.nextInt(events * 2 / 3 + 1));
+      closes = Cut.level(new Roster(subject.depots()), fleet.schema().streams().size(), Time.NEVER);
+    }
+
+    /** Says whether the program is one that the compiler accepts. */
+    boolean begin() {
+      // Only a depot can write to a stream of late facts.
+      if (subject.program().contains("_late")
+          || fleet.compile(subject.program(), startPoint).isEmpty()) {
+        return false;
+      }
+      for (Event event : played) {
+        fleet.play(event);
+        if (event instanceof Event.Close(String stream, String depot, long through)) {
+          closes = closes.after(fleet.schema().streamNumber(stream), depot, through);
+        }
+      }
+      if (random.nextInt(4) == 0) {
+        fleet.world.network().setWeather(Weather.STORM);
+      }
+      return true;
+    }
+
+    void ask() {
+      Ask ask = fleet.start(subject.program(), Optional.of(startPoint), OptionalLong.empty());
+      Set<List<Object>> asked = fleet.finish(ask);
+      assertThat(fleet.catalog.fleet().programs()).isEmpty();
+      assertThat(model(Event.facts(played))).containsAll(asked);
+
+      // Another fleet is given nothing after that time, and runs the program in the usual way.
+      var other = new QuestionFleet(1, subject.schema(), subject.statics(), 1);
+      Deployment plain = other.deploy("plain", subject.program(), startPoint);
+      Event.facts(played).stream().filter(it -> it.clock() <= ask.through()).forEach(other::play);
+      if (ask.through() == Time.FOR_EVER && closes.horizon() != Time.NEVER) {
+        other.closeAll(closes.horizon(), "d000");
+      }
+      other.closeAll(ask.through(), "d000", "d001", "d002");
+      assertThat(asked).isEqualTo(settledAnswers(other, plain));
+      outcomes.merge("answers", asked.size(), Integer::sum);
+    }
+
+    void why() {
+      // Half of the programs have no answers of their own, so that the probes must find them.
+      Deployment program = fleet.deploy("p", subject.program(), startPoint);
+      Set<List<Object>> answers = settledAnswers(fleet, program);
+      if (random.nextBoolean()) {
+        fleet.catalog.apply(new Change.RemoveProgram(program.id()));
+        fleet.world.run(3_000);
+      }
+      Set<List<Object>> withoutMore = model(Event.facts(played));
+      var possible = new HashSet<>(withoutMore);
+      possible.addAll(model(subject.facts()));
+      for (int i = 0; i < 6; i++) {
+        List<Fact> more =
+            RandomCases.continuation(
+                subject,
+                random.nextLong(),
+                (stream, depot) -> closes.through(fleet.schema().streamNumber(stream), depot));
+        possible.addAll(model(Stream.concat(Event.facts(played).stream(), more.stream()).toList()));
+      }
+      var withFewer = new HashSet<List<Object>>();
+      for (int i = 0; i < 4; i++) {
+        withFewer.addAll(
+            model(Event.facts(played).stream().filter(_ -> random.nextBoolean()).toList()));
+      }
+      var expected = new Expected(answers, withoutMore, withFewer);
+      var undone = new HashSet<>(withFewer);
+      undone.removeAll(withoutMore);
+      for (Set<List<Object>> kind : List.of(withoutMore, possible, undone, undone)) {
+        List<List<Object>> rows =
+            kind.stream().sorted(Comparator.comparing(Object::toString)).toList();
+        if (!rows.isEmpty()) {
+          check(program, rows.get(random.nextInt(rows.size())), expected);
+        }
+      }
+    }
+
+    private void check(Deployment program, List<Object> row, Expected expected) {
+      Relation output = outputNamed((String) row.getFirst());
+      boolean whole = random.nextInt(3) > 0;
+      var given = new LinkedHashMap<String, Object>();
+      for (int i = 0; i < output.columns().size(); i++) {
+        if (whole || random.nextBoolean()) {
+          given.put(output.columns().get(i).name(), row.get(i + 1));
+        }
+      }
+      Explanation why;
+      try {
+        why = fleet.why(program, output.name(), given);
+      } catch (QuestionFailed failed) {
+        System.out.println("refused: " + given + failed.getMessage());
+        outcomes.merge("refused", 1, Integer::sum);
+        return;
+      }
+      outcomes.merge(why.verdict().name(), 1, Integer::sum);
+      outcomes.merge("incomplete", why.isIncomplete() ? 1 : 0, Integer::sum);
+      String what = output.name() + given + " is " + why.verdict();
+      checkTree(why, output, what);
+      if (!why.unreachable().isEmpty()) {
+        return;
+      }
+      if (matches(expected.answers, output, given)) {
+        assertThat(why.verdict()).as(what).isEqualTo(Verdict.DERIVED);
+      } else if (matches(expected.withoutMore, output, given)) {
+        assertThat(why.verdict()).as(what).isIn(Verdict.DERIVED, Verdict.WAITING);
+      }
+      if (why.verdict() == Verdict.DERIVED) {
+        assertThat(matches(expected.withoutMore, output, given)).as(what).isTrue();
+        assertThat(matches(model(subject.facts()), output, given)).as(what).isTrue();
+      }
+      assertThat(why.awaits().isEmpty()).as(what).isEqualTo(why.verdict() != Verdict.WAITING);
+      if (why.verdict() == Verdict.WAITING) {
+        checkNeeds(why, what);
+      }
+      if (matches(expected.withFewer, output, given)) {
+        assertThat(why.verdict()).as(what).isNotEqualTo(Verdict.NO_CANDIDATE);
+      }
+    }
+
+    private void checkNeeds(Explanation why, String what) {
+      for (Reason candidate : why.tree()) {
+        for (Explanation.Awaited need : candidate.awaits()) {
+          int stream = fleet.schema().streamNumber(need.stream());
+          assertThat(need.depots())
+              .as(what)
+              .allMatch(depot -> closes.through(stream, depot) < need.through());
+        }
+      }
+    }
+
+    /** Every fact was stored and has no private value, and an answer follows from its facts. */
+    private void checkTree(Explanation why, Relation output, String what) {
+      var leaves = new ArrayList<Fact>();
+      List<Reason> all = why.tree().stream().flatMap(Reason::all).toList();
+      for (Reason reason : all) {
+        assertThat(reason.row().toString()).as(what).doesNotContain(RandomCases.PRIVATE);
+        if (reason.kind() == Reason.Kind.FACT) {
+          List<Fact> stored = Event.facts(played).stream().filter(it -> is(reason, it)).toList();
+          assertThat(stored).as("%s by %s", what, reason.row()).isNotEmpty();
+          leaves.addAll(stored);
+        }
+      }
+      if (why.verdict() == Verdict.DERIVED
+          && !why.isIncomplete()
+          && all.stream().noneMatch(it -> it.isSampled() || it.kind() == Reason.Kind.ABSENT)
+          && all.stream().noneMatch(it -> it.kind() == Reason.Kind.AGGREGATE)) {
+        var answer = new ArrayList<Object>(List.of(output.name()));
+        why.tree().getFirst().row().values().forEach(it -> answer.add(QuestionFleet.valueOf(it)));
+        assertThat(model(leaves)).as(what).contains(answer);
+        outcomes.merge("proofs replayed", 1, Integer::sum);
+      }
+    }
+
+    private boolean is(Reason leaf, Fact fact) {
+      Relation stream = fleet.schema().streams().get(fleet.schema().streamNumber(fact.stream()));
+      var shown = new LinkedHashMap<String, Object>();
+      leaf.row().forEach((name, value) -> shown.put(name, QuestionFleet.valueOf(value)));
+      var open = new LinkedHashMap<String, Object>();
+      for (int i = 0; i < stream.columns().size(); i++) {
+        open.put(stream.columns().get(i).name(), fact.values().get(i));
+      }
+      open.remove("signer");
+      return leaf.relation().equals(Optional.of(fact.stream())) && shown.equals(open);
+    }
+
+    private Relation outputNamed(String name) {
+      return Language.outputs(fleet.schema(), new Source("p.dl", subject.program())).stream()
+          .filter(output -> output.name().equals(name))
+          .findAny()
+          .orElseThrow();
+    }
+
+    /** If there are no other facts, and no later tick. */
+    private Set<List<Object>> model(List<Fact> facts) {
+      var rows = new HashSet<List<Object>>();
+      subject
+          .oracle()
+          .model(facts, closes.horizon())
+          .forEach(
+              (name, all) ->
+                  all.forEach(
+                      row -> rows.add(Stream.concat(Stream.of(name), row.stream()).toList())));
+      return rows;
+    }
+  }
+
+  private static boolean matches(
+      Set<List<Object>> rows, Relation output, Map<String, Object> given) {
+    List<String> names = output.columns().stream().map(column -> column.name()).toList();
+    return rows.stream()
+        .filter(row -> row.getFirst().equals(output.name()))
+        .anyMatch(
+            row ->
+                given.keySet().stream()
+                    .allMatch(
+                        name ->
+                            requireNonNull(given.get(name))
+                                .equals(row.get(1 + names.indexOf(name)))));
+  }
+
+  private static Set<List<Object>> settledAnswers(QuestionFleet fleet, Deployment program) {
+    fleet.world.run(8_000);
+    Tally.Subscription subscription =
+        fleet.tally("t0").node().subscribe(program, Optional.empty(), () -> {});
+    var rows = new HashSet<List<Object>>();
+    while (subscription.unread() > 0) {
+      for (Tally.Event event : subscription.poll(Integer.MAX_VALUE)) {
+        if (event instanceof Tally.Answer answer) {
+          rows.add(QuestionFleet.rowOf(answer));
+        }
+      }
+    }
+    subscription.cancel();
+    return rows;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.tallymark.tally.question;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.ScopedProgram;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.Revisions;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A one-off question over history, under way. An answer must see the static tables that were in
+ * force at its time, so it is asked once for each period in which those stayed the same.
+ */
+public final class Ask {
+  /** A depot that is slow to reply must not make a question fail at once. */
+  private static final int POLLS = 8;
+
+  /** Across periods, the rows that have been given are remembered, up to about this size. */
+  private static final long MAX_REMEMBERED_BYTES = 16 << 20;
+
+  private static final int OVERHEAD_BYTES = 96;
+
+  private record Identity(String relation, ByteBuffer values) {}
+
+  private final Caller caller;
+  private final Source source;
+  private final Analysis analysis;
+  private final Revisions revisions;
+  private final Set<String> statics;
+  private final long expiredThrough;
+  private final long through;
+
+  /** The times at which a table that it reads was replaced. */
+  private final TreeSet<Long> changes = new TreeSet<>();
+
+  private final Set<Identity> given = new HashSet<>();
+  private final StartPoint covered;
+  private final List<Relation> outputs;
+  private long rememberedBytes;
+  private Tenure period;
+  private RunningQuestion run;
+
+  /**
+   * @param start by default, it covers as much history as the facts that are kept allow
+   * @param end by default, how far every depot has closed the streams that it reads
+   */
+  public Ask(Caller caller, Source source, Optional<StartPoint> start, OptionalLong end) {
+    this.caller = caller;
+    this.source = source;
+    // It may read a stream or a table that another node has just added.
+    caller.<Boolean>await((node, done) -> node.catalog().refresh(done));
+    analysis =
+        caller.compute(
+            source,
+            () -> Language.check(caller.genesis().schema(), source).then(Analyzer::analyze));
+    through = end.orElseGet(() -> closedThrough(caller, streamsOf(analysis)));
+    Fleet fleet = caller.fleet();
+    revisions = fleet.revisions();
+    expiredThrough = start.isPresent() ? Time.NEVER : fleet.retention().expiredThrough();
+    statics = ScopedProgram.staticsReadBy(analysis);
+    statics.forEach(name -> revisions.tablesOf(name).forEach(table -> changes.add(table.from())));
+
+    StartPoint asked = start.orElse(StartPoint.BEGINNING);
+    period = periodAfter(asked.start());
+    Caller.Accepted plan = plan(asked);
+    while (period.until() < through && plan.plan().covered().start() >= period.until()) {
+      // The facts of this whole period have expired.
+      StartPoint later = plan.plan().covered();
+      period = periodAfter(later.start());
+      plan = plan(later);
+    }
+    covered = plan.plan().covered();
+    outputs = plan.plan().compiled().plan().outputs();
+    run = run(plan);
+  }
+
+  /** The {@code start} and {@code since} of its answers. */
+  public StartPoint covered() {
+    return covered;
+  }
+
+  /** It gives the answers that a {@code progress} through this time covers. */
+  public long through() {
+    return through;
+  }
+
+  public List<Relation> outputs() {
+    return outputs;
+  }
+
+  public Optional<Tally.Usage> usage() {
+    return run.usage();
+  }
+
+  /** Waits about a second at most. Once it is complete, it has left the catalog. */
+  public Question.Batch next() {
+    Question.Batch batch = run.next();
+    List<Tally.Answer> answers =
+        batch.answers().stream().filter(it -> period.includes(it.stamp()) && isNew(it)).toList();
+    if (batch.state() instanceof Question.Running) {
+      return new Question.Batch(answers, batch.state());
+    }
+    run.close();
+    long reached = period.until();
+    if (reached >= through) {
+      return new Question.Batch(answers, batch.state());
+    }
+    period = periodAfter(reached);
+    run = run(plan(new StartPoint(reached, covered.since())));
+    return new Question.Batch(answers, new Question.Running(reached));
+  }
+
+  private Tenure periodAfter(long time) {
+    return new Tenure(
+        1,
+        requireNonNullElse(changes.floor(time), Time.NEVER),
+        Math.min(through, requireNonNullElse(changes.higher(time), Time.FOR_EVER)));
+  }
+
+  private Caller.Accepted plan(StartPoint from) {
+    var scope =
+        new RunScope(
+            Math.max(period.until(), -LookBack.LAST_CLOCK - 1),
+            revisions.tablesAfter(from.start(), statics),
+            List.of());
+    var startPoint = new StartPoint(from.start(), from.since(), scope);
+    return caller.accept(
+        source, layout -> QuestionPlan.of(analysis.program(), layout, startPoint, expiredThrough));
+  }
+
+  private RunningQuestion run(Caller.Accepted plan) {
+    return RunningQuestion.start(
+        caller, QuestionName.ASK, source.text(), plan, OptionalLong.of(period.until()));
+  }
+
+  private boolean isNew(Tally.Answer answer) {
+    var identity = new Identity(answer.relation().name(), ByteBuffer.wrap(answer.values()));
+    if (period.until() >= through) {
+      return !given.contains(identity);
+    }
+    rememberedBytes += OVERHEAD_BYTES + answer.values().length;
+    if (rememberedBytes > MAX_REMEMBERED_BYTES) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "A static relation got a new table at %d, and there are too many answers before that. Ask about the times before and after it separately."
+              .formatted(period.until()));
+    }
+    return given.add(identity);
+  }
+
+  /** Those whose closes its {@code progress} goes by. */
+  private static List<Integer> streamsOf(Analysis analysis) {
+    Set<String> used =
+        analysis.needs().dependencies().beneath(analysis.program().outputs(), _ -> false);
+    var schema = analysis.program().schema();
+    List<String> all = schema.streams().stream().map(Relation::name).toList();
+    List<String> read = all.stream().filter(used::contains).toList();
+    return (read.isEmpty() ? all : read).stream().map(schema::streamNumber).toList();
+  }
+
+  private static long closedThrough(Caller caller, List<Integer> streams) {
+    for (int poll = 1; ; poll++) {
+      DepotLogs logs = caller.pollDepots();
+      Fleet fleet = caller.fleet();
+      long least = Time.FOR_EVER;
+      for (String depot : logs.closes().roster().names()) {
+        if (!logs.silent().contains(depot)) {
+          for (int stream : streams) {
+            least = Math.min(least, logs.closes().through(stream, depot));
+          }
+        }
+      }
+      long others = least;
+      List<String> unknown =
+          logs.silent().stream().filter(depot -> !isClosedAhead(fleet, depot, others)).toList();
+      if (unknown.isEmpty()) {
+        return least;
+      }
+      if (poll == POLLS) {
+        throw new QuestionFailed(
+            QuestionFailed.Kind.UNAVAILABLE,
+            ("These depots do not reply, and the answers may be among their facts: %s. Ask again"
+                    + " later, or give `through` to wait for them.")
+                .formatted(String.join(", ", unknown)));
+      }
+    }
+  }
+
+  /** Whether it may be switched off, and is known to have closed through that time before. */
+  private static boolean isClosedAhead(Fleet fleet, String depot, long time) {
+    return fleet.sites().get(depot) instanceof Site site
+        && site.status().closedAhead().filter(log -> log.through() >= time).isPresent();
+  }
+}

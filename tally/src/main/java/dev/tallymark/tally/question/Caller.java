@@ -1,0 +1,58 @@
+package dev.tallymark.tally.question;
+
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.plan.Layout;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.tally.Tally;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What the steps of one question are handed. They compile, so they run on a thread of their own,
+ * and wait there for the node. Any of these methods throws once the caller has gone away.
+ */
+public interface Caller {
+  /**
+   * The node, on its own thread.
+   *
+   * @param catalog as this caller may change it
+   * @param atEnd takes a task that is to run on the node's thread when the caller has gone
+   */
+  record Node(Tally tally, Catalog catalog, Consumer<Runnable> atEnd) {}
+
+  /** Something to do on the node's thread, which calls back once. */
+  @FunctionalInterface
+  interface Call<T> {
+    void make(Node node, Consumer<T> done);
+  }
+
+  record Accepted(QuestionPlan plan, CompiledProgram compiled, LocalWork localWork) {}
+
+  /** The name of the person who asks. */
+  String author();
+
+  Genesis genesis();
+
+  <T> T await(Call<T> call);
+
+  /** Runs passes of the compiler, within its limits. Throws {@link QuestionFailed} if refused. */
+  <T> T compute(Source source, Supplier<Result<T>> passes);
+
+  /** The same for a plan, which must also pass the checks that the fleet makes of any program. */
+  Accepted accept(Source source, Function<Layout, Result<QuestionPlan>> planner);
+
+  default Fleet fleet() {
+    return await((node, done) -> done.accept(node.catalog().current()));
+  }
+
+  default DepotLogs pollDepots() {
+    return await((node, done) -> node.tally().questions().pollDepots(done));
+  }
+}

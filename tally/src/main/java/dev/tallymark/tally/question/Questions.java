@@ -1,0 +1,261 @@
+package dev.tallymark.tally.question;
+
+import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.tally.exchange.Place;
+import dev.tallymark.tally.twin.DrainCheck;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Runs one-off questions. Each is an ordinary program of the background lane, so it has the same
+ * privacy, quotas and recovery as any other. It is in the catalog only while its caller waits.
+ *
+ * <p>A node removes any question in its name that it does not hold, as after a restart. It tells
+ * the others that it lives while it holds some, and they remove those of a node that is silent.
+ * Removing a question by mistake ends it without its last line, and does no other harm.
+ */
+public final class Questions {
+  /** Asks a twin on this node, which replies only if the check is met. */
+  public interface Twins {
+    void check(LaneShard shard, DrainCheck check, Consumer<List<Place>> reply);
+  }
+
+  /**
+   * A compiled question.
+   *
+   * @param account the program that it explains, or {@link QuestionName#ASK}
+   * @param change its name is ignored
+   * @param stages how many its plan has
+   * @param through it is complete at this progress. Without one, it is complete when it has worked
+   *     through all that the depots within reach hold.
+   */
+  public record Request(
+      String account, Change.AddProgram change, int stages, OptionalLong through) {}
+
+  private enum Kind {
+    ALIVE,
+    CHECK,
+    MET
+  }
+
+  private static final long SWEEP_MILLIS = 1_000;
+  private static final long DEAD_MILLIS = 15_000;
+  private static final int PROPOSAL_TRIES = 5;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Answers answers;
+  private final Twins twins;
+  private final DepotPoll depots;
+  private final Alarm sweep;
+  private final Map<String, Question> open = new TreeMap<>();
+  private final Map<Long, Question> byProgram = new HashMap<>();
+
+  /** For each other node with questions in the catalog, when it last showed that it lives. */
+  private final Map<String, Long> lastHeard = new HashMap<>();
+
+  public Questions(Host host, Genesis genesis, Catalog catalog, Answers answers, Twins twins) {
+    this.host = host;
+    this.catalog = catalog;
+    this.answers = answers;
+    this.twins = twins;
+    depots = new DepotPoll(host, genesis, catalog);
+    sweep = new Alarm(host.clock(), this::sweep);
+    host.network().listen(Topic.QUESTION, this::receive);
+    catalog.watch(this::follow);
+    follow(catalog.current());
+  }
+
+  /** Calls back once, within a few seconds. */
+  public void pollDepots(Consumer<DepotLogs> done) {
+    depots.ask(done);
+  }
+
+  /**
+   * Starts a question. It must be closed, however it ends.
+   *
+   * @param proposer the catalog, as the caller may change it
+   */
+  public Question open(Request request, Catalog proposer) {
+    String name =
+        new QuestionName(host.name(), host.random().nextLong(), request.account).toString();
+    Change.AddProgram asked = request.change;
+    var question = new Question(host.clock(), name, request.through);
+    open.put(name, question);
+    var change =
+        new Change.AddProgram(
+            name,
+            asked.source(),
+            asked.since(),
+            false,
+            asked.author(),
+            asked.options().withPriority(Lane.BACKGROUND));
+    propose(question, change, request.stages, proposer, PROPOSAL_TRIES);
+    return question;
+  }
+
+  /** Calls back once it has left the catalog, or the catalog has failed to reply. */
+  public void close(Question question, Runnable done) {
+    question.stop();
+    boolean wasOpen = open.remove(question.name()) != null;
+    question.program().ifPresent(program -> byProgram.remove(program.id()));
+    if (wasOpen && catalog.current().programs().get(question.name()) instanceof Deployment held) {
+      catalog.propose(new Change.RemoveProgram(held.origin()), _ -> done.run());
+    } else {
+      done.run();
+    }
+  }
+
+  private void propose(
+      Question question, Change.AddProgram change, int stages, Catalog proposer, int tries) {
+    proposer.propose(
+        change,
+        outcome -> {
+          if (!open.containsKey(question.name())) {
+            return;
+          }
+          if (catalog.current().programs().get(question.name()) instanceof Deployment program) {
+            start(question, program, stages);
+          } else if (outcome == Catalog.Outcome.REFUSED) {
+            question.fail(Question.Cause.REFUSED, "the catalog refused it");
+          } else if (tries > 1) {
+            propose(question, change, stages, proposer, tries - 1);
+          } else {
+            question.fail(Question.Cause.INTERRUPTED, "most of the tally nodes are out of reach");
+          }
+        });
+  }
+
+  private void start(Question question, Deployment program, int stages) {
+    byProgram.put(program.id(), question);
+    question.started(program, answers.subscribe(program, Optional.empty(), question::wake));
+    requireSameRun(question, catalog.current());
+    if (question.mustBeDrained()) {
+      question.drainBy(
+          new Drain(
+              host.clock(),
+              new Draining(),
+              program.id(),
+              stages - 1,
+              catalog.current().shards().size(),
+              question::drained));
+    }
+  }
+
+  private void follow(Fleet fleet) {
+    if (!QuestionName.among(fleet).isEmpty()) {
+      sweep.within(SWEEP_MILLIS);
+    }
+    open.values().forEach(question -> requireSameRun(question, fleet));
+  }
+
+  /** A second run would be planned from the source, which is not the program that was compiled. */
+  private static void requireSameRun(Question question, Fleet fleet) {
+    if (question.program().isPresent()
+        && fleet.programs().get(question.name()) instanceof Deployment now
+        && now.id() != now.origin()) {
+      question.fail(Question.Cause.INTERRUPTED, "the fleet had to start its programs again");
+    }
+  }
+
+  private void sweep() {
+    Fleet fleet = catalog.current();
+    long now = host.clock().steadyMillis();
+    var heard = new HashMap<String, Long>();
+    for (Deployment program : QuestionName.among(fleet)) {
+      String node = QuestionName.parse(program.name()).map(QuestionName::node).orElse("");
+      heard.put(node, lastHeard.getOrDefault(node, now));
+      boolean abandoned =
+          node.equals(host.name())
+              ? !open.containsKey(program.name())
+              : now - heard.getOrDefault(node, Time.NEVER) > DEAD_MILLIS;
+      if (abandoned) {
+        catalog.propose(new Change.RemoveProgram(program.origin()), _ -> {});
+      }
+    }
+    lastHeard.clear();
+    lastHeard.putAll(heard);
+    if (!open.isEmpty()) {
+      fleet.tallies().forEach(node -> send(node, message(Kind.ALIVE)));
+    }
+    if (!heard.isEmpty()) {
+      sweep.within(SWEEP_MILLIS);
+    }
+  }
+
+  private void receive(String from, byte[] body) {
+    if (!catalog.current().tallies().contains(from)) {
+      return;
+    }
+    var in = new In(body);
+    switch (in.constant(Kind.values())) {
+      case ALIVE -> lastHeard.replace(from, host.clock().steadyMillis());
+      case CHECK -> {
+        long attempt = in.natural();
+        int shard = in.index();
+        DrainCheck check = DrainCheck.read(in);
+        Out reply = message(Kind.MET).natural(check.program()).natural(attempt);
+        reply.natural(check.stage()).natural(shard);
+        twins.check(
+            new LaneShard(Lane.BACKGROUND, shard),
+            check,
+            ends -> send(from, reply.list(ends, Place::write)));
+      }
+      case MET -> {
+        Question question = byProgram.get(in.natural());
+        long attempt = in.natural();
+        int stage = in.index();
+        int shard = in.index();
+        List<Place> ends = in.list(Place::read);
+        if (question != null && !ends.isEmpty()) {
+          question.drain().ifPresent(drain -> drain.met(attempt, stage, shard, ends));
+        }
+      }
+    }
+  }
+
+  private static Out message(Kind kind) {
+    return new Out().octet(kind.ordinal());
+  }
+
+  private void send(String node, Out message) {
+    host.network().send(node, Topic.QUESTION, message.toBytes());
+  }
+
+  private final class Draining implements Drain.Fleet {
+    @Override
+    public void pollDepots(Consumer<DepotLogs> done) {
+      depots.ask(done);
+    }
+
+    @Override
+    public void check(long attempt, int shard, DrainCheck check) {
+      Out message = check.write(message(Kind.CHECK).natural(attempt).natural(shard));
+      catalog.current().shards().get(shard).forEach(node -> send(node, message));
+    }
+
+    @Override
+    public boolean hasAnswers(List<Place> sent) {
+      return answers.in(Lane.BACKGROUND).inbox().hasAll(sent);
+    }
+  }
+}

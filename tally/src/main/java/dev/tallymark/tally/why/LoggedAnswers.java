@@ -1,0 +1,84 @@
+package dev.tallymark.tally.why;
+
+import dev.tallymark.language.core.Term;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Caller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Looks through the answers that a program has given, for those that match a row. */
+final class LoggedAnswers {
+  private record Page(List<Tally.Event> events, long unread) {}
+
+  private final Caller caller;
+  private final String relation;
+  private final Map<Integer, Term> wanted;
+  private final Tally.Subscription subscription;
+  private int version;
+  private long progress = Time.NEVER;
+
+  LoggedAnswers(Caller caller, Deployment program, String relation, Map<Integer, Term> wanted) {
+    this.caller = caller;
+    this.relation = relation;
+    this.wanted = wanted;
+    subscription =
+        caller.await(
+            (node, done) -> {
+              Tally.Subscription opened =
+                  node.tally().subscribe(program, Optional.empty(), () -> {});
+              node.atEnd().accept(opened::cancel);
+              done.accept(opened);
+            });
+  }
+
+  /** Goes on from where it stopped, unless more than {@code mostUnread} answers are left. */
+  List<List<Term>> find(long mostUnread, int enough) {
+    var found = new ArrayList<List<Term>>();
+    long unread = caller.<Long>await((_, done) -> done.accept(subscription.unread()));
+    if (unread > mostUnread) {
+      return found;
+    }
+    do {
+      Page page =
+          caller.await(
+              (_, done) ->
+                  done.accept(
+                      new Page(
+                          subscription.poll(Tally.Subscription.EVENTS_A_POLL),
+                          subscription.unread())));
+      page.events.forEach(event -> take(event, found));
+      unread = page.unread;
+    } while (unread > 0 && found.size() < enough);
+    found.sort(ProbeRows.ORDER);
+    return found;
+  }
+
+  /** The version that gave the rows which were found last. */
+  int version() {
+    return version;
+  }
+
+  /** The program's last progress among the answers that have been read. */
+  long progress() {
+    return progress;
+  }
+
+  private void take(Tally.Event event, List<List<Term>> found) {
+    if (event instanceof Tally.Progress newer) {
+      progress = newer.through();
+    } else if (event instanceof Tally.Answer answer && answer.relation().name().equals(relation)) {
+      List<Term> row = Probes.rowOf(answer);
+      if (wanted.entrySet().stream()
+          .allMatch(column -> row.get(column.getKey()).equals(column.getValue()))) {
+        version = found.isEmpty() ? answer.version() : version;
+        if (answer.version() == version) {
+          found.add(row);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tallymark.tally.why;
+
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How far a body gets before it has to wait. The first phase of a body is its positive part, whose
+ * bindings are its candidates. Each later phase adds the aggregates that can then be computed.
+ *
+ * @param body all that holds so far, without the negations
+ * @param key the public variables on which the rest of the body depends. Each phase's key begins
+ *     with that of the phase before.
+ * @param negations those that can be tested now, and could not before
+ * @param next what the next phase adds. It is empty for the last.
+ * @param exact false if the rest also depends on private values, so that bindings with one key may
+ *     have different fates
+ */
+record Phase(
+    List<Literal> body,
+    List<Variable> key,
+    List<Literal.Negation> negations,
+    List<Literal> next,
+    boolean exact) {
+
+  /** The first key also has those of {@code shown} that the first phase binds. */
+  static List<Phase> of(Subject subject, List<Literal> whole, Set<Variable> shown) {
+    Set<Variable> secrets = subject.privateVariables(whole);
+    var rest = new ArrayList<>(whole);
+    var body = new ArrayList<Literal>();
+    var bound = new LinkedHashSet<Variable>();
+    var key = new LinkedHashSet<Variable>();
+    var phases = new ArrayList<Phase>();
+    List<Literal> added = take(positiveAtoms(subject, whole), rest, bound);
+    do {
+      body.addAll(added);
+      var used = new HashSet<>(Variables.of(rest));
+      used.addAll(phases.isEmpty() ? shown : Set.of());
+      bound.stream().filter(used::contains).forEach(key::add);
+      List<Literal.Negation> negations =
+          rest.stream()
+              .filter(literal -> literal instanceof Literal.Negation)
+              .map(Literal.Negation.class::cast)
+              .filter(negation -> bound.containsAll(negation.outer()))
+              .toList();
+      rest.removeAll(negations);
+      List<Variable> open = key.stream().filter(it -> !secrets.contains(it)).toList();
+      List<Literal> ready = ready(rest, bound);
+      added = ready.isEmpty() ? List.of() : take(ready, rest, bound);
+      phases.add(new Phase(List.copyOf(body), open, negations, added, open.size() == key.size()));
+    } while (!added.isEmpty());
+    return phases;
+  }
+
+  /** Whether the next phase can have several bindings for one of this phase, at different times. */
+  boolean isFollowedByAtoms() {
+    return next.stream().anyMatch(Literal.Atom.class::isInstance);
+  }
+
+  private static List<Literal> positiveAtoms(Subject subject, List<Literal> body) {
+    return body.stream()
+        .filter(
+            literal ->
+                literal instanceof Literal.Atom atom && !subject.mayBeUndecided(atom.relation()))
+        .toList();
+  }
+
+  private static List<Literal> ready(List<Literal> rest, Set<Variable> bound) {
+    List<Literal> aggregates =
+        rest.stream()
+            .filter(it -> it instanceof Literal.Aggregate one && bound.containsAll(one.outer()))
+            .toList();
+    return aggregates.isEmpty()
+        ? rest.stream().filter(Literal.Atom.class::isInstance).toList()
+        : aggregates;
+  }
+
+  /** Takes these out of the rest, with all the comparisons that can then be evaluated. */
+  private static List<Literal> take(List<Literal> first, List<Literal> rest, Set<Variable> bound) {
+    var taken = new ArrayList<>(first);
+    rest.removeAll(first);
+    bound.addAll(Variables.of(first));
+    var results = new HashSet<Variable>();
+    for (Literal literal : rest) {
+      if (literal instanceof Literal.Aggregate aggregate) {
+        results.add(aggregate.result());
+      }
+    }
+    for (int before = -1; before != taken.size(); ) {
+      before = taken.size();
+      for (Literal literal : List.copyOf(rest)) {
+        if ((literal instanceof Literal.Comparison || literal instanceof Literal.Range)
+            && Variables.of(literal).stream().noneMatch(results::contains)
+            && Subject.isReady(literal, bound)) {
+          taken.add(literal);
+          rest.remove(literal);
+          bound.addAll(Variables.of(literal));
+        }
+      }
+    }
+    return List.copyOf(taken);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tallymark.tally.why;
+
+import dev.tallymark.analyzer.QuestionPlan;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Result;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.question.Caller;
+import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.question.Question;
+import dev.tallymark.tally.question.RunningQuestion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Runs the probes for one program on the fleet.
+ *
+ * @param facts the {@code since} and the static tables that the program sees
+ */
+record Probes(Caller caller, Deployment program, Source source, StartPoint facts) {
+  /** {@code logs} is empty if the probe was ended before it was complete. */
+  record Outcome(ProbeRows rows, Optional<DepotLogs> logs, StartPoint covered) {}
+
+  /** Runs work that reads the program's rules, within the compiler's limits. */
+  <T> T compute(Supplier<T> work) {
+    return caller.compute(source, () -> Result.of(work.get(), List.of()));
+  }
+
+  /**
+   * Runs the probe until it is complete, or has given enough.
+   *
+   * @param expiredThrough the probe leaves out the answers that would read facts up to this time
+   */
+  Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
+    Caller.Accepted plan =
+        caller.accept(source, layout -> QuestionPlan.of(probe, layout, facts, expiredThrough));
+    // A probe has no source. Nothing may take the program's own for it.
+    RunningQuestion run =
+        RunningQuestion.start(caller, program.name(), "", plan, OptionalLong.empty());
+    var rows = new ProbeRows();
+    Optional<DepotLogs> logs = Optional.empty();
+    while (logs.isEmpty() && !enough.test(rows)) {
+      Question.Batch batch = run.next();
+      batch
+          .answers()
+          .forEach(answer -> rows.add(answer.relation().name(), rowOf(answer), answer.stamp()));
+      if (batch.state() instanceof Question.Complete complete) {
+        logs = complete.logs();
+      }
+    }
+    run.close();
+    return new Outcome(rows, logs, plan.plan().covered());
+  }
+
+  static List<Term> rowOf(Tally.Answer answer) {
+    var row = new ArrayList<Term>();
+    for (Object value : Values.decode(answer.values())) {
+      row.add(
+          value instanceof Long bits
+              ? new Term.Numeric(bits, answer.relation().columns().get(row.size()).type())
+              : new Term.Symbol((String) value));
+    }
+    return row;
+  }
+}

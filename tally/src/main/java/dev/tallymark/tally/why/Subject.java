@@ -1,0 +1,153 @@
+package dev.tallymark.tally.why;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.analyzer.ir.Substitution;
+import dev.tallymark.analyzer.ir.Variables;
+import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.privacy.PrivateColumns;
+import dev.tallymark.analyzer.rewrite.Clause;
+import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The program that is being explained, and ways to take its rules apart. */
+final class Subject {
+  private final Program program;
+  private final Needs needs;
+  private final PrivateColumns privateColumns;
+  private final Map<String, Boolean> undecided = new HashMap<>();
+  private int copies;
+
+  Subject(Program written) {
+    List<Rule> rules = written.rules().stream().map(Subject::unified).toList();
+    program = new Program(written.schema(), written.relations(), rules, written.outputs());
+    needs = Needs.of(program);
+    privateColumns = new PrivateColumns(program);
+  }
+
+  static Rule unified(Rule rule) {
+    return UnifyEqualVariables.apply(new Clause(rule, rule, Optional.empty())).rule();
+  }
+
+  Program program() {
+    return program;
+  }
+
+  Needs needs() {
+    return needs;
+  }
+
+  Relation relation(String name) {
+    return program.relation(name);
+  }
+
+  List<Rule> rules(String relation) {
+    return needs.dependencies().rules(relation);
+  }
+
+  boolean isDerived(String relation) {
+    return relation(relation).kind() instanceof Relation.Derived;
+  }
+
+  boolean isPrivate(String relation, int column) {
+    return privateColumns.source(relation, column).isPresent();
+  }
+
+  Set<Variable> privateVariables(List<Literal> body) {
+    return privateColumns.variables(body).keySet();
+  }
+
+  /** Whether the facts of one of its rows can all be there while the row is not yet derived. */
+  boolean mayBeUndecided(String relation) {
+    return undecided.computeIfAbsent(
+        relation,
+        _ ->
+            needs.dependencies().beneath(List.of(relation), needs::timeless).stream()
+                .flatMap(name -> rules(name).stream())
+                .flatMap(rule -> rule.body().stream())
+                .anyMatch(
+                    literal ->
+                        isTick(literal)
+                            || (literal instanceof Literal.Point && !needs.timeless(literal))));
+  }
+
+  boolean isTick(Literal literal) {
+    return literal instanceof Literal.Atom atom
+        && relation(atom.relation()).kind() instanceof Relation.Tick;
+  }
+
+  /** How many atoms of the rule are in a recursion with its head. */
+  long recursiveAtoms(Rule rule) {
+    int component = needs.dependencies().componentOf(rule.head().relation());
+    return rule.body().stream()
+        .filter(
+            literal ->
+                literal instanceof Literal.Atom atom
+                    && needs.dependencies().componentOf(atom.relation()) == component)
+        .count();
+  }
+
+  /** The rule with variables that no other body has. */
+  Rule fresh(Rule rule) {
+    return renaming(List.of()).apply(rule);
+  }
+
+  /** The same for the point's own variables, so that its body can join an enclosing one. */
+  Literal.Point fresh(Literal.Point point) {
+    return (Literal.Point) renaming(point.outer()).apply(point);
+  }
+
+  Substitution renaming(Collection<Variable> kept) {
+    String suffix = "#why" + ++copies;
+    return Substitution.by(
+        variable ->
+            kept.contains(variable)
+                ? variable
+                : new Variable(variable.name() + suffix, variable.type()));
+  }
+
+  /** A variable for each column, which no other body has. */
+  List<Variable> freshColumns(String relation) {
+    String suffix = "#column" + ++copies;
+    return relation(relation).columns().stream()
+        .map(column -> new Variable(column.name() + suffix, column.type()))
+        .toList();
+  }
+
+  /** An equation for each of the variables that has a value. */
+  static List<Literal> fixing(Collection<Variable> variables, Map<Variable, Term> values) {
+    var equations = new ArrayList<Literal>();
+    for (Variable variable : variables) {
+      if (values.get(variable) instanceof Term value) {
+        equations.add(Literals.equal(variable, value));
+      }
+    }
+    return equations;
+  }
+
+  static boolean isConstant(Term term) {
+    return term instanceof Term.Symbol || term instanceof Term.Numeric;
+  }
+
+  static List<Literal> join(List<? extends Literal> first, List<? extends Literal> second) {
+    var both = new ArrayList<Literal>(first);
+    both.addAll(second);
+    return both;
+  }
+
+  /** Whether the literal can be evaluated once these variables have values. */
+  static boolean isReady(Literal literal, Set<Variable> bound) {
+    return Variables.bound(List.of(literal), bound).containsAll(Variables.of(literal));
+  }
+}

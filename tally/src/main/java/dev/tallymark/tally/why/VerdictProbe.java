@@ -1,0 +1,147 @@
+package dev.tallymark.tally.why;
+
+import dev.tallymark.analyzer.ir.Literals;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Literal;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.seal.Cut;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The probe that finds the verdict on a row: the answers that match it, and else its candidates.
+ *
+ * <p>A relation that has to wait cannot show its own candidates. So where a rule reads one, the
+ * probe has that relation's rules in its place, as far as a few limits allow.
+ */
+final class VerdictProbe {
+  private static final int MAX_ALTERNATIVES = 12;
+  private static final int MAX_DEPTH = 5;
+
+  private final Subject subject;
+  private final String answers;
+  private final List<Rule> alternatives = new ArrayList<>();
+  private final List<Candidates> candidates = new ArrayList<>();
+  private final Program program;
+
+  /** {@code row} has the values that are given, by column. */
+  VerdictProbe(Subject subject, TickArithmetic ticks, String relation, Map<Integer, Term> row) {
+    this.subject = subject;
+    List<Variable> columns = subject.freshColumns(relation);
+    var asked = new Literal.Atom(relation, List.copyOf(columns), Span.NOWHERE);
+    var given = new ArrayList<Literal>();
+    row.forEach((column, value) -> given.add(Literals.equal(columns.get(column), value)));
+    var probe = new ProbeProgram(subject);
+    answers = probe.output(columns, Subject.join(List.of(asked), given));
+    for (Rule rule : subject.rules(relation)) {
+      for (List<Literal> body : unfolded(instance(rule, asked), Set.of(relation))) {
+        alternatives.add(Subject.unified(new Rule(asked, Subject.join(body, given), rule.span())));
+      }
+    }
+    alternatives.forEach(rule -> candidates.add(new Candidates(subject, ticks, probe, rule)));
+    if (!subject.isDerived(relation)) {
+      alternatives.add(new Rule(asked, Subject.join(List.of(asked), given), Span.NOWHERE));
+    }
+    program = probe.build();
+  }
+
+  Program program() {
+    return program;
+  }
+
+  boolean isDerived(ProbeRows rows) {
+    return rows.count(answers) > 0;
+  }
+
+  long stamp(ProbeRows rows) {
+    return rows.stamp(answers);
+  }
+
+  List<List<Term>> answers(ProbeRows rows) {
+    return rows.of(answers);
+  }
+
+  /** Call it once. */
+  List<Candidates.Fate> judge(ProbeRows rows, Cut closes) {
+    return candidates.stream().flatMap(one -> one.judge(rows, closes).stream()).toList();
+  }
+
+  /** Those of the depots that could hold the facts of a candidate. */
+  List<String> possibleOwners(List<String> depots) {
+    var owners = new LinkedHashSet<String>();
+    for (Rule rule : alternatives) {
+      for (Literal literal : rule.body()) {
+        if (literal instanceof Literal.Atom atom
+            && !subject.needs().timeless(atom)
+            && !subject.isTick(atom)) {
+          depots.stream().filter(depot -> mayOwn(depot, atom, rule.body())).forEach(owners::add);
+        }
+      }
+    }
+    return List.copyOf(owners);
+  }
+
+  private boolean mayOwn(String depot, Literal.Atom atom, List<Literal> body) {
+    Relation relation = subject.relation(atom.relation());
+    if (!(relation.kind() instanceof Relation.Stream)) {
+      return true;
+    }
+    Term owner = atom.arguments().get(relation.indexOf(Column.Role.OWNER));
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Comparison(var operator, var left, Term.Symbol right, _)
+          && operator == Literal.Operator.EQUAL
+          && left.equals(owner)) {
+        owner = right;
+      }
+    }
+    return !(owner instanceof Term.Symbol(String name)) || name.equals(depot);
+  }
+
+  /** The rule's body, with its head equal to the atom. */
+  private List<Literal> instance(Rule written, Literal.Atom atom) {
+    Rule rule = subject.fresh(written);
+    var body = new ArrayList<>(rule.body());
+    for (int i = 0; i < atom.arguments().size(); i++) {
+      body.add(Literals.equal(rule.head().arguments().get(i), atom.arguments().get(i)));
+    }
+    return body;
+  }
+
+  /** {@code path} has the relations that are being unfolded, so that a recursion ends. */
+  private List<List<Literal>> unfolded(List<Literal> body, Set<String> path) {
+    List<List<Literal>> bodies = List.of(List.of());
+    for (Literal literal : body) {
+      List<List<Literal>> ways = waysOf(literal, path);
+      List<List<Literal>> chosen =
+          bodies.size() * ways.size() <= MAX_ALTERNATIVES ? ways : List.of(List.of(literal));
+      bodies =
+          bodies.stream()
+              .flatMap(start -> chosen.stream().map(way -> Subject.join(start, way)))
+              .toList();
+    }
+    return bodies;
+  }
+
+  private List<List<Literal>> waysOf(Literal literal, Set<String> path) {
+    if (!(literal instanceof Literal.Atom atom)
+        || !subject.mayBeUndecided(atom.relation())
+        || path.contains(atom.relation())
+        || path.size() >= MAX_DEPTH) {
+      return List.of(List.of(literal));
+    }
+    var longer = new HashSet<>(path);
+    longer.add(atom.relation());
+    return subject.rules(atom.relation()).stream()
+        .flatMap(rule -> unfolded(instance(rule, atom), longer).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,283 @@
+package dev.tallymark.tally.why;
+
+import dev.tallymark.analyzer.lookback.RunScope;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.privacy.PrivateGuesses;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.Term;
+import dev.tallymark.language.core.Type;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.question.Caller;
+import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.tally.question.QuestionFailed;
+import dev.tallymark.tally.why.Explanation.Verdict;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Explains one row of a program's output. It is for one call, on the thread of its caller. */
+public final class Why {
+  private static final int MAX_ANSWERS = 5;
+  private static final int MAX_CANDIDATES = 10;
+  private static final int MAX_VERDICT_ROWS = 50_000;
+
+  /** Up to this many answers, looking through them is quicker than a probe. */
+  private static final long QUICK_SEARCH = 50_000;
+
+  private final Caller caller;
+  private final Deployment deployment;
+  private final ProgramVersion version;
+  private final Probes probes;
+  private final Subject subject;
+  private final Fleet fleet;
+  private final TreeSet<String> unreachable = new TreeSet<>();
+  private StartPoint covered;
+
+  public Why(Caller caller, Deployment deployment) {
+    this(caller, deployment, deployment.history().getLast());
+  }
+
+  private Why(Caller caller, Deployment deployment, ProgramVersion version) {
+    this.version = version;
+    this.caller = caller;
+    this.deployment = deployment;
+    var source = new Source(deployment.name() + ".dl", version.source());
+    var scope = new RunScope(Time.FOR_EVER, version.tables(), List.of());
+    covered = new StartPoint(Time.NEVER, deployment.requestedStart().since(), scope);
+    probes = new Probes(caller, deployment, source, covered);
+    Schema schema = caller.genesis().atRevision(version.schemaRevision()).schema();
+    Program written = caller.compute(source, () -> Language.check(schema, source));
+    subject = probes.compute(() -> new Subject(written));
+    fleet = caller.fleet();
+  }
+
+  public List<Relation> outputs() {
+    return subject.program().outputs().stream().map(subject::relation).toList();
+  }
+
+  /** How many constants the probes may compare with each private column, as the program does. */
+  public SortedMap<String, Integer> guesses() {
+    return probes.compute(() -> PrivateGuesses.of(subject.program()).counts());
+  }
+
+  /**
+   * Throws {@link QuestionFailed} if the verdict cannot be had.
+   *
+   * @param row the values that are given, by column
+   */
+  public Explanation explain(Relation output, SortedMap<Integer, Term> row) {
+    var log = new LoggedAnswers(caller, deployment, output.name(), row);
+    // No probe of this version would find what another has derived.
+    boolean replaced = version.from() != Time.NEVER;
+    List<List<Term>> answers = log.find(replaced ? Long.MAX_VALUE : QUICK_SEARCH, MAX_ANSWERS + 1);
+    if (answers.isEmpty()) {
+      return probe(output, row, log);
+    }
+    return deployment.history().stream()
+        .filter(other -> other.number() == log.version())
+        .findAny()
+        .map(other -> other.equals(version) ? this : new Why(caller, deployment, other))
+        .map(why -> why.derived(output, answers, new ProofTree(why.subject, why.ticks())))
+        .orElseGet(() -> byAForgottenVersion(output, answers, log.version()));
+  }
+
+  private Explanation probe(Relation output, SortedMap<Integer, Term> row, LoggedAnswers log) {
+    TickArithmetic ticks = ticks();
+    var tree = new ProofTree(subject, ticks);
+    List<List<Term>> answers;
+    try {
+      VerdictProbe probe =
+          probes.compute(() -> new VerdictProbe(subject, ticks, output.name(), row));
+      Probes.Outcome outcome =
+          probes.run(
+              probe.program(),
+              namesATime(row) ? Time.NEVER : fleet.retention().expiredThrough(),
+              rows -> isDerivedByThisVersion(probe, rows) || rows.size() > MAX_VERDICT_ROWS);
+      answers = probe.answers(outcome.rows());
+      if (!answers.isEmpty() && !isDerivedByThisVersion(probe, outcome.rows())) {
+        // The row belongs to the time of an earlier version, whose rules decide it.
+        return new Why(caller, deployment, versionAt(probe.stamp(outcome.rows())))
+            .probe(output, row, log);
+      }
+      if (answers.isEmpty()) {
+        DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
+        covered = outcome.covered();
+        unreachable.addAll(logs.silent());
+        answers = hasSeenAllFacts() ? List.of() : log.find(Long.MAX_VALUE, 1);
+        if (answers.isEmpty()) {
+          var fates = probes.compute(() -> probe.judge(outcome.rows(), logs.closes()));
+          return absent(probe, fates, log.progress(), tree, ticks);
+        }
+      }
+    } catch (QuestionFailed failed) {
+      // An answer is derived, whatever has become of its facts.
+      answers = log.find(Long.MAX_VALUE, 1);
+      if (answers.isEmpty()) {
+        throw failed;
+      }
+    }
+    return derived(output, answers, tree);
+  }
+
+  private boolean isDerivedByThisVersion(VerdictProbe probe, ProbeRows rows) {
+    return probe.isDerived(rows)
+        && (probe.stamp(rows) == Time.NEVER || probe.stamp(rows) > version.from());
+  }
+
+  private ProgramVersion versionAt(long stamp) {
+    return deployment.history().reversed().stream()
+        .filter(other -> other.from() < stamp)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new QuestionFailed(
+                    QuestionFailed.Kind.EXPIRED,
+                    "This row is of the time of a version that is no longer remembered."));
+  }
+
+  private Explanation byAForgottenVersion(Relation output, List<List<Term>> answers, int number) {
+    var tree = new ProofTree(subject, ticks());
+    Reason root = probes.compute(() -> tree.answer(output.name(), answers.getFirst()));
+    root.markIncomplete();
+    return new Explanation(
+        Verdict.DERIVED, number, List.of(root), answers.size() > 1, List.of(), List.of(), covered);
+  }
+
+  private TickArithmetic ticks() {
+    return new TickArithmetic(subject, covered.firstTick(), horizon());
+  }
+
+  private Explanation derived(Relation output, List<List<Term>> answers, ProofTree tree) {
+    covered = probes.facts();
+    return grown(
+        Verdict.DERIVED,
+        answers,
+        MAX_ANSWERS,
+        row -> tree.answer(output.name(), row),
+        List.of(),
+        tree);
+  }
+
+  private Explanation absent(
+      VerdictProbe probe,
+      List<Candidates.Fate> fates,
+      long progress,
+      ProofTree tree,
+      TickArithmetic ticks) {
+    List<Candidates.Fate> open = fates.stream().filter(fate -> !fate.awaits().isEmpty()).toList();
+    List<Candidates.Fate> waiting = open.stream().filter(fate -> isOpen(fate, progress)).toList();
+    if (!waiting.isEmpty()) {
+      List<String> awaits =
+          waiting.stream()
+              .flatMap(fate -> fate.awaits().stream())
+              .map(AwaitedCloses.Close::depot)
+              .distinct()
+              .sorted()
+              .toList();
+      return grown(
+          Verdict.WAITING, waiting, MAX_CANDIDATES, fate -> waiting(tree, fate), awaits, tree);
+    }
+    if (!open.isEmpty()) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.UNAVAILABLE,
+          "This row has been decided, but perhaps by facts at depots that do not reply: %s. Ask again later."
+              .formatted(String.join(", ", unreachable)));
+    }
+    if (ticks.isTruncated()) {
+      throw tooMany("ticks");
+    }
+    if (!fates.isEmpty()) {
+      return grown(Verdict.REFUTED, fates, MAX_CANDIDATES, tree::candidate, List.of(), tree);
+    }
+    // A silent depot may hold the very candidate that is being asked about.
+    List<String> awaits = probe.possibleOwners(List.copyOf(unreachable));
+    Verdict verdict = awaits.isEmpty() ? Verdict.NO_CANDIDATE : Verdict.WAITING;
+    return new Explanation(
+        verdict, version.number(), List.of(), false, awaits, List.copyOf(unreachable), covered);
+  }
+
+  /** The probe has no close of a silent depot, but the program's own progress shows some. */
+  private boolean isOpen(Candidates.Fate fate, long progress) {
+    return fate.awaits().stream()
+        .anyMatch(close -> close.through() > progress || !unreachable.contains(close.depot()));
+  }
+
+  private static Reason waiting(ProofTree tree, Candidates.Fate fate) {
+    Reason node = tree.candidate(fate);
+    Comparator<Explanation.Awaited> order =
+        Comparator.comparing(Explanation.Awaited::stream)
+            .thenComparing(Explanation.Awaited::through);
+    var depots = new TreeMap<Explanation.Awaited, TreeSet<String>>(order);
+    for (AwaitedCloses.Close close : fate.awaits()) {
+      var need = new Explanation.Awaited(close.stream(), close.through(), List.of());
+      depots.computeIfAbsent(need, _ -> new TreeSet<>()).add(close.depot());
+    }
+    node.setAwaits(
+        depots.entrySet().stream()
+            .map(
+                need ->
+                    new Explanation.Awaited(
+                        need.getKey().stream(),
+                        need.getKey().through(),
+                        List.copyOf(need.getValue())))
+            .toList());
+    return node;
+  }
+
+  private <T> Explanation grown(
+      Verdict verdict,
+      List<T> all,
+      int most,
+      Function<T, Reason> root,
+      List<String> awaits,
+      ProofTree tree) {
+    List<Reason> roots = probes.compute(() -> all.stream().limit(most).map(root).toList());
+    unreachable.addAll(
+        new TreeGrowth(subject, probes, tree, fleet.retention().expiredThrough()).run());
+    return new Explanation(
+        verdict,
+        version.number(),
+        roots,
+        all.size() > most,
+        awaits,
+        List.copyOf(unreachable),
+        covered);
+  }
+
+  /** Whether the probe has had every fact that the program itself may have had. */
+  private boolean hasSeenAllFacts() {
+    return unreachable.isEmpty()
+        && covered.equals(probes.facts())
+        && fleet.sites().values().stream().noneMatch(Site::isWrittenOff);
+  }
+
+  private long horizon() {
+    boolean ticks =
+        subject.program().relations().values().stream()
+            .anyMatch(relation -> relation.kind() instanceof Relation.Tick);
+    return ticks ? caller.pollDepots().closes().horizon() : Time.NEVER;
+  }
+
+  /** Such a row is not to be judged by the facts that happen to be left. */
+  private static boolean namesATime(Map<Integer, Term> row) {
+    return row.values().stream().anyMatch(value -> value.type() == Type.TIME);
+  }
+
+  private static QuestionFailed tooMany(String what) {
+    return new QuestionFailed(
+        QuestionFailed.Kind.REFUSED,
+        "This row has too many " + what + " to look through. Give more of its columns.");
+  }
+}
