@@ -24,7 +24,7 @@ final class Help {
               "down",
               "status",
               "ingest",
-              "schema",
+              "schema", "static",
               "depot",
               "token",
               "residency",

@@ -1,5 +1,7 @@
 package dev.tallymark.cli;
 
+import dev.tallymark.cli.remote.StaticCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AddDepotCommand;
@@ -65,7 +67,7 @@ import picocli.CommandLine.Model.CommandSpec;
       VerifyCommand.class,
       StatusCommand.class,
       IngestCommand.class,
-      SchemaCommand.class,
+      SchemaCommand.class, StaticCommand.class,
       DepotCommand.class,
       TokenCommand.class,
       ResidencyCommand.class,

@@ -23,6 +23,7 @@ public sealed interface Event {
    * @param since if present, the answer is true only of the facts from that time on
    * @param writtenOff the lost depots without whose facts it was decided. It may be untrue of
    *     those.
+   * @param version of the program that gave it. It is no part of the answer's identity.
    */
   record Answer(
       String relation,
@@ -31,12 +32,11 @@ public sealed interface Event {
       Optional<String> seal,
       List<Need> needs,
       OptionalLong since,
-      List<String> writtenOff)
-      implements Event {
+      List<String> writtenOff, int version) implements Event {
     /** An answer that rests on all facts. */
     public Answer(
         String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs) {
-      this(relation, row, isFinal, seal, needs, OptionalLong.empty(), List.of());
+      this(relation, row, isFinal, seal, needs, OptionalLong.empty(), List.of(), 1);
     }
 
     /** The event's data, as the HTTP interface has it. */
@@ -46,6 +46,7 @@ public sealed interface Event {
               .createObjectNode()
               .put("relation", relation)
               .set("row", row)
+.put("version", version)
               .put("final", isFinal);
       ArrayNode list = json.putObject("seal").put("id", seal.orElse(null)).putArray("needs");
       for (Need need : needs) {

@@ -52,6 +52,39 @@ public final class TallyClient {
   }
 
   /**
+   * Gives a program a new version, with the same outputs. Its subscribers stay connected.
+   *
+   * @param start the old version gives the answers that a progress through this time covers. If it
+   *     is empty, the fleet takes the earliest that it can, and the reply's {@code start} says which.
+   */
+  public JsonNode replace(String program, String source, OptionalLong start)
+      throws IOException, InterruptedException {
+    return nodes.call("PUT", path(program) + "?replace=true" + query("&start=", start), source);
+  }
+
+  /** Oldest first, each with its author, its times, its source and a diff from the one before. */
+  public List<JsonNode> versions(String program) throws IOException, InterruptedException {
+    return list(path(program) + "/versions", "versions").toList();
+  }
+
+  /** Replaces a program with the source of one of its earlier versions. */
+  public JsonNode restore(String program, int version, OptionalLong start)
+      throws IOException, InterruptedException {
+    return nodes.call(
+        "POST", path(program) + "/versions/" + version + "/restore" + query("?start=", start), "");
+  }
+
+  /**
+   * Gives a static relation a new table, as a replacement of every program that reads it. For the admin.
+   *
+   * @param table a row on each line, with tabs between its values
+   */
+  public JsonNode putStatic(String relation, String table, OptionalLong from)
+      throws IOException, InterruptedException {
+    return nodes.call("PUT", "/v1/statics/" + relation + query("?from=", from), table);
+  }
+
+  /**
    * A program that is not there is no error: an attempt whose reply was lost may have removed it.
    */
   public void remove(String program) throws IOException, InterruptedException {
@@ -221,6 +254,10 @@ public final class TallyClient {
   private Stream<JsonNode> list(String path, String field)
       throws IOException, InterruptedException {
     return nodes.call("GET", path, "").required(field).valueStream();
+  }
+
+  private static String query(String prefix, OptionalLong time) {
+    return time.isPresent() ? prefix + time.getAsLong() : "";
   }
 
   private static String path(String program) {

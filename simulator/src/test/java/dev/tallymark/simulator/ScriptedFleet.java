@@ -162,6 +162,10 @@ final class ScriptedFleet {
     return requireNonNull(catalogs.get("t0")).current();
   }
 
+  Catalog catalogOf(String node) {
+    return requireNonNull(catalogs.get(node));
+  }
+
   Genesis genesis() {
     return genesis;
   }
@@ -300,7 +304,8 @@ final class ScriptedFleet {
 
   private Catalog catalogAt(Host host) {
     if (!realCatalog) {
-      return catalog.at(host);
+      catalogs.put(host.name(), catalog.at(host));
+      return catalogOf(host.name());
     }
     boolean atTally = genesis.fleet().tallies().contains(host.name());
     Catalog real = atTally ? Catalogs.member(host, genesis) : Catalogs.follower(host, genesis);

@@ -57,6 +57,13 @@ public final class DeployCommand extends RemoteCommand {
           "Where the joins and counts of one depot run: depots or shards. Default: on the shards if they would crowd a depot.")
   private @Nullable String localWork;
 
+  @Option(
+      names = "--replace",
+      description =
+          "Makes it a new version of the program of that name, from --start on. Its subscribers"
+              + " stay connected. Default --start: the earliest time that no subscriber has passed.")
+  private boolean replace;
+
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     if (name == null && file.equals("-")) {
@@ -70,7 +77,7 @@ public final class DeployCommand extends RemoteCommand {
     JsonNode added;
     try {
       added =
-          (ProgramsCommand.needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst())
+          (replace ? ProgramsCommand.asOwnerOf(chosen, fleet) : ProgramsCommand.needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst())
               .call("PUT", program(chosen) + query(), source);
     } catch (Refused e) {
       if (e.status() != 422) {
@@ -89,7 +96,7 @@ public final class DeployCommand extends RemoteCommand {
     return show(
         added,
         () -> {
-          say(chosen + " is deployed, for " + answers(added) + ".");
+          say(replace ? replaced(added) : chosen + " is deployed, for " + answers(added) + ".");
           reads(added).forEach(line -> say("  it reads " + line));
           outputs(added).forEach(line -> say("  " + line));
           placement(added).ifPresent(line -> say("  " + line));
@@ -99,7 +106,10 @@ public final class DeployCommand extends RemoteCommand {
 
   private String query() {
     var query = new StringJoiner("&", "?", "").setEmptyValue("");
-    if (start != null) {
+    if (replace) {
+ query.add("replace=true");
+ }
+ if (start != null) {
       query.add("start=" + start);
     }
     if (since != null) {
@@ -112,6 +122,11 @@ public final class DeployCommand extends RemoteCommand {
       query.add("local_work=" + localWork);
     }
     return query.toString();
+  }
+
+  static String replaced(JsonNode program) {
+    return "%s has version %d, for %s."
+        .formatted(program.path("name").asString(), program.path("version").asInt(), answers(program));
   }
 
   /** Which answers a program gives, in words. */

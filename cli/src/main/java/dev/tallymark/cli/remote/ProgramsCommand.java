@@ -1,5 +1,7 @@
 package dev.tallymark.cli.remote;
 
+import dev.tallymark.client.Calls;
+
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.server.Json;
 import java.io.IOException;
@@ -14,13 +16,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code tallymark programs}. */
 @Command(
     name = "programs",
-    description = "Lists, shows, deletes and resumes programs, and changes their priority.",
+    description = "Lists, shows, deletes and resumes programs, and changes their priority or version.",
     subcommands = {
       ProgramsCommand.ListAll.class,
       ProgramsCommand.Show.class,
       ProgramsCommand.Delete.class,
       ProgramsCommand.Resume.class,
-      ProgramsCommand.Priority.class
+      ProgramsCommand.Priority.class, VersionCommands.Versions.class, VersionCommands.Restore.class
     })
 public final class ProgramsCommand extends Family {
   @Command(name = "list", description = "Lists the programs. This is the default.")
@@ -77,7 +79,8 @@ public final class ProgramsCommand extends Family {
           new Table()
               .row("name", name)
               .row("author", program.path("author").asString())
-              .row("gives", DeployCommand.answers(program))
+              .row("version", program.path("version").asString())
+.row("gives", DeployCommand.answers(program))
               .row("priority", program.path("priority").asString())
               .row("state", state(program));
       program
@@ -166,6 +169,12 @@ public final class ProgramsCommand extends Family {
                   Json.object().put("priority", priority).toString());
       return show(reply, () -> say(name + " has the priority " + priority + "."));
     }
+  }
+
+  /** Only the admin may change a critical program. */
+  static Calls asOwnerOf(String name, Fleet fleet) throws IOException, InterruptedException {
+    String priority = fleet.asAnalyst().get(RemoteCommand.program(name)).path("priority").asString();
+    return needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst();
   }
 
   static boolean needsAdmin(@Nullable String priority) {

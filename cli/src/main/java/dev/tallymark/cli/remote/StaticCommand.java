@@ -1,0 +1,65 @@
+package dev.tallymark.cli.remote;
+
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import java.io.IOException;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallymark static}. */
+@Command(
+    name = "static",
+    description = "Lists the tables of a static relation, or gives it a new one from some time on.",
+    footer = {
+      "%nEvery program that reads it gets a new version at that time, or nothing changes.",
+      "Example: tallymark static region region.facts --from 2027-02-01T00:00:00Z"
+    })
+public final class StaticCommand extends RemoteCommand {
+  @Parameters(index = "0", paramLabel = "RELATION", description = "Its name.")
+  private String name;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "The whole new table, with tabs between its values. It takes the admin's token.")
+  private @Nullable String file;
+
+  @Option(
+      names = "--from",
+      paramLabel = "T",
+      converter = Times.TimeConverter.class,
+      description = "It holds for the answers that become final after this time. Default: the earliest time that no subscriber has passed.")
+  private @Nullable Long from;
+
+  @Override
+  Exit run(Fleet fleet) throws IOException, InterruptedException {
+    String path = "/v1/statics/" + segment(name);
+    if (file == null) {
+      JsonNode reply = fleet.asAnalyst().get(path);
+      var table = new Table("VERSION", "AUTHOR", "AFTER", "ROWS");
+      for (JsonNode version : reply.path("versions")) {
+        table.row(
+            version.path("version").asString(),
+            version.path("author").asString("-"),
+            VersionCommands.time(version.path("from")),
+            Table.number(version.path("rows").asLong()));
+      }
+      return show(reply, () -> table.print(out()));
+    }
+    JsonNode reply =
+        fleet.asAdmin().call("PUT", from == null ? path : path + "?from=" + from, Whereabouts.read(file));
+    return show(
+        reply,
+        () ->
+            say(
+                "%s has version %d, for %s. It is read by %s."
+                    .formatted(
+                        name,
+                        reply.path("version").asInt(),
+                        reply.path("from").isNumber() ? "the answers after " + VersionCommands.time(reply.path("from")) : "all answers",
+                        Table.count(reply.path("programs").size(), "program"))));
+  }
+}
