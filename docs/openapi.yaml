@@ -220,6 +220,7 @@ paths:
         - {name: start, in: query, description: 'It gives the answers that become final after this time: by default now, or the beginning under a manual clock or with `since`.', schema: {$ref: '#/components/schemas/TimeIn'}}
         - {name: priority, in: query, description: 'Its lane: `normal` by default. `critical` is for the admin.', schema: {$ref: '#/components/schemas/Priority'}}
         - {name: local_work, in: query, description: 'Where the joins and counts of one depot run. By default the estimates choose.', schema: {$ref: '#/components/schemas/LocalWork'}}
+        - {name: replace, in: query, description: 'Makes it a new version of the program of that name, from `start` on: by default the earliest time that no subscriber has passed.', schema: {type: boolean}}
         - {name: force, in: query, description: 'Adds it even if it is estimated not to fit. For the admin.', schema: {type: boolean}}
         - {name: since, in: query, description: 'Hides the facts before this time, which may change the answers.', schema: {$ref: '#/components/schemas/TimeIn'}}
       requestBody:
@@ -230,9 +231,9 @@ paths:
           description: 'It was added.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
         '200':
-          description: 'The same was there already.'
+          description: 'It was replaced, or the same was there already.'
           content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
-        '409': {$ref: '#/components/responses/Problem', description: 'The name holds another program.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The name holds another program, or a subscriber is past the `start` of a replacement.'}
         '422': {$ref: '#/components/responses/Problem', description: 'It is refused, with `diagnostics`.'}
         default: {$ref: '#/components/responses/Problem'}
     get:
@@ -292,6 +293,72 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ProgramSummary'}}}
         '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
         '422': {$ref: '#/components/responses/Problem', description: 'Facts that it reads have expired.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/versions:
+    get:
+      operationId: listVersions
+      tags: [programs]
+      summary: 'The versions of a program, oldest first'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'The last 64.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Versions'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/programs/{name}/versions/{number}/restore:
+    post:
+      operationId: restoreVersion
+      tags: [programs]
+      summary: 'Replace a program with the source of an earlier version'
+      description: Takes its author's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: number, in: path, required: true, schema: {type: integer}}
+        - {name: start, in: query, description: 'As for a replacement.', schema: {$ref: '#/components/schemas/TimeIn'}}
+      responses:
+        '200':
+          description: 'It has a new version.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Program'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such program or version.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'A subscriber is past that time.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'Facts that it reads have expired.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/statics/{name}:
+    get:
+      operationId: listTables
+      tags: [programs]
+      summary: 'The tables of a static relation, oldest first'
+      description: Takes an analyst's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: 'The founding table is version 1.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tables'}}}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such static relation.'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: putTable
+      tags: [programs]
+      summary: 'Give a static relation a new table, and each program that reads it a new version'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: from, in: query, description: 'It holds for the answers that become final after this time: by default the earliest that no subscriber has passed.', schema: {$ref: '#/components/schemas/TimeIn'}}
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: 'A row on each line, with tabs between its values.'}}}
+      responses:
+        '200':
+          description: 'It is in force from then on.'
+          content: {application/json: {schema: {$ref: '#/components/schemas/Table'}}}
+        '400': {$ref: '#/components/responses/Problem', description: 'A line is malformed.'}
+        '404': {$ref: '#/components/responses/Problem', description: 'There is no such static relation.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'A subscriber is past that time.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'Some `programs` cannot start again.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/programs/{name}/answers:
     get:
@@ -820,6 +887,7 @@ components:
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        version: {type: integer}
         resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
@@ -853,6 +921,7 @@ components:
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        version: {type: integer}
         resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}
@@ -870,6 +939,42 @@ components:
         quotas: {type: integer, format: int64}
         meters: {$ref: '#/components/schemas/Meters'}
         stopped_twins: {type: array, items: {$ref: '#/components/schemas/Stop'}}
+    Versions:
+      type: object
+      required: [versions]
+      properties:
+        versions: {type: array, items: {$ref: '#/components/schemas/Version'}}
+    Version:
+      type: object
+      required: [version, cause, author, from, through, running, source, diff, tables]
+      properties:
+        version: {type: integer}
+        cause: {enum: [deployed, replaced, new_table]}
+        author: {type: string}
+        made_at: {$ref: '#/components/schemas/TimeOrNull'}
+        from: {$ref: '#/components/schemas/TimeOrNull'}
+        through: {$ref: '#/components/schemas/TimeOrNull'}
+        running: {type: boolean}
+        source: {type: string}
+        diff: {type: string, description: 'From the version before, in the unified format.'}
+        tables: {type: object, additionalProperties: {type: integer}, description: 'The version of each static relation that it reads, unless that is 1.'}
+    Tables:
+      type: object
+      required: [name, versions]
+      properties:
+        name: {type: string}
+        versions: {type: array, items: {$ref: '#/components/schemas/Table'}}
+    Table:
+      type: object
+      required: [version, from, rows]
+      properties:
+        name: {type: string}
+        version: {type: integer}
+        from: {$ref: '#/components/schemas/TimeOrNull'}
+        rows: {type: integer}
+        author: {type: string}
+        made_at: {$ref: '#/components/schemas/Time'}
+        programs: {type: array, items: {type: string}, description: 'Those that read it. Only PUT gives them.'}
     Need:
       type: object
       required: [stream, through, depots]
@@ -892,6 +997,7 @@ components:
       properties:
         relation: {type: string}
         row: {$ref: '#/components/schemas/Row'}
+        version: {type: integer, description: 'Of the program that gave it.'}
         final: {const: true}
         seal: {$ref: '#/components/schemas/Seal'}
     AnswerPage:
@@ -1132,6 +1238,7 @@ components:
         id: {type: integer, format: int64}
         start: {$ref: '#/components/schemas/TimeOrNull'}
         since: {$ref: '#/components/schemas/Time'}
+        version: {type: integer}
         resumed_from: {$ref: '#/components/schemas/Time'}
         reads_from: {$ref: '#/components/schemas/ReadsFrom'}
         author: {type: string}

@@ -168,5 +168,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [`waiting` is worked out in slices](waiting-is-worked-out-in-slices.md): and why one trial named too few depots.
 - [Every evaluation is charged to its program](every-evaluation-is-charged-to-a-program.md): six ways in which one caller ended or held up the tally nodes.
 - [Flink is compared with a full window](against-flink.md): the same job on Flink and Kafka, and where we lose.
+- [A version ends behind a fence at the answers](a-version-ends-behind-a-fence.md): why not at the twins, and why stamps alone lose rows.
+- [A later table is a relation of its own](a-later-table-is-a-relation-of-its-own.md): so nothing that plans share needs to know of versions.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.

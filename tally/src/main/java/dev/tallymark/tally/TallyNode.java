@@ -141,7 +141,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public void waiting(Deployment program, Consumer<Optional<List<Waiting>>> done) {
-    inquiries.waiting(program, done);
+    VersionWaits.gather(program, inquiries, done);
   }
 
   @Override

@@ -109,6 +109,12 @@ class OpenApiIT {
     api.call(tally, "GET", MISSING, "", 200);
     api.call(tally, "POST", MISSING + "/resume", "", 200);
     api.call(tally, "PUT", "/v1/programs/other/priority", "{\"priority\": \"background\"}", 200);
+    api.call(tally, "PUT", "/v1/programs/other?replace=true", program("worst_depot") + "\n", 200);
+    api.call(tally, "PUT", "/v1/programs/other?replace=true", program("missing"), 422);
+    api.call(tally, "POST", "/v1/programs/other/versions/1/restore", "", 200);
+    api.call(tally, "GET", "/v1/programs/other/versions", "", 200);
+    api.call(tally, "PUT", "/v1/statics/region", "d000\tnorth\n", 200);
+    api.call(tally, "GET", "/v1/statics/region", "", 200);
     api.call(tally, "GET", "/v1/fleet/programs", "", 200);
     api.call(tally, "DELETE", "/v1/programs/other", "", 204);
     api.call(tally, "GET", "/v1/programs/other", "", 404);
