@@ -854,6 +854,9 @@ components:
       type: object
       required: [type, title, status, detail]
       properties:
+        programs: {type: array, items: {type: string}, description: 'Those that keep a new version or table from being made.'}
+        reasons: {type: object, additionalProperties: {type: string}, description: 'Why each of them cannot start.'}
+        earliest: {$ref: '#/components/schemas/Time', description: 'The time that an answer or a progress has reached.'}
         type: {type: string}
         title: {type: string}
         status: {type: integer, format: int64}

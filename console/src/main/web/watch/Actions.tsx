@@ -10,7 +10,7 @@ import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 
-function useMayChange(program: Program) {
+export function useMayChange(program: Program) {
   const me = useMe().data;
   return me?.role === "admin" || me?.name === program.author;
 }

@@ -9,6 +9,7 @@ import { Empty, Loaded } from "../ui/States";
 import { NoMatch, Table, type TableColumn } from "../ui/Table";
 import { ChangePriority, Remove, Suspension } from "./Actions";
 import { Answers } from "./Answers";
+import { Versions } from "./Versions";
 
 const COLUMNS: TableColumn<Program>[] = [
   { title: "Program", width: 170, cell: (one) => one.name, sortBy: (one) => one.name },
@@ -103,6 +104,7 @@ function Watched({ program }: { program: Program }) {
         <Link className="button" href={`/write/${program.name}`}>
           <PenLine /> Open a copy
         </Link>
+        <Versions program={program} />
         <Remove program={program} />
       </div>
       <Suspension program={program} />

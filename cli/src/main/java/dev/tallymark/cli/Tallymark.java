@@ -1,7 +1,5 @@
 package dev.tallymark.cli;
 
-import dev.tallymark.cli.remote.StaticCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AddDepotCommand;
@@ -29,6 +27,7 @@ import dev.tallymark.cli.remote.ProgramsCommand;
 import dev.tallymark.cli.remote.ResidencyCommand;
 import dev.tallymark.cli.remote.SchemaCommand;
 import dev.tallymark.cli.remote.SealCommand;
+import dev.tallymark.cli.remote.StaticCommand;
 import dev.tallymark.cli.remote.StatusCommand;
 import dev.tallymark.cli.remote.TailCommand;
 import dev.tallymark.cli.remote.TokenCommand;
@@ -67,7 +66,8 @@ import picocli.CommandLine.Model.CommandSpec;
       VerifyCommand.class,
       StatusCommand.class,
       IngestCommand.class,
-      SchemaCommand.class, StaticCommand.class,
+      SchemaCommand.class,
+      StaticCommand.class,
       DepotCommand.class,
       TokenCommand.class,
       ResidencyCommand.class,

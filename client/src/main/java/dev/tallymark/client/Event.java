@@ -32,7 +32,9 @@ public sealed interface Event {
       Optional<String> seal,
       List<Need> needs,
       OptionalLong since,
-      List<String> writtenOff, int version) implements Event {
+      List<String> writtenOff,
+      int version)
+      implements Event {
     /** An answer that rests on all facts. */
     public Answer(
         String relation, JsonNode row, boolean isFinal, Optional<String> seal, List<Need> needs) {
@@ -46,7 +48,7 @@ public sealed interface Event {
               .createObjectNode()
               .put("relation", relation)
               .set("row", row)
-.put("version", version)
+              .put("version", version)
               .put("final", isFinal);
       ArrayNode list = json.putObject("seal").put("id", seal.orElse(null)).putArray("needs");
       for (Need need : needs) {

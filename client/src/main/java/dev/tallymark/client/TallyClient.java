@@ -55,7 +55,8 @@ public final class TallyClient {
    * Gives a program a new version, with the same outputs. Its subscribers stay connected.
    *
    * @param start the old version gives the answers that a progress through this time covers. If it
-   *     is empty, the fleet takes the earliest that it can, and the reply's {@code start} says which.
+   *     is empty, the fleet takes the earliest that it can, and the reply's {@code start} says
+   *     which.
    */
   public JsonNode replace(String program, String source, OptionalLong start)
       throws IOException, InterruptedException {
@@ -75,7 +76,8 @@ public final class TallyClient {
   }
 
   /**
-   * Gives a static relation a new table, as a replacement of every program that reads it. For the admin.
+   * Gives a static relation a new table, as a replacement of every program that reads it. For the
+   * admin.
    *
    * @param table a row on each line, with tabs between its values
    */

@@ -1,32 +1,32 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.tally.replace.NewTable;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Optional;
-import dev.tallymark.node.fleet.StaticTable;
-import dev.tallymark.language.core.Source;
-import dev.tallymark.tally.Tally;
-import org.junit.jupiter.api.Test;
-import dev.tallymark.node.fleet.Change;
-import java.util.TreeMap;
-import java.util.OptionalLong;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.analyzer.plan.LocalWork;
-import java.util.stream.Stream;
-import dev.tallymark.tally.replace.NewSource;
-import dev.tallymark.tally.replace.ReplaceOutcome;
-import dev.tallymark.node.fleet.AnswerFence;
-import java.util.Map;
-import dev.tallymark.analyzer.lookback.StartPoint;
-import dev.tallymark.node.fleet.CompiledProgram;
-import dev.tallymark.engine.Values;
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.seal.Time;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.NewSource;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Replacing programs and tables, in the executions that random runs seldom reach. */
 class ReplaceTest {
@@ -45,7 +45,8 @@ class ReplaceTest {
   @Test
   void eachVersionAnswersForItsOwnTimeOnOneSubscription() {
     Deployment program = deploy("missing", missing(2));
-    Tally.Subscription subscription = fleet.tally("t2").node().subscribe(program, Optional.empty(), () -> {});
+    Tally.Subscription subscription =
+        fleet.tally("t2").node().subscribe(program, Optional.empty(), () -> {});
     fleet.scan("A", "d000", HOUR, "arrive");
     fleet.scan("B", "d000", 3 * HOUR, "arrive");
 
@@ -68,7 +69,8 @@ class ReplaceTest {
 
     assertThat(replace(program, seen("depart"), 69)).isEqualTo(tooLate("seen", 70));
     assertThat(fleet.catalog.fleet()).isEqualTo(before);
-    assertThat(finish(begin(source(program, seen("depart"), OptionalLong.empty())))).isEqualTo(done(70, "seen"));
+    assertThat(finish(begin(source(program, seen("depart"), OptionalLong.empty()))))
+        .isEqualTo(done(70, "seen"));
   }
 
   @Test
@@ -89,7 +91,8 @@ class ReplaceTest {
     Deployment program = deploy("seen", seen("arrive"));
     fleet.tally("t2").pause();
 
-    assertThat(replace(program, seen("depart"), 100)).isEqualTo(new ReplaceOutcome.Silent(List.of("t2")));
+    assertThat(replace(program, seen("depart"), 100))
+        .isEqualTo(new ReplaceOutcome.Silent(List.of("t2")));
     assertThat(now("seen")).isEqualTo(program);
   }
 
@@ -132,7 +135,8 @@ class ReplaceTest {
     AnswerFence fence = fence(program, 100);
     fleet.catalog.apply(new Change.LiftFence(fence.token()));
 
-    var change = new Change.ScheduleRuns(Optional.of(fence), Optional.empty(), List.of(), List.of());
+    var change =
+        new Change.ScheduleRuns(Optional.of(fence), Optional.empty(), List.of(), List.of());
     assertThat(fleet.catalog.apply(change)).isEqualTo(Outcome.REFUSED);
   }
 
@@ -166,7 +170,8 @@ class ReplaceTest {
 
     fleet.close(2 * HOUR - 1, "d001");
     for (Deployment program : List.of(early, late)) {
-      assertThat(rowsAt("t2", program)).containsExactlyInAnyOrder("north v1", "south v1", "north v2");
+      assertThat(rowsAt("t2", program))
+          .containsExactlyInAnyOrder("north v1", "south v1", "north v2");
     }
   }
 
@@ -177,7 +182,8 @@ class ReplaceTest {
 
     deploy("aware", REGIONAL);
     var table = new StaticTable(3, 100, "admin", 0, regions("north", "north"));
-    var change = new Change.ScheduleRuns(Optional.empty(), Optional.of(table), List.of(), List.of());
+    var change =
+        new Change.ScheduleRuns(Optional.empty(), Optional.of(table), List.of(), List.of());
     assertThat(fleet.catalog.apply(change)).isEqualTo(Outcome.REFUSED);
   }
 
@@ -197,7 +203,8 @@ class ReplaceTest {
 
     assertThat(putRegions("north", "north", 5 * HOUR))
         .isInstanceOfSatisfying(
-            ReplaceOutcome.CannotStart.class, it -> assertThat(it.reasons()).containsOnlyKeys("ever"));
+            ReplaceOutcome.CannotStart.class,
+            it -> assertThat(it.reasons()).containsOnlyKeys("ever"));
     assertThat(fleet.catalog.fleet()).isEqualTo(before);
   }
 
@@ -207,16 +214,22 @@ class ReplaceTest {
 
   /** Its row does not say which scan it came from. */
   private static String seen(String status) {
-    return ".decl seen(parcel: symbol)\n.output seen\nseen(p) :- scan{parcel: p, status: \"%s\"}.\n".formatted(status);
+    return ".decl seen(parcel: symbol)\n.output seen\nseen(p) :- scan{parcel: p, status: \"%s\"}.\n"
+        .formatted(status);
   }
 
   private static Change.AddProgram addition(String name, String source) {
     return new Change.AddProgram(name, source, 0, true)
-        .with(CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source(name, source), StartPoint.BEGINNING).orElseThrow());
+        .with(
+            CompiledProgram.compile(
+                    ScriptedFleet.SCHEMA, 1, new Source(name, source), StartPoint.BEGINNING)
+                .orElseThrow());
   }
 
   private Deployment deploy(String name, String source) {
-    fleet.tally("t0").call(node -> node.add(fleet.catalogOf("t0"), addition(name, source), _ -> {}));
+    fleet
+        .tally("t0")
+        .call(node -> node.add(fleet.catalogOf("t0"), addition(name, source), _ -> {}));
     fleet.settle();
     return now(name);
   }
@@ -231,7 +244,8 @@ class ReplaceTest {
   }
 
   private static NewSource source(Deployment program, String text, OptionalLong at) {
-    return new NewSource(program.name(), program.origin(), text, 0, LocalWork.AT_DEPOTS, at, "ann", 0);
+    return new NewSource(
+        program.name(), program.origin(), text, 0, LocalWork.AT_DEPOTS, at, "ann", 0);
   }
 
   private ReplaceOutcome replace(Deployment program, String text, long at) {
@@ -240,19 +254,24 @@ class ReplaceTest {
 
   private List<ReplaceOutcome> begin(NewSource request) {
     var outcome = new ArrayList<ReplaceOutcome>();
-    fleet.tally("t0").call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
     return outcome;
   }
 
   private static StaticTable.Rows regions(String first, String second) {
     return StaticTable.Rows.of(
-        "region", List.of(Values.encode(List.of("d000", first)), Values.encode(List.of("d001", second))));
+        "region",
+        List.of(Values.encode(List.of("d000", first)), Values.encode(List.of("d001", second))));
   }
 
   private ReplaceOutcome putRegions(String first, String second, long from) {
     var outcome = new ArrayList<ReplaceOutcome>();
     var request = new NewTable(regions(first, second), OptionalLong.of(from), "admin", 0, false);
-    fleet.tally("t0").call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcome::add));
     return finish(outcome);
   }
 

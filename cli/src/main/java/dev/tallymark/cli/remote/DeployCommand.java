@@ -77,7 +77,9 @@ public final class DeployCommand extends RemoteCommand {
     JsonNode added;
     try {
       added =
-          (replace ? ProgramsCommand.asOwnerOf(chosen, fleet) : ProgramsCommand.needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst())
+          (replace
+                  ? ProgramsCommand.asOwnerOf(chosen, fleet)
+                  : ProgramsCommand.needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst())
               .call("PUT", program(chosen) + query(), source);
     } catch (Refused e) {
       if (e.status() != 422) {
@@ -107,9 +109,9 @@ public final class DeployCommand extends RemoteCommand {
   private String query() {
     var query = new StringJoiner("&", "?", "").setEmptyValue("");
     if (replace) {
- query.add("replace=true");
- }
- if (start != null) {
+      query.add("replace=true");
+    }
+    if (start != null) {
       query.add("start=" + start);
     }
     if (since != null) {
@@ -126,7 +128,8 @@ public final class DeployCommand extends RemoteCommand {
 
   static String replaced(JsonNode program) {
     return "%s has version %d, for %s."
-        .formatted(program.path("name").asString(), program.path("version").asInt(), answers(program));
+        .formatted(
+            program.path("name").asString(), program.path("version").asInt(), answers(program));
   }
 
   /** Which answers a program gives, in words. */

@@ -1,7 +1,6 @@
 package dev.tallymark.cli.remote;
 
 import dev.tallymark.client.Calls;
-
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.server.Json;
 import java.io.IOException;
@@ -16,13 +15,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code tallymark programs}. */
 @Command(
     name = "programs",
-    description = "Lists, shows, deletes and resumes programs, and changes their priority or version.",
+    description =
+        "Lists, shows, deletes and resumes programs, and changes their priority or version.",
     subcommands = {
       ProgramsCommand.ListAll.class,
       ProgramsCommand.Show.class,
       ProgramsCommand.Delete.class,
       ProgramsCommand.Resume.class,
-      ProgramsCommand.Priority.class, VersionCommands.Versions.class, VersionCommands.Restore.class
+      ProgramsCommand.Priority.class,
+      VersionCommands.Versions.class,
+      VersionCommands.Restore.class
     })
 public final class ProgramsCommand extends Family {
   @Command(name = "list", description = "Lists the programs. This is the default.")
@@ -80,7 +82,7 @@ public final class ProgramsCommand extends Family {
               .row("name", name)
               .row("author", program.path("author").asString())
               .row("version", program.path("version").asString())
-.row("gives", DeployCommand.answers(program))
+              .row("gives", DeployCommand.answers(program))
               .row("priority", program.path("priority").asString())
               .row("state", state(program));
       program
@@ -173,7 +175,8 @@ public final class ProgramsCommand extends Family {
 
   /** Only the admin may change a critical program. */
   static Calls asOwnerOf(String name, Fleet fleet) throws IOException, InterruptedException {
-    String priority = fleet.asAnalyst().get(RemoteCommand.program(name)).path("priority").asString();
+    String priority =
+        fleet.asAnalyst().get(RemoteCommand.program(name)).path("priority").asString();
     return needsAdmin(priority) ? fleet.asAdmin() : fleet.asAnalyst();
   }
 

@@ -1,12 +1,11 @@
 package dev.tallymark.cli.remote;
 
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import java.io.IOException;
-
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark static}. */
 @Command(
@@ -24,14 +23,16 @@ public final class StaticCommand extends RemoteCommand {
       index = "1",
       arity = "0..1",
       paramLabel = "FILE",
-      description = "The whole new table, with tabs between its values. It takes the admin's token.")
+      description =
+          "The whole new table, with tabs between its values. It takes the admin's token.")
   private @Nullable String file;
 
   @Option(
       names = "--from",
       paramLabel = "T",
       converter = Times.TimeConverter.class,
-      description = "It holds for the answers that become final after this time. Default: the earliest time that no subscriber has passed.")
+      description =
+          "It holds for the answers that become final after this time. Default: the earliest time that no subscriber has passed.")
   private @Nullable Long from;
 
   @Override
@@ -50,7 +51,9 @@ public final class StaticCommand extends RemoteCommand {
       return show(reply, () -> table.print(out()));
     }
     JsonNode reply =
-        fleet.asAdmin().call("PUT", from == null ? path : path + "?from=" + from, Whereabouts.read(file));
+        fleet
+            .asAdmin()
+            .call("PUT", from == null ? path : path + "?from=" + from, Whereabouts.read(file));
     return show(
         reply,
         () ->
@@ -59,7 +62,9 @@ public final class StaticCommand extends RemoteCommand {
                     .formatted(
                         name,
                         reply.path("version").asInt(),
-                        reply.path("from").isNumber() ? "the answers after " + VersionCommands.time(reply.path("from")) : "all answers",
+                        reply.path("from").isNumber()
+                            ? "the answers after " + VersionCommands.time(reply.path("from"))
+                            : "all answers",
                         Table.count(reply.path("programs").size(), "program"))));
   }
 }

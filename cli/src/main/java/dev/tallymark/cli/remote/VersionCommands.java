@@ -1,12 +1,11 @@
 package dev.tallymark.cli.remote;
 
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import java.io.IOException;
-
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark programs versions} and {@code tallymark programs restore}. */
 final class VersionCommands {
@@ -37,7 +36,9 @@ final class VersionCommands {
           reply,
           () -> {
             table.print(out());
-            reply.path("versions").valueStream()
+            reply
+                .path("versions")
+                .valueStream()
                 .map(version -> version.path("diff").asString())
                 .filter(text -> diff && !text.isEmpty())
                 .forEach(text -> say("\n" + text));

@@ -1,16 +1,16 @@
 package dev.tallymark.cli.cluster;
 
-import java.util.List;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tallymark.cli.cluster.Cluster.program;
 import static dev.tallymark.cli.cluster.Cluster.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** New versions of a program and of a static relation, over HTTP and from the command line. */
 class ReplaceIT {
@@ -41,27 +41,39 @@ class ReplaceIT {
         tally.insist("PUT", MISSING + "?replace=true&start=5", quick).is(409);
         JsonNode replaced = tally.insist("PUT", MISSING + "?replace=true", quick).is(200).json();
         assertThat(replaced.get("start").longValue()).isEqualTo(26 * HOUR);
-        assertThat(tally.insist("PUT", MISSING + "?replace=true", quick).is(200).json().get("version").intValue()).isEqualTo(2);
+        assertThat(
+                tally
+                    .insist("PUT", MISSING + "?replace=true", quick)
+                    .is(200)
+                    .json()
+                    .get("version")
+                    .intValue())
+            .isEqualTo(2);
         tally.insist("PUT", "/v1/statics/region?from=5", "d000\tsouth\n").is(409);
         tally.insist("PUT", "/v1/statics/region", "d000\n").is(400);
         Path table = Files.writeString(temp.resolve("south.facts"), "d000\tsouth\n");
-        assertThat(command(cluster, "static", "region", table, "--from", "28h")).contains("version 3", "1 program");
+        assertThat(command(cluster, "static", "region", table, "--from", "28h"))
+            .contains("version 3", "1 program");
 
         send(cluster, "C", 27 * HOUR);
         send(cluster, "D", 29 * HOUR);
         cluster.closeAll(40 * HOUR);
         assertThat(rows(missing, "depot")).containsExactly("A d000 1", "C d000 2", "D d000 2");
-        assertThat(rows(placed, "region")).containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
+        assertThat(rows(placed, "region"))
+            .containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
         tally.get("/v1/seals/" + missing.answers().getFirst().at("/seal/id").asString()).is(200);
       }
       tally.insist("PUT", "/v1/programs/later", PLACED).is(201);
       try (Subscriber later = tally.subscribe("later")) {
-        assertThat(rows(later, "region")).containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
+        assertThat(rows(later, "region"))
+            .containsExactly("A north 1", "B north 1", "C north 1", "D south 2");
       }
       assertThat(command(cluster, "programs", "restore", "missing", 1)).contains("version 3");
-      assertThat(command(cluster, "programs", "versions", "missing", "--diff")).contains("+++ version 2", "+++ version 3", "t + 2h }.");
+      assertThat(command(cluster, "programs", "versions", "missing", "--diff"))
+          .contains("+++ version 2", "+++ version 3", "t + 2h }.");
       Path file = Files.writeString(temp.resolve("missing.dl"), quick);
-      assertThat(command(cluster, "deploy", file, "--replace", "--start", "50h")).contains("version 4");
+      assertThat(command(cluster, "deploy", file, "--replace", "--start", "50h"))
+          .contains("version 4");
     }
   }
 
@@ -71,13 +83,19 @@ class ReplaceIT {
 
   private static List<String> rows(Subscriber subscriber, String column) throws Exception {
     return subscriber.through(40 * HOUR).answers().stream()
-        .map(one -> String.join(" ", one.at("/row/parcel").asString(), one.at("/row/" + column).asString(), one.get("version").asString()))
+        .map(
+            one ->
+                String.join(
+                    " ",
+                    one.at("/row/parcel").asString(),
+                    one.at("/row/" + column).asString(),
+                    one.get("version").asString()))
         .sorted()
         .toList();
   }
 
   private static String command(Cluster cluster, Object... arguments) throws Exception {
-    Stream<Object> fleet = Stream.of("--cluster", cluster.dir().resolve("cluster.json"));
+    Stream<Object> fleet = Stream.of("--admin", "--cluster", cluster.dir().resolve("cluster.json"));
     Shell.Outcome outcome = Shell.tallymark(Stream.concat(Stream.of(arguments), fleet).toArray());
     Shell.succeed(outcome);
     return outcome.output();

@@ -13,7 +13,11 @@ final class QueryParameters {
       Map.of(
           "POST /v1/facts/:stream", List.of("late"),
           "POST /v1/ask", List.of("start", "since", "through", "progress"),
-          "PUT /v1/programs/:name", List.of("start", "since", "priority", "force", "local_work"),
+          "PUT /v1/programs/:name",
+              List.of("start", "since", "priority", "force", "local_work", "replace"),
+          "POST /v1/programs/:name/versions/:number/restore",
+              List.of("start", "force", "local_work"),
+          "PUT /v1/statics/:name", List.of("from"),
           "POST /v1/programs/:name/resume", List.of("quotas"));
 
   /** Only a name is repeated in the reply, since anything else may be a fact's value. */
