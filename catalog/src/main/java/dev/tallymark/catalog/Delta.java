@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.Revisions;
@@ -47,6 +48,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
   private static final String RETENTION = "k";
   private static final String TALLIES = "l";
   private static final String SCHEMA = "m";
+  private static final String MEMBERSHIP = "n";
 
   static Delta whole(Fleet genesis, Fleet fleet) {
     return new Delta(WHOLE, fleet.version(), differences(genesis, fleet));
@@ -97,6 +99,7 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     byte[] retention = items.get(RETENTION);
     byte[] tallies = items.get(TALLIES);
     byte[] schema = items.get(SCHEMA);
+    byte[] membership = items.get(MEMBERSHIP);
     return new Fleet(
         to,
         patch(base.sites(), SITE, Forms::readSite),
@@ -111,7 +114,8 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
             patch(base.blinding().caps(), CAP, DisclosureCap::read)),
         new Revisions(
             patch(base.revisions().tables(), TABLE, StaticTable::read),
-            patch(base.revisions().fences(), FENCE, AnswerFence::read)));
+            patch(base.revisions().fences(), FENCE, AnswerFence::read)),
+        membership == null ? base.membership() : Membership.read(new In(membership)));
   }
 
   /** The removal of such an item has to be kept, or the genesis would bring it back. */
@@ -186,6 +190,9 @@ record Delta(long from, long to, SortedMap<String, byte[]> items) {
     }
     if (!before.schema().equals(after.schema())) {
       items.put(SCHEMA, Forms.bytes(after.schema(), SchemaChanges::write));
+    }
+    if (!before.membership().equals(after.membership())) {
+      items.put(MEMBERSHIP, Forms.bytes(after.membership(), Membership::write));
     }
     if (!before.retention().equals(after.retention())) {
       items.put(RETENTION, Forms.bytes(after.retention(), Retention::write));

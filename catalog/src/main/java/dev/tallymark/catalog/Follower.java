@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Follower implements Catalog {
   private final List<String> voters;
   private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
   private Map<String, Bearer> tokens;
+  private Membership membership;
   private int likelyLeader;
   private int polled;
   private boolean syncDue;
@@ -41,6 +43,7 @@ final class Follower implements Catalog {
     tallies = copy.genesis().tallies().stream().filter(name -> !name.equals(host.name())).toList();
     voters = Catalogs.voters(copy.genesis());
     tokens = copy.fleet().tokens();
+    membership = copy.fleet().membership();
     copy.watch(this::changed);
     if (!tallies.isEmpty()) {
       // They may remember a newer version than this disk does.
@@ -165,12 +168,17 @@ final class Follower implements Catalog {
             });
   }
 
-  /** A revocation is synced at once, so that a crash does not bring the token back. */
+  /**
+   * A revocation is synced at once, so that a crash does not bring the token or the certificate
+   * back.
+   */
   private void changed(Fleet fleet) {
-    if (fleet.tokens() != tokens && !fleet.tokens().keySet().containsAll(tokens.keySet())) {
+    if ((fleet.tokens() != tokens && !fleet.tokens().keySet().containsAll(tokens.keySet()))
+        || !fleet.membership().equals(membership)) {
       host.disk().sync(() -> {});
     }
     tokens = fleet.tokens();
+    membership = fleet.membership();
     syncSoon();
   }
 
@@ -189,7 +197,9 @@ final class Follower implements Catalog {
   }
 
   private void sayVersion(String to) {
-    send(to, new Message.Have(copy.version()));
+    if (!copy.fleet().membership().removed().contains(to)) {
+      send(to, new Message.Have(copy.version()));
+    }
   }
 
   private void send(String to, Message message) {

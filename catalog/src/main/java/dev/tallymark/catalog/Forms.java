@@ -114,6 +114,10 @@ final class Forms {
       case Change.DrawDisclosures c ->
           out.octet(82).text(c.scope()).natural(c.cap()).signed(c.values()).fixed(c.nonce());
       case Change.AddTally c -> out.octet(40).text(c.node());
+      case Change.RemoveTally c -> out.octet(91).text(c.node());
+      case Change.AddSpare c -> out.octet(92).text(c.depot()).text(c.node());
+      case Change.RemoveSpare c -> out.octet(93).text(c.depot()).text(c.node());
+      case Change.RevokeCertificates c -> out.octet(94).text(c.node()).signed(c.issuedBefore());
       case Change.PlaceShard c -> writeNames(c.twins(), out.octet(41).signed(c.shard()));
       case Change.SettleShard c -> writeNames(c.twins(), out.octet(42).signed(c.shard()));
       case Change.ExtendSchema c -> c.changes().write(out.octet(90));
@@ -202,6 +206,10 @@ final class Forms {
       case 41 -> new Change.PlaceShard((int) in.signed(), readNames(in));
       case 42 -> new Change.SettleShard((int) in.signed(), readNames(in));
       case 90 -> new Change.ExtendSchema(SchemaChanges.read(in));
+      case 91 -> new Change.RemoveTally(in.text());
+      case 92 -> new Change.AddSpare(in.text(), in.text());
+      case 93 -> new Change.RemoveSpare(in.text(), in.text());
+      case 94 -> new Change.RevokeCertificates(in.text(), in.signed());
       case 20 -> new Change.Retain(Retention.span(in.natural()), Retention.span(in.natural()));
       case 21 -> new Change.Expire(in.signed(), in.natural());
       case 30 -> readIssue(in);

@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Site;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Herald {
 
   private static final long TURN_MILLIS = 300;
   private static final long MAX_RETRY_MILLIS = 2_000;
+  private static final int FAREWELLS = 10;
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Hearer {
@@ -44,7 +46,8 @@ final class Herald {
   private final Host host;
   private final Copy copy;
   private final Map<String, Hearer> audience = new LinkedHashMap<>();
-  private int membersKnown = -1;
+  private Map<String, Site> sitesKnown = Map.of();
+  private List<String> talliesKnown = List.of();
   private long lastRound;
   private long nextRound = NEVER;
 
@@ -78,10 +81,12 @@ final class Herald {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // most changes leave the very same map of sites
   private void changed() {
     Fleet fleet = copy.fleet();
-    if (fleet.sites().size() + fleet.tallies().size() != membersKnown) {
-      membersKnown = fleet.sites().size() + fleet.tallies().size();
+    if (fleet.sites() != sitesKnown || !fleet.tallies().equals(talliesKnown)) {
+      sitesKnown = fleet.sites();
+      talliesKnown = fleet.tallies();
       fleet.tallies().forEach(this::include);
       fleet.sites().values().forEach(site -> site.nodes().forEach(this::include));
     }
@@ -122,6 +127,11 @@ final class Herald {
     long now = now();
     lastRound = now;
     nextRound = NEVER;
+    // A node that has been removed is told so, if it can be reached, and then forgotten.
+    for (String node : copy.fleet().membership().removed()) {
+      audience.computeIfPresent(
+          node, (_, it) -> it.has >= copy.version() || it.unanswered > FAREWELLS ? null : it);
+    }
     long soonest = NEVER;
     var newsForTallies = new HashMap<Long, byte[]>();
     var newsForDepots = new HashMap<Long, byte[]>();

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.LinkedHashMap;
+import java.util.List;
 
 /** The state that Raft replicates: the fleet, and what keeps a proposal from acting twice. */
 final class Ledger {
@@ -24,7 +25,10 @@ final class Ledger {
 
   private long reign;
 
+  private final List<String> voters;
+
   Ledger(Fleet genesis) {
+    voters = Catalogs.voters(genesis);
     fleet = genesis;
   }
 
@@ -66,7 +70,8 @@ final class Ledger {
               found.retention(),
               found.schema(),
               found.blinding(),
-              found.revisions());
+              found.revisions(),
+              found.membership());
     }
   }
 
@@ -80,11 +85,15 @@ final class Ledger {
   }
 
   private Outcome change(Change change) {
+    Change inner = change instanceof Change.ByCaller asked ? asked.change() : change;
+    if (inner instanceof Change.RemoveTally(String node) && voters.contains(node)) {
+      return Outcome.REFUSED;
+    }
     Fleet before = fleet;
     Transition transition = Transition.of(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
-      switch (change instanceof Change.ByCaller asked ? asked.change() : change) {
+      switch (inner) {
         case Change.RemoveProgram(long id) ->
             before.programs().values().stream()
                 .filter(program -> program.origin() == id)
@@ -119,7 +128,8 @@ final class Ledger {
 
   static Ledger restore(Fleet genesis, byte[] saved) {
     var in = new In(saved);
-    var ledger = new Ledger(Delta.read(in).over(genesis));
+    var ledger = new Ledger(genesis);
+    ledger.fleet = Delta.read(in).over(genesis);
     ledger.forgottenThrough = in.natural();
     ledger.reign = in.fixed();
     for (int left = in.index(); left > 0; left--) {

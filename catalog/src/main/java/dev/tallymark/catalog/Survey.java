@@ -109,7 +109,8 @@ final class Survey {
   }
 
   private Stream<String> otherTallies() {
-    return copy.genesis().tallies().stream().filter(node -> !node.equals(host.name()));
+    return copy.genesis().tallies().stream()
+        .filter(node -> !node.equals(host.name()) && copy.isTally(node));
   }
 
   private void pull(String node) {

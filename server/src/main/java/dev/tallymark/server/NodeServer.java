@@ -2,7 +2,9 @@ package dev.tallymark.server;
 
 import dev.tallymark.engine.token.TokenCipher;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.server.access.Access;
 import dev.tallymark.server.config.BlindingKeys;
 import dev.tallymark.server.config.Endpoint;
@@ -25,18 +27,26 @@ import dev.tallymark.server.wire.Loop;
 import dev.tallymark.server.wire.Switchboard;
 import dev.tallymark.server.wire.Tls;
 import dev.tallymark.server.wire.Transport;
+import io.vertx.core.Future;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node on real sockets and a real disk. Its sockets, HTTP and state machines share a thread.
  */
 final class NodeServer {
   private static final double UNSENT_SHARE_OF_HEAP = 0.25;
+
+  /** Time for a node that has taken the call to remove itself to reply. */
+  private static final long FAREWELL_MILLIS = 2_000;
+
+  /** The systemd units do not restart a node that exits with this. */
+  private static final int REMOVED_STATUS = 78;
 
   private final Endpoint self;
   private final FleetConfig config;
@@ -49,6 +59,8 @@ final class NodeServer {
   private final Loop loop = new Loop(Loop.threads(1));
   private final RecentCloses closes = new RecentCloses();
   private final Meter meter;
+  private final Path keyFile;
+  private final Switchboard board;
   private final Transport transport;
 
   NodeServer(FleetDir dir, String name, Path data) throws IOException {
@@ -63,7 +75,8 @@ final class NodeServer {
     var addresses = new HashMap<String, Address>();
     config.processes().forEach(process -> addresses.put(process.name(), process.peer()));
     var credentials = new Credentials(name, config.secret(), tls);
-    var board =
+    keyFile = new Keys(dir).fileOf(self.host(), name);
+    board =
         new Switchboard(
             loop, credentials, Budget.ofHeap(UNSENT_SHARE_OF_HEAP), Switchboard.TICK_MILLIS);
     meter = new Meter(loop.vertx(), self.depot().isPresent(), data);
@@ -79,11 +92,6 @@ final class NodeServer {
       Routes routes = Api.depot(loop, self.name(), depot, genesis, supervisor, access);
       Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
-      if (!genesis.fleet().sites().containsKey(depot)) {
-        // A depot that has joined talks only with its own site and the tally nodes, so it calls
-        // them, and nobody has to learn its address.
-        loop.execute(() -> config.tallies().forEach(transport::stayReachableBy));
-      }
     } else {
       var supervisor =
           supervise(
@@ -94,15 +102,6 @@ final class NodeServer {
       Api.addWriteOff(routes, supervisor, access, new HealthProbe(loop, config, tls));
       Api.addTallyStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
-      if (!genesis.fleet().tallies().contains(self.name())) {
-        // The same for a tally node that has joined, which talks with everyone.
-        loop.execute(
-            () ->
-                config.nodes().stream()
-                    .map(Endpoint::name)
-                    .filter(name -> !name.equals(self.name()))
-                    .forEach(transport::stayReachableBy));
-      }
     }
   }
 
@@ -123,8 +122,32 @@ final class NodeServer {
   private void listen(Supervisor<?> supervisor, Routes routes) throws IOException {
 
     Api.addRecentCloses(routes, supervisor, access, closes::json);
+    board.heed(() -> membership(supervisor));
     loop.listen(self.peer(), () -> transport.start(self.peer(), supervisor::deliver));
     loop.listen(self.http(), () -> routes.listen(self.http(), tls));
+    loop.execute(() -> config.toCall(self).forEach(transport::stayReachableBy));
+    tls.ifPresent(
+        own ->
+            new CertificateWatch(
+                    loop,
+                    keyFile,
+                    self.name(),
+                    own,
+                    newer -> Future.all(board.renew(newer), routes.renew(newer)))
+                .start());
+    loop.execute(
+        () -> supervisor.catalog().whenRemoved(() -> loop.after(FAREWELL_MILLIS, this::leave)));
     supervisor.start();
+  }
+
+  private static Membership membership(Supervisor<?> supervisor) {
+    return supervisor.catalog().fleet().map(Fleet::membership).orElse(Membership.NONE);
+  }
+
+  /** So that its clients go elsewhere. Its disk stays as it is. */
+  private void leave() {
+    LoggerFactory.getLogger(NodeServer.class)
+        .warn("{} has been removed from the fleet, and exits", self.name());
+    Runtime.getRuntime().halt(REMOVED_STATUS);
   }
 }

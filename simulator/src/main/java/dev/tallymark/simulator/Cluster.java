@@ -1,5 +1,7 @@
 package dev.tallymark.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.catalog.Catalogs;
 import dev.tallymark.depot.DepotNode;
 import dev.tallymark.fakes.Machine;
@@ -67,21 +69,35 @@ final class Cluster {
   DepotRecord addSite(String depot, List<String> nodes) {
     var record = new DepotRecord(depot, world, genesis.schemas().founding(), expiries);
     depots.put(depot, record);
-    for (String name : nodes) {
-      depotOfNode.put(name, depot);
-      record
-          .machines()
-          .add(
-              add(
-                  name,
-                  host -> {
-                    Catalog catalog = recorded(Catalogs.follower(host, genesis));
-                    var node = new DepotNode(host, asFounded(), catalog, SmallFleet.cipher());
-                    node.log().watch(() -> record.follow(node.log()));
-                    return new Node.AtDepot(catalog, node);
-                  }));
-    }
+    nodes.forEach(name -> addDepotNode(record, name));
     return record;
+  }
+
+  /** It is not started. */
+  Machine<Node.AtDepot> addDepotNode(DepotRecord record, String name) {
+    depotOfNode.put(name, record.name());
+    record
+        .machines()
+        .add(
+            add(
+                name,
+                host -> {
+                  Catalog catalog = recorded(Catalogs.follower(host, genesis));
+                  var node = new DepotNode(host, asFounded(), catalog, SmallFleet.cipher());
+                  node.log().watch(() -> record.follow(node.log()));
+                  return new Node.AtDepot(catalog, node);
+                }));
+    return record.machines().getLast();
+  }
+
+  /** It is switched off. A fault that is under way may start it again, and it must do no harm. */
+  void remove(String name) {
+    machines.removeIf(machine -> machine.name().equals(name));
+    tallies.removeIf(machine -> machine.name().equals(name));
+    depotOf(name)
+        .ifPresent(depot -> depot.machines().removeIf(machine -> machine.name().equals(name)));
+    copies.forget(name);
+    requireNonNull(world.machine(name)).powerCut();
   }
 
   World world() {

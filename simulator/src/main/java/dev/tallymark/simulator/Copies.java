@@ -59,6 +59,11 @@ final class Copies {
     }
   }
 
+  /** A node that has been removed will never be whole again, and need not be. */
+  void forget(String node) {
+    unmended.remove(node);
+  }
+
   /** Whether something may be on one disk only. */
   boolean areShort() {
     return areShort;

@@ -84,12 +84,14 @@ final class Operator {
         });
   }
 
-  private static boolean needsExpiredFacts(Change change, Fleet fleet) {
+  private static boolean mayBeRefused(Change change, Fleet fleet) {
     return switch (change) {
       case Change.AddProgram add -> !fleet.retention().hasAllSince(add.since());
       case Change.ResumeProgram resume -> cannotStartAfresh(resume.id(), resume.compiled(), fleet);
       case Change.ReplanProgram replan ->
           cannotStartAfresh(replan.id(), Optional.of(replan.compiled()), fleet);
+      // These depend on where the shards are, or on which nodes are the pair, just then.
+      case Change.RemoveTally _, Change.RemoveSpare _, Change.PlaceShard _ -> true;
       case Change.SetPriority set -> cannotStartAfresh(set.id(), set.compiled(), fleet);
       default -> false;
     };
@@ -185,7 +187,7 @@ final class Operator {
                     Violation.check(
                         outcome != Outcome.REFUSED
                             || (tooLate != null
-                                && (unplannable || needsExpiredFacts(change, fleet))),
+                                && (unplannable || mayBeRefused(change, fleet))),
                         "a good change is not refused",
                         change);
                     cluster

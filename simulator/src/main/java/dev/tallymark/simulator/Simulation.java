@@ -59,6 +59,7 @@ public final class Simulation {
   private final Upgrades upgrades;
   private final SchemaGrowth growth;
   private final NewVersions versions;
+  private final Turnover turnover;
   private final Map<String, Scanner> scanners = new TreeMap<>();
   private final List<Script> scripts = new ArrayList<>();
   private final List<Judge> judges = new ArrayList<>();
@@ -87,6 +88,7 @@ public final class Simulation {
     growth =
         new SchemaGrowth(
             seed, cluster, shape, operator, scanners.values(), this::addUnderLaterSchema);
+    turnover = new Turnover(seed, cluster, shape, operator, this::tell);
     priorities = new Priorities(seed, operator, shape, this::tell);
     versions = new NewVersions(seed, cluster, workload, operator, shape, this::tell);
   }
@@ -138,6 +140,7 @@ public final class Simulation {
       growth.start();
     }
     versions.scheduleTables();
+    turnover.start();
     IntStream.range(0, shape.newTallies()).forEach(i -> addTally("t" + (shape.tallies() + i)));
     world.run(shape.millis());
     seen.put(
@@ -565,7 +568,11 @@ public final class Simulation {
     seen.put("suspensions told", judges.stream().mapToLong(Judge::suspensions).sum());
 
     seen.put("expiries told", judges.stream().mapToLong(Judge::expiries).sum());
-    seen.put("tally nodes joined", (long) fleet.tallies().size() - shape.tallies());
+    seen.put(
+        "tally nodes joined",
+        fleet.tallies().stream()
+            .filter(node -> !cluster.genesis().fleet().tallies().contains(node))
+            .count());
     seen.putAll(moves.counts());
     seen.put("tally disks lost in turn while facts expire", cluster.copies().lostInTurn());
     seen.putAll(cluster.expiries().counts());
@@ -582,6 +589,7 @@ public final class Simulation {
     seen.put(
         "answers of later versions",
         judges.stream().mapToLong(Judge::answersOfLaterVersions).sum());
+    turnover.report(seen);
     seen.put("catalogs salvaged", Losses.salvages(fleet));
     var fired = new TreeMap<String, Long>();
     world

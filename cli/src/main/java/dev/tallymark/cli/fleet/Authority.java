@@ -6,6 +6,7 @@ import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
+import dev.tallymark.server.wire.Tls;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -47,9 +48,6 @@ import org.bouncycastle.util.IPAddress;
 final class Authority {
   private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
   private static final Duration NODE_LIFE = Duration.ofDays(825);
-
-  /** A clock that is wrong, or jumps back, must not cut its node off. */
-  private static final Duration BACKDATED = Duration.ofDays(365);
 
   private final Keys keys;
   private final X509CertificateHolder certificate;
@@ -131,7 +129,7 @@ final class Authority {
     return new JcaX509v3CertificateBuilder(
             issuer,
             serial(),
-            Date.from(now.minus(BACKDATED)),
+            Date.from(now.minus(Tls.BACKDATED)),
             Date.from(now.plus(life)),
             subject,
             key)

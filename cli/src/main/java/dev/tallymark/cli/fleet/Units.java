@@ -28,6 +28,8 @@ final class Units {
       ExecStart=%s
       Restart=always
       RestartSec=1
+      # The node has been removed from the fleet.
+      RestartPreventExitStatus=78
       # Whatever a node has confirmed is on its disk already.
       KillSignal=SIGKILL
       SuccessExitStatus=SIGKILL

@@ -54,6 +54,12 @@ final class Failover {
   /** This process knows that its log has all that was committed. */
   private boolean whole;
 
+  /**
+   * The epoch in which it was last reconciled. A spare that was added later is not recruited: the
+   * partner may not know of it, and would not ask it whether the pair has changed.
+   */
+  private long reconciledIn;
+
   private int changesWithoutStep;
   private boolean asking;
   private long slackMillis;
@@ -73,6 +79,7 @@ final class Failover {
 
   void reconciled() {
     whole = self.isMember() && self.standing().registered();
+    reconciledIn = self.pair().epoch();
     changesWithoutStep = 0;
   }
 
@@ -134,6 +141,7 @@ final class Failover {
     boolean due = outOfStep.lasted(slack() + (partnerSilent() ? PARTNER_SILENCE_MILLIS : patience));
     return peers.all().stream()
         .filter(peer -> due && !self.pair().has(peer.name) && worthRecruiting(peer))
+        .filter(peer -> peer.since <= reconciledIn)
         .max(Comparator.comparingLong(peer -> peer.length))
         .map(peer -> peer.name);
   }

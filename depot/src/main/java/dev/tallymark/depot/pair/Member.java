@@ -45,7 +45,8 @@ public final class Member {
   public Member(Host host, Catalog catalog, Site site, Log log, Listener listener) {
     this.listener = listener;
     self = new Self(host, catalog, site, log);
-    peers = new Peers(site, host);
+    peers = new Peers(host);
+    peers.follow(site, self.pair());
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
     failover = new Failover(self, peers, outOfStep, steps);
@@ -59,6 +60,7 @@ public final class Member {
 
   public void catalogChanged() {
     learn(Pair.of(self.site()));
+    peers.follow(self.site(), self.pair());
     stopIfOldCopy();
     if (self.site().isWrittenOff()) {
       enter(null);
@@ -248,6 +250,7 @@ public final class Member {
     Pair old = self.pair();
     if (pair.epoch() > old.epoch()) {
       self.save(self.standing().in(pair));
+      peers.follow(self.site(), pair);
       self.note("learns that the pair is " + pair.owner() + " and " + pair.replica());
       failover.pairChanged(old, pair);
       outOfStep.broken();

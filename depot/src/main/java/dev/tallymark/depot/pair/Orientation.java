@@ -33,12 +33,12 @@ final class Orientation {
   }
 
   boolean done() {
-    done = done || ((confirmed.isPresent() || peers.allAnswered()) && !mayHaveAskedForAChange());
+    done = done || ((confirmed.isPresent() || wholeSiteHasAnswered()) && !mayHaveAskedForAChange());
     return done;
   }
 
   void tick() {
-    if (done() || asking || !peers.includeSpares()) {
+    if (done() || asking || (!peers.includeSpares() && knowsEveryNode())) {
       return;
     }
     if (confirmed.isEmpty()) {
@@ -52,6 +52,15 @@ final class Orientation {
       asking = true;
       self.catalog.propose(self.pair().renewed(self.depot), _ -> answered());
     }
+  }
+
+  private boolean wholeSiteHasAnswered() {
+    return peers.allAnswered() && knowsEveryNode();
+  }
+
+  /** Not if a peer has told of a change of spares that this node's catalog lacks. */
+  private boolean knowsEveryNode() {
+    return self.pair().sparesSince() <= self.site().status().sparesSince();
   }
 
   private void answered() {

@@ -5,11 +5,15 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 
-/** The two members of one epoch. The catalog decided it, whoever passed the news on. */
-record Pair(long epoch, String owner, String replica) {
+/**
+ * The two members of one epoch. The catalog decided it, whoever passed the news on.
+ *
+ * @param sparesSince the epoch since which the site has had the nodes that it has in this one
+ */
+record Pair(long epoch, String owner, String replica, long sparesSince) {
 
   static Pair of(Site site) {
-    return new Pair(site.epoch(), site.owner(), site.replica());
+    return new Pair(site.epoch(), site.owner(), site.replica(), site.status().sparesSince());
   }
 
   boolean has(String node) {
@@ -31,10 +35,10 @@ record Pair(long epoch, String owner, String replica) {
   }
 
   void write(Out out) {
-    out.natural(epoch).text(owner).text(replica);
+    out.natural(epoch).text(owner).text(replica).natural(sparesSince);
   }
 
   static Pair read(In in) {
-    return new Pair(in.natural(), in.text(), in.text());
+    return new Pair(in.natural(), in.text(), in.text(), in.natural());
   }
 }

@@ -6,8 +6,10 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Site;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What this process has heard of the other nodes of its site. None of it is on disk. */
 final class Peers {
@@ -26,7 +28,11 @@ final class Peers {
     long log;
     long length;
 
-    private Peer(String name, Clock clock) {
+    /** It has been a node of the site since this epoch at the latest. */
+    final long since;
+
+    private Peer(String name, long since, Clock clock) {
+      this.since = since;
       this.name = name;
       silence = new Silence(clock);
     }
@@ -35,12 +41,22 @@ final class Peers {
   private final Map<String, Peer> peers = new TreeMap<>();
   private long committed;
 
-  Peers(Site site, Host host) {
-    for (String node : site.nodes()) {
-      if (!node.equals(host.name())) {
-        peers.put(node, new Peer(node, host.clock()));
-      }
-    }
+  private final Host host;
+
+  Peers(Host host) {
+    this.host = host;
+  }
+
+  /**
+   * The pair may be newer than this node's catalog, and have a member that the site there lacks.
+   */
+  void follow(Site site, Pair pair) {
+    var nodes = new TreeSet<>(site.nodes());
+    nodes.addAll(List.of(pair.owner(), pair.replica()));
+    nodes.remove(host.name());
+    peers.keySet().retainAll(nodes);
+    long since = Math.max(site.status().sparesSince(), pair.sparesSince());
+    nodes.forEach(node -> peers.computeIfAbsent(node, _ -> new Peer(node, since, host.clock())));
   }
 
   boolean has(String node) {

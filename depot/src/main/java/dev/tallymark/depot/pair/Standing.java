@@ -24,13 +24,26 @@ record Standing(Pair pair, boolean fenced, boolean registered, long term, long s
       return new Standing(first, false, false, 0, 0);
     }
     var in = new In(bytes);
-    return new Standing(Pair.read(in), in.flag(), in.flag(), in.natural(), in.natural());
+    var saved =
+        new Standing(
+            new Pair(in.natural(), in.text(), in.text(), 0),
+            in.flag(),
+            in.flag(),
+            in.natural(),
+            in.natural());
+    // Version 1 of the store ends here.
+    var pair =
+        new Pair(
+            saved.pair.epoch(),
+            saved.pair.owner(),
+            saved.pair.replica(),
+            in.hasMore() ? in.natural() : 0);
+    return new Standing(pair, saved.fenced, saved.registered, saved.term, saved.synced);
   }
 
   void save(Disk disk) {
-    var out = new Out();
-    pair.write(out);
-    out.flag(fenced).flag(registered).natural(term).natural(synced);
+    var out = new Out().natural(pair.epoch()).text(pair.owner()).text(pair.replica());
+    out.flag(fenced).flag(registered).natural(term).natural(synced).natural(pair.sparesSince());
     disk.write(new Batch().put(KEY, out.toBytes()));
   }
 

@@ -173,6 +173,18 @@ public sealed interface Change {
    */
   record AddTally(String node) implements Change {}
 
+  /** Refused while it runs a shard, and by the catalog if it votes. */
+  record RemoveTally(String node) implements Change {}
+
+  /** It starts a new epoch for the same pair. Refused if any node has or had the name. */
+  record AddSpare(String depot, String node) implements Change {}
+
+  /** The same. Refused unless the node is a spare just now, and not a member. */
+  record RemoveSpare(String depot, String node) implements Change {}
+
+  /** Revokes each of the node's certificates that was issued before a time of day. */
+  record RevokeCertificates(String node, long issuedBefore) implements Change {}
+
   /**
    * Two tally nodes are to run the shard. Others that do go on, listed after them, until it is
    * settled.

@@ -32,7 +32,7 @@ public record Fleet(
     Retention retention,
     SchemaChanges schema,
     Blinding blinding,
-    Revisions revisions) {
+    Revisions revisions, Membership membership) {
 
   /** With the founding schema, and no blinding key. */
   public Fleet(
@@ -53,7 +53,7 @@ public record Fleet(
         retention,
         SchemaChanges.NONE,
         Blinding.NONE,
-        Revisions.NONE);
+        Revisions.NONE, Membership.NONE);
   }
 
   Fleet withSchema(SchemaChanges changes) {
@@ -67,17 +67,22 @@ public record Fleet(
         retention,
         changes,
         blinding,
-        revisions);
+        revisions, membership);
   }
 
   public Fleet with(long newVersion, Blinding newer) {
     return new Fleet(
-        newVersion, sites, tallies, shards, programs, tokens, retention, schema, newer, revisions);
+        newVersion, sites, tallies, shards, programs, tokens, retention, schema, newer, revisions, membership);
   }
 
   public Fleet with(long newVersion, SortedMap<String, Deployment> running, Revisions revised) {
     return new Fleet(
-        newVersion, sites, tallies, shards, running, tokens, retention, schema, blinding, revised);
+        newVersion, sites, tallies, shards, running, tokens, retention, schema, blinding, revised, membership);
+  }
+
+  /** At the same version. */
+  Fleet with(Membership changed) {
+    return new Fleet(version, sites, tallies, shards, programs, tokens, retention, schema, blinding, revisions, changed);
   }
 
   Fleet withTokens(SortedMap<String, Bearer> held) {
@@ -91,18 +96,18 @@ public record Fleet(
         retention,
         schema,
         blinding,
-        revisions);
+        revisions, membership);
   }
 
   public Fleet with(long newVersion, Retention kept) {
     return new Fleet(
-        newVersion, sites, tallies, shards, programs, tokens, kept, schema, blinding, revisions);
+        newVersion, sites, tallies, shards, programs, tokens, kept, schema, blinding, revisions, membership);
   }
 
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
     return new Fleet(
-        version + 1, sites, nodes, twins, programs, tokens, retention, schema, blinding, revisions);
+        version + 1, sites, nodes, twins, programs, tokens, retention, schema, blinding, revisions, membership);
   }
 
   /**
@@ -122,7 +127,7 @@ public record Fleet(
     }
     own.values().removeIf(program -> program.priority() != lane);
     return new Fleet(
-        version, sites, tallies, shards, own, tokens, retention, schema, blinding, revisions);
+        version, sites, tallies, shards, own, tokens, retention, schema, blinding, revisions, membership);
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */

@@ -15,8 +15,7 @@ final class Placements {
   private Placements() {}
 
   static Transition add(Fleet fleet, String node) {
-    if (fleet.tallies().contains(node)
-        || fleet.sites().values().stream().anyMatch(site -> site.nodes().contains(node))) {
+    if (MembershipChanges.isTaken(fleet, node)) {
       return unchanged(fleet, fleet.tallies().contains(node));
     }
     List<String> tallies = Stream.concat(fleet.tallies().stream(), Stream.of(node)).toList();

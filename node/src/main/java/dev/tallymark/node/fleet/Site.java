@@ -21,6 +21,8 @@ public record Site(
     OptionalLong log,
     OptionalLong joinedAt,
     SiteStatus status) {
+  public static final int MAX_SPARES = 4;
+
   public Site(
       String depot,
       long epoch,
@@ -34,6 +36,11 @@ public record Site(
 
   Site withNextPair(String newOwner, String newReplica, List<String> newSpares) {
     return new Site(depot, epoch + 1, newOwner, newReplica, newSpares, log, joinedAt, status);
+  }
+
+  /** The new epoch makes void any request for a pair, which might name a spare that has gone. */
+  Site withOtherSpares(List<String> others) {
+    return withNextPair(owner, replica, others).with(status.withSparesSince(epoch + 1));
   }
 
   Site with(SiteStatus newStatus) {

@@ -12,34 +12,41 @@ import java.util.Optional;
  *     they are old copies. No pair serves until its log passes through this point.
  * @param closedAhead its last close ahead of the clock
  * @param clock present once the admin has set it
+ * @param sparesSince the epoch that began when a spare was last added or removed, or 0
  */
 public record SiteStatus(
     Optional<LogPoint> lacks,
     Optional<ClosedAhead> closedAhead,
     Optional<WriteOff> writeOff,
-    Optional<ClosingClock> clock) {
+    Optional<ClosingClock> clock,
+    long sparesSince) {
   public static final SiteStatus ORDINARY =
-      new SiteStatus(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+      new SiteStatus(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), 0);
 
   private static final int LACKS_TAG = 1;
   private static final int CLOSED_AHEAD_TAG = 2;
   private static final int WRITE_OFF_TAG = 3;
   private static final int CLOCK_TAG = 4;
+  private static final int SPARES_TAG = 9;
 
   SiteStatus lacking(Optional<LogPoint> point) {
-    return new SiteStatus(point, closedAhead, writeOff, clock);
+    return new SiteStatus(point, closedAhead, writeOff, clock, sparesSince);
   }
 
   SiteStatus with(ClosedAhead ahead) {
-    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock);
+    return new SiteStatus(lacks, Optional.of(ahead), writeOff, clock, sparesSince);
   }
 
   SiteStatus with(WriteOff written) {
-    return new SiteStatus(lacks, closedAhead, Optional.of(written), clock);
+    return new SiteStatus(lacks, closedAhead, Optional.of(written), clock, sparesSince);
   }
 
   SiteStatus with(ClosingClock set) {
-    return new SiteStatus(lacks, closedAhead, writeOff, Optional.of(set));
+    return new SiteStatus(lacks, closedAhead, writeOff, Optional.of(set), sparesSince);
+  }
+
+  SiteStatus withSparesSince(long epoch) {
+    return new SiteStatus(lacks, closedAhead, writeOff, clock, epoch);
   }
 
   public void write(Out out) {
@@ -48,6 +55,10 @@ public record SiteStatus(
         .putIfPresent(CLOSED_AHEAD_TAG, closedAhead, ClosedAhead::write)
         .putIfPresent(WRITE_OFF_TAG, writeOff, WriteOff::write)
         .putIfPresent(CLOCK_TAG, clock, ClosingClock::write)
+        .putIfPresent(
+            SPARES_TAG,
+            Optional.of(sparesSince).filter(epoch -> epoch > 0),
+            (epoch, o) -> o.natural(epoch))
         .write(out);
   }
 
@@ -57,6 +68,7 @@ public record SiteStatus(
         fields.get(LACKS_TAG, LogPoint::read),
         fields.get(CLOSED_AHEAD_TAG, ClosedAhead::read),
         fields.get(WRITE_OFF_TAG, WriteOff::read),
-        fields.get(CLOCK_TAG, ClosingClock::read));
+        fields.get(CLOCK_TAG, ClosingClock::read),
+        fields.get(SPARES_TAG, In::natural).orElse(0L));
   }
 }

@@ -69,6 +69,10 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ChooseAgain again -> SiteChanges.chooseAgain(fleet, again);
       case Change.ReplaceTwin replace -> Placements.replace(fleet, replace);
       case Change.AddTally(String node) -> Placements.add(fleet, node);
+      case Change.RemoveTally(String node) -> MembershipChanges.removeTally(fleet, node);
+      case Change.AddSpare add -> MembershipChanges.addSpare(fleet, add);
+      case Change.RemoveSpare remove -> MembershipChanges.removeSpare(fleet, remove);
+      case Change.RevokeCertificates revoke -> MembershipChanges.revoke(fleet, revoke);
       case Change.PlaceShard place -> Placements.place(fleet, place);
       case Change.SettleShard settle -> Placements.settle(fleet, settle);
     };
@@ -259,11 +263,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
           nodes.equals(new TreeSet<>(held.nodes()))
               && grant.equals(fleet.tokens().get(add.tokenHash())));
     }
-    boolean taken =
-        Stream.concat(
-                fleet.tallies().stream(),
-                fleet.sites().values().stream().flatMap(site -> site.nodes().stream()))
-            .anyMatch(nodes::contains);
+    boolean taken = nodes.stream().anyMatch(node -> MembershipChanges.isTaken(fleet, node));
     if (taken
         || nodes.size() < 2
         || nodes.size() != add.nodes().size()
@@ -336,7 +336,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.retention(),
             fleet.schema(),
             fleet.blinding(),
-            fleet.revisions()));
+            fleet.revisions(),
+            fleet.membership()));
   }
 
   static Transition withSite(Fleet fleet, Site site, SortedMap<String, Bearer> tokens) {
@@ -356,7 +357,8 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.retention(),
             fleet.schema(),
             fleet.blinding(),
-            fleet.revisions()));
+            fleet.revisions(),
+            fleet.membership()));
   }
 
   private static Transition withTokens(Fleet fleet, Optional<SortedMap<String, Bearer>> tokens) {

@@ -1,6 +1,7 @@
 package dev.tallymark.server.config;
 
 import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Transport;
 import java.util.ArrayList;
@@ -28,14 +29,14 @@ public record Blueprint(
     boolean proxy,
     List<String> hosts,
     List<String> tallyHosts) {
-  private static final int MAX_SPARES = 4;
 
   public Blueprint {
     require(depots >= 1, "A fleet needs at least one depot.");
     require(tallies >= 1, "A fleet needs at least one tally node.");
     require(shards >= 1, "A fleet needs at least one shard.");
     require(
-        0 <= spares && spares <= MAX_SPARES, "A depot can have 0 to " + MAX_SPARES + " spares.");
+        0 <= spares && spares <= Site.MAX_SPARES,
+        "A depot can have 0 to " + Site.MAX_SPARES + " spares.");
   }
 
   private static void require(boolean holds, String otherwise) {
@@ -88,7 +89,8 @@ public record Blueprint(
             : Optional.empty(),
         nodes,
         Retention.FOR_EVER,
-        Optional.empty());
+        Optional.empty(),
+        NodeChanges.NONE);
   }
 
   /** The node at a place in the ring, and the next on another host, or failing that the next. */

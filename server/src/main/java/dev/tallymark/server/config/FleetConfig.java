@@ -1,5 +1,7 @@
 package dev.tallymark.server.config;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Blinding;
 import dev.tallymark.node.fleet.Fleet;
@@ -10,6 +12,7 @@ import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -38,7 +41,13 @@ public record FleetConfig(
     Optional<Endpoint> proxy,
     List<Endpoint> nodes,
     Retention retention,
-    Optional<String> blindingFingerprint) {
+Optional<String> blindingFingerprint,
+    NodeChanges changes) {
+
+  /** A file from before nodes could be removed or moved has no changes. */
+  public FleetConfig {
+    changes = Objects.requireNonNullElse(changes, NodeChanges.NONE);
+  }
 
   /** The proxy, if there is one, and then the nodes. */
   public List<Endpoint> processes() {
@@ -70,6 +79,37 @@ public record FleetConfig(
   /** With nodes that join. That leaves {@link #founding} as it was. */
   public FleetConfig with(List<Endpoint> joining) {
     var all = Stream.concat(nodes.stream(), joining.stream()).toList();
+    return with(all, changes);
+  }
+
+  public FleetConfig withSpare(Endpoint spare) {
+    return with(List.of(spare)).with(changing(spare).withCalling(spare.name()));
+  }
+
+  public FleetConfig without(Endpoint node) {
+    return with(
+        nodes.stream().filter(other -> !other.equals(node)).toList(),
+        changing(node).withRemoved(node.name()));
+  }
+
+  /** With the node of that name at another address. */
+  public FleetConfig withMoved(Endpoint moved) {
+    return with(
+        nodes.stream().map(node -> node.name().equals(moved.name()) ? moved : node).toList(),
+        changes.withCalling(moved.name()));
+  }
+
+  private NodeChanges changing(Endpoint node) {
+    return node.depot()
+        .map(depot -> changes.beforeChanging(depot, requireNonNull(sites().get(depot))))
+        .orElse(changes);
+  }
+
+  private FleetConfig with(NodeChanges next) {
+    return with(nodes, next);
+  }
+
+  private FleetConfig with(List<Endpoint> all, NodeChanges next) {
     return new FleetConfig(
         secret,
         closeAllowanceMillis,
@@ -79,7 +119,29 @@ public record FleetConfig(
         proxy,
         all,
         retention,
-        blindingFingerprint);
+blindingFingerprint,
+        next);
+  }
+
+  /** The nodes that may not know this one's address, so that it must keep a connection to each. */
+  public List<String> toCall(Endpoint self) {
+    boolean calling = changes.calling().contains(self.name());
+    // A depot's node talks only with its own site and the tally nodes, and a tally node with
+    // everyone.
+    Stream<String> peers =
+        self.depot()
+            .map(
+                depot ->
+                    calling
+                        ? Stream.concat(
+                            tallies().stream(), requireNonNull(sites().get(depot)).stream())
+                        : tallies().stream().filter(_ -> !foundingDepots().contains(depot)))
+            .orElseGet(
+                () ->
+                    nodes.stream()
+                        .map(Endpoint::name)
+                        .filter(_ -> calling || !foundingTallies.contains(self.name())));
+    return peers.filter(name -> !name.equals(self.name())).toList();
   }
 
   public FleetConfig with(Retention kept) {
@@ -92,7 +154,7 @@ public record FleetConfig(
         proxy,
         nodes,
         kept,
-        blindingFingerprint);
+        blindingFingerprint, changes);
   }
 
   public FleetConfig withBlindingKey(long fingerprint) {
@@ -105,7 +167,7 @@ public record FleetConfig(
         proxy,
         nodes,
         retention,
-        Optional.of(HexFormat.of().toHexDigits(fingerprint)));
+        Optional.of(HexFormat.of().toHexDigits(fingerprint)), changes);
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */
@@ -116,7 +178,12 @@ public record FleetConfig(
   /** Version 0 of the catalog. */
   public Fleet founding() {
     var sites = new TreeMap<String, Site>();
-    sites().forEach((depot, names) -> sites.put(depot, foundingSite(depot, names)));
+    sites()
+        .forEach(
+            (depot, names) ->
+                sites.put(
+                    depot,
+                    foundingSite(depot, changes.foundingSites().getOrDefault(depot, names))));
     sites.keySet().retainAll(foundingDepots());
     var grants = new TreeMap<String, Bearer>();
     grants.put(tokenHashes.admin(), Bearer.forEver(Bearer.ADMIN, new Grant.Admin()));

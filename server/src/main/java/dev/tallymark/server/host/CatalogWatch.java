@@ -30,6 +30,7 @@ public final class CatalogWatch {
   private final List<Consumer<Boolean>> awaitingRead = new ArrayList<>();
   private Supervisor.@Nullable Running<?> running;
   private @Nullable Fleet newest;
+  private Runnable onRemoval = () -> {};
   private boolean confirmed;
   private boolean starting;
   private boolean reading;
@@ -54,6 +55,11 @@ public final class CatalogWatch {
             fleet ->
                 fleet.tallies().contains(node)
                     || fleet.sites().values().stream().anyMatch(it -> it.nodes().contains(node)));
+  }
+
+  /** The task runs when this node hears that it has been removed, and perhaps again later. */
+  public void whenRemoved(Runnable task) {
+    onRemoval = task;
   }
 
   /** Whether the node has just started, and may yet hear what changed while it was down. */
@@ -86,6 +92,9 @@ public final class CatalogWatch {
   private void learn(Fleet fleet) {
     if (newest == null || fleet.version() > newest.version()) {
       newest = fleet;
+      if (fleet.membership().removed().contains(node)) {
+        onRemoval.run();
+      }
     }
   }
 

@@ -37,6 +37,7 @@ public final class Api {
   private static final String ROWS = PROGRAM + "/rows";
   private static final String WHY = PROGRAM + "/why";
   private static final String SNAPSHOT = "/v1/snapshot";
+  private static final String SPARE = "/v1/depots/:name/spares/:node";
   private static final String ME = "/v1/me";
   private static final String SEAL = "/v1/seals/:id";
 
@@ -163,6 +164,11 @@ public final class Api {
     var placement = new PlacementCalls(supervisor, bodies);
     routes.add("GET", "/v1/tallies", gate.forAnalysts(placement::list));
     routes.add("PUT", "/v1/tallies/:name", gate.forAdmin(placement::addTally));
+    var membership = new MembershipCalls(genesis, supervisor, bodies);
+    routes.add("DELETE", "/v1/tallies/:name", gate.forAdmin(membership::removeTally));
+    routes.add("PUT", SPARE, gate.forAdmin(membership::addSpare));
+    routes.add("DELETE", SPARE, gate.forAdmin(membership::removeSpare));
+    routes.add("PUT", "/v1/revocations/:node", gate.forAdmin(membership::revoke));
     routes.add("PUT", "/v1/shards/:number", gate.forAdmin(placement::place));
     routes.add(
         "GET",

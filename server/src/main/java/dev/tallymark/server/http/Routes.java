@@ -1,5 +1,7 @@
 package dev.tallymark.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.server.Halt;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Loop;
@@ -15,6 +17,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP server's paths and methods. Whatever goes wrong, the reply is a {@link Problem}. */
 public final class Routes {
@@ -25,6 +28,8 @@ public final class Routes {
   private final Router router;
   private final Traffic traffic = new Traffic();
   private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
+
+  private @Nullable HttpServer server;
 
   public Routes(Loop loop) {
     this.loop = loop;
@@ -55,14 +60,21 @@ public final class Routes {
             .setTcpNoDelay(true)
             .setTcpKeepAlive(true);
     tls.ifPresent(own -> own.secure(options));
-    return loop.vertx()
-        .createHttpServer(options)
+    server = loop.vertx().createHttpServer(options);
+    return server
         .connectionHandler(RequestGuard::install)
         .requestHandler(router)
         .invalidRequestHandler(
             request -> malformed().header("Connection", "close").send(request.response()))
         .exceptionHandler(Halt::ifFatal)
         .listen(address.port(), address.listenHost());
+  }
+
+  /** Later connections are shown this certificate. Only once it listens. */
+  public Future<?> renew(Tls tls) {
+    var options = new HttpServerOptions();
+    tls.secure(options);
+    return requireNonNull(server).updateSSLOptions(options.getSslOptions());
   }
 
   private void dispatch(RoutingContext context, SortedMap<String, Consumer<Exchange>> methods) {

@@ -9,6 +9,7 @@ import dev.tallymark.server.Halt;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
 import java.security.MessageDigest;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ public final class Connection {
   private State state = State.AWAITING_HELLO;
   private byte[] expectedProof = {};
   private String peer = "";
+  private OptionalLong certifiedAt = OptionalLong.empty();
   private Format format = Format.WIRE;
   private @Nullable Buffer gathered;
   private long unsentBytes;
@@ -106,11 +108,15 @@ public final class Connection {
 
   /** Ticks are counted instead of time, so that a process that was paused blames nobody. */
   void tick() {
-    if (awaitsReply && ++silentTicks > SILENT_TICKS) {
+    if (isRevoked() || (awaitsReply && ++silentTicks > SILENT_TICKS)) {
       close();
     } else if (owesReply && ++owedTicks > OWED_TICKS && state == State.OPEN && unsentBytes == 0) {
       gather(new byte[0]);
     }
+  }
+
+  private boolean isRevoked() {
+    return certifiedAt.isPresent() && board.membership().isRevoked(peer, certifiedAt.getAsLong());
   }
 
   // All that one turn of the loop sends leaves in one write.
@@ -179,7 +185,10 @@ public final class Connection {
       close();
       return;
     }
-    if (board.credentials().tls().isPresent() && !Tls.certifies(socket, peer)) {
+    if (board.credentials().tls().isPresent()) {
+      certifiedAt = Tls.issuedTo(peer, socket);
+    }
+    if (board.credentials().tls().isPresent() && (certifiedAt.isEmpty() || isRevoked())) {
       close();
       return;
     }

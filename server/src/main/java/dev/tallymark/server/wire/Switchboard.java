@@ -1,6 +1,7 @@
 package dev.tallymark.server.wire;
 
 import dev.tallymark.node.Format;
+import dev.tallymark.node.fleet.Membership;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Halt;
 import io.netty.channel.Channel;
@@ -11,11 +12,13 @@ import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServer;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Makes and accepts the connections of one loop, and keeps their time. */
@@ -34,6 +37,8 @@ public final class Switchboard {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Format> refused = new HashMap<>();
   private final NetClient client;
+  private final List<NetServer> servers = new ArrayList<>();
+  private Supplier<Membership> membership = () -> Membership.NONE;
 
   public Switchboard(Loop loop, Credentials credentials, Budget unsent, int tickMillis) {
     this.loop = loop;
@@ -55,11 +60,32 @@ public final class Switchboard {
     var options =
         new NetServerOptions().setAcceptBacklog(BACKLOG).setTcpNoDelay(true).setTcpKeepAlive(true);
     credentials.tls().ifPresent(tls -> tls.secureForPeers(options));
-    return loop.vertx()
-        .createNetServer(options)
+    servers.add(loop.vertx().createNetServer(options));
+    return servers
+        .getLast()
         .exceptionHandler(Halt::ifFatal)
         .connectHandler(socket -> connections.add(new Connection(this, socket, false, listener)))
         .listen(address.port(), address.listenHost());
+  }
+
+  /** Refuses peers whose certificates are revoked, and hangs up on them within a tick. */
+  public void heed(Supplier<Membership> newest) {
+    membership = newest;
+  }
+
+  Membership membership() {
+    return membership.get();
+  }
+
+  /** Later connections show this certificate. Those that are open go on. */
+  public Future<?> renew(Tls tls) {
+    var calling = new NetClientOptions();
+    var answering = new NetServerOptions();
+    tls.secureForPeers(calling);
+    tls.secureForPeers(answering);
+    var updates = new ArrayList<>(List.of(client.updateSSLOptions(calling.getSslOptions())));
+    servers.forEach(server -> updates.add(server.updateSSLOptions(answering.getSslOptions())));
+    return Future.all(updates);
   }
 
   /** Vert.x looks names up without blocking. */

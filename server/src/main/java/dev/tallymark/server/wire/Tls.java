@@ -8,8 +8,20 @@ import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.TCPSSLOptions;
+import java.io.ByteArrayInputStream;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -19,6 +31,9 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * @param own the private key and the certificate, as PEM
  */
 public record Tls(String authority, String own) {
+  /** A certificate is valid from so long before it is issued, in case a clock is wrong. */
+  public static final Duration BACKDATED = Duration.ofDays(365);
+
   /** For clients, who show a token and no certificate. */
   public void secure(TCPSSLOptions options) {
     Buffer pem = Buffer.buffer(own);
@@ -36,14 +51,65 @@ public record Tls(String authority, String own) {
     mutually(options.setHostnameVerificationAlgorithm(""));
   }
 
-  /** Whether the other end has shown the certificate of the process with this name. */
-  static boolean certifies(NetSocket socket, String name) {
+  /** When the other end's certificate was issued, if it is that of the process with this name. */
+  static OptionalLong issuedTo(String name, NetSocket socket) {
     try {
       return socket.peerCertificates().getFirst() instanceof X509Certificate certificate
-          && certificate.getSubjectX500Principal().getName().equals("CN=" + name);
+              && isOf(name, certificate)
+          ? OptionalLong.of(issuedAt(certificate))
+          : OptionalLong.empty();
     } catch (SSLPeerUnverifiedException _) {
-      return false;
+      return OptionalLong.empty();
     }
+  }
+
+  /**
+   * Throws unless this is a key with a valid certificate for it, of this name and this authority.
+   */
+  public void check(String name) throws GeneralSecurityException {
+    X509Certificate certificate = certificateIn(own);
+    certificate.verify(certificateIn(authority).getPublicKey());
+    certificate.checkValidity();
+    var signature = Signature.getInstance("SHA256withECDSA");
+    signature.initSign(
+        KeyFactory.getInstance("EC")
+            .generatePrivate(new PKCS8EncodedKeySpec(block("PRIVATE KEY", own))));
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate);
+    if (!isOf(name, certificate) || !signature.verify(signed)) {
+      throw new CertificateException("it is another node's, or is not for its key");
+    }
+  }
+
+  /** In milliseconds since 1970. */
+  public long issuedAt() throws CertificateException {
+    return issuedAt(certificateIn(own));
+  }
+
+  private static long issuedAt(X509Certificate certificate) {
+    return certificate.getNotBefore().toInstant().plus(BACKDATED).toEpochMilli();
+  }
+
+  private static boolean isOf(String name, X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName().equals("CN=" + name);
+  }
+
+  private static X509Certificate certificateIn(String pem) throws CertificateException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(block("CERTIFICATE", pem)));
+  }
+
+  private static byte[] block(String kind, String pem) throws CertificateException {
+    Matcher found = Pattern.compile("-BEGIN " + kind + "-+([^-]+)-+END " + kind).matcher(pem);
+    try {
+      if (found.find()) {
+        return Base64.getMimeDecoder().decode(found.group(1));
+      }
+    } catch (IllegalArgumentException _) {
+      // It is as good as missing.
+    }
+    throw new CertificateException("it has no whole " + kind);
   }
 
   private void mutually(TCPSSLOptions options) {
