@@ -650,6 +650,57 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Placement'}}}
         '409': {$ref: '#/components/responses/Problem', description: 'A depot''s node has this name.'}
         default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: removeTally
+      tags: [fleet]
+      summary: 'Remove a tally node'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '204': {description: 'It has been removed.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'It votes in the catalog, or runs a shard.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/depots/{name}/spares/{node}:
+    put:
+      operationId: addSpare
+      tags: [fleet]
+      summary: 'Add a spare'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: node, in: path, required: true, schema: {type: string}}
+      responses:
+        '204': {description: 'It is a node of that depot.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The name is taken, or the depot cannot have it.'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: removeSpare
+      tags: [fleet]
+      summary: 'Remove a spare'
+      description: Takes the admin's token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: node, in: path, required: true, schema: {type: string}}
+      responses:
+        '204': {description: 'It has been removed.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'It is the owner or the replica.'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/revocations/{node}:
+    put:
+      operationId: revokeCertificates
+      tags: [fleet]
+      summary: 'Revoke the earlier certificates of a node'
+      description: Takes the admin's token.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [issued_before], properties: {issued_before: {$ref: '#/components/schemas/TimeIn'}}}}}
+      responses:
+        '204': {description: 'They are revoked.'}
+        '400': {$ref: '#/components/responses/Problem', description: 'The time is in the future.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/shards/{number}:
     put:
       operationId: moveShard

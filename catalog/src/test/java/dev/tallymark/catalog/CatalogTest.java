@@ -40,6 +40,23 @@ class CatalogTest {
   }
 
   @Test
+  void votersThatStartTogetherDoNotWaitForANodeThatWasRemoved() {
+    var cluster = new Cluster(1, 4, 1);
+    assertThat(cluster.propose(cluster.tallies.getFirst(), new Change.RemoveTally("t2")))
+        .isEqualTo(Outcome.REFUSED);
+    cluster.commit(new Change.RemoveTally("t3"));
+    cluster.world.run(2_000);
+
+    cluster.tallies.forEach(Machine::powerCut);
+    cluster.tallies.subList(0, 3).forEach(Machine::start);
+    cluster.world.run(5_000);
+
+    assertThat(cluster.propose(cluster.tallies.getFirst(), add("a"))).isEqualTo(Outcome.CHANGED);
+    assertThat(cluster.propose(cluster.tallies.getFirst(), new Change.AddTally("t3")))
+        .isEqualTo(Outcome.REFUSED);
+  }
+
+  @Test
   void aNewLeaderTakesOverInAboutASecond() {
     var waits = new ArrayList<Long>();
     for (int seed = 0; seed < 200; seed++) {

@@ -3,15 +3,19 @@ package dev.tallymark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.cli.fleet.AddDepotCommand;
+import dev.tallymark.cli.fleet.AddSpareCommand;
 import dev.tallymark.cli.fleet.AddTallyCommand;
 import dev.tallymark.cli.fleet.BackupCommand;
 import dev.tallymark.cli.fleet.BlindingKeyCommand;
 import dev.tallymark.cli.fleet.CertifyCommand;
 import dev.tallymark.cli.fleet.ConfigureCommand;
 import dev.tallymark.cli.fleet.DownCommand;
+import dev.tallymark.cli.fleet.MoveNodeCommand;
 import dev.tallymark.cli.fleet.MoveShardCommand;
 import dev.tallymark.cli.fleet.NodeCommand;
 import dev.tallymark.cli.fleet.ProxyCommand;
+import dev.tallymark.cli.fleet.RebalanceCommand;
+import dev.tallymark.cli.fleet.RemoveNodeCommand;
 import dev.tallymark.cli.fleet.RestoreCommand;
 import dev.tallymark.cli.fleet.SalvageCommand;
 import dev.tallymark.cli.fleet.UpCommand;
@@ -81,7 +85,11 @@ import picocli.CommandLine.Model.CommandSpec;
       BlindingKeyCommand.class,
       AddDepotCommand.class,
       AddTallyCommand.class,
+      AddSpareCommand.class,
+      RemoveNodeCommand.class,
+      MoveNodeCommand.class,
       MoveShardCommand.class,
+      RebalanceCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       SalvageCommand.class,

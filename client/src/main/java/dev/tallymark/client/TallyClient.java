@@ -126,6 +126,27 @@ public final class TallyClient {
         "PUT", "/v1/shards/" + shard, "{\"twins\": [\"%s\", \"%s\"]}".formatted(twin, otherTwin));
   }
 
+  /** Removes a tally node that runs no shard and does not vote. For the admin. */
+  public void removeTally(String node) throws IOException, InterruptedException {
+    nodes.call("DELETE", "/v1/tallies/" + node, "");
+  }
+
+  /** The catalog's part of adding a spare, which also needs a configuration. For the admin. */
+  public void addSpare(String depot, String node) throws IOException, InterruptedException {
+    nodes.call("PUT", "/v1/depots/" + depot + "/spares/" + node, "");
+  }
+
+  /** For the admin. */
+  public void removeSpare(String depot, String node) throws IOException, InterruptedException {
+    nodes.call("DELETE", "/v1/depots/" + depot + "/spares/" + node, "");
+  }
+
+  /** Revokes the node's certificates that were issued before a time of day. For the admin. */
+  public void revokeCertificates(String node, long issuedBefore)
+      throws IOException, InterruptedException {
+    nodes.call("PUT", "/v1/revocations/" + node, "{\"issued_before\": " + issuedBefore + "}");
+  }
+
   /** The nodes that still run a shard only because it is being moved. */
   public List<String> leaving(int shard) throws IOException, InterruptedException {
     JsonNode placement = nodes.call("GET", "/v1/tallies", "").required("shards").required(shard);

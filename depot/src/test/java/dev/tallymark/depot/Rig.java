@@ -65,8 +65,7 @@ final class Rig {
   }
 
   void startSite(String depot, List<String> nodes) {
-    var seen = new History();
-    histories.put(depot, seen);
+    History seen = histories.computeIfAbsent(depot, _ -> new History());
     for (String name : nodes) {
       machines.put(
           name,

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SpareTest {
+  private static final String ADDED = "d000-new";
 
   /** In virtual time, so this is the protocol's own waiting and not a measure of speed. */
   @Test
@@ -220,5 +221,67 @@ class SpareTest {
     rig.site.forEach(Machine::start);
     assertThat(rig.close(rig.a, 10)).isInstanceOf(Depot.Unavailable.class);
     assertThat(rig.a.node().health().toString()).contains("neither member has all");
+  }
+
+  @Test
+  void aSpareThatIsAddedTakesThePlaceOfAMemberThatIsThenRemoved() {
+    var rig = Rig.manual(0);
+    rig.append(rig.a, scan("P1", 5));
+    addSpare(rig);
+
+    rig.a.crash();
+    assertThat(rig.append(rig.b, scan("P2", 6))).isEqualTo(acked(1));
+    assertThat(rig.catalog.apply(new Change.RemoveSpare(Rig.DEPOT, ADDED)))
+        .isEqualTo(Catalog.Outcome.REFUSED);
+    assertThat(rig.catalog.apply(new Change.RemoveSpare(Rig.DEPOT, rig.a.name())))
+        .isEqualTo(Catalog.Outcome.CHANGED);
+    rig.b.wipe();
+    rig.b.start();
+    rig.world.run(5_000);
+
+    assertThat(rig.audit(rig.b, Scans.SCAN))
+        .contains(Scans.decoded(List.of(scan("P1", 5), scan("P2", 6))));
+  }
+
+  @Test
+  void aSpareThatThePartnerHasNotHeardOfIsNotRecruited() {
+    var rig = Rig.manual(0);
+    rig.catalog.setCutOff(rig.b.name(), true);
+    Runnable mend = rig.world.network().isolate(List.of(rig.b.name()));
+    addSpare(rig);
+
+    forgetAndMeetTheOldPartner(rig, mend);
+  }
+
+  @Test
+  void anEmptyDiskThatLacksASpareDoesNotGoOnWithItsOldPartner() {
+    var rig = Rig.manual(0);
+    addSpare(rig);
+    rig.catalog.setCutOff(rig.b.name(), true);
+    Runnable mend = rig.world.network().isolate(List.of(rig.b.name()));
+
+    forgetAndMeetTheOldPartner(rig, mend);
+  }
+
+  private static void addSpare(Rig rig) {
+    rig.catalog.apply(new Change.AddSpare(Rig.DEPOT, ADDED));
+    rig.startSite(Rig.DEPOT, List.of(ADDED));
+    rig.world.run(5_000);
+  }
+
+  /** If the owner has gone on with the spare, then only the spare has that fact afterwards. */
+  private static void forgetAndMeetTheOldPartner(Rig rig, Runnable mend) {
+    rig.world.run(5_000);
+    Depot.Reply withTheSpare = rig.append(rig.a, scan("P1", 5));
+    rig.machine(ADDED).pause();
+    rig.catalog.setCutOff(rig.a.name(), true);
+    rig.a.wipe();
+    rig.a.start();
+    mend.run();
+    rig.world.run(5_000);
+
+    Depot.Reply withThePartner = rig.close(rig.b, 10);
+
+    assertThat(List.of(withTheSpare, withThePartner)).anyMatch(Depot.Unavailable.class::isInstance);
   }
 }

@@ -27,6 +27,7 @@ final class SchemaGrowth {
               "out(l, t) :- scan{lane: l, at: t}.",
               "out(p, t) :- scan{parcel: p, lane: \"main\", at: t}.",
               "out(p, c) :- damage{parcel: p, cost: c}.",
+              "out(d, t) :- scan{depot: d, lane: \"main\", at: t}, !{ scan{depot: d, lane: \"side\", at: u}, t <= u, u <= t + 2 }.",
               "out(l, r) :- scan_late{lane: l, recorded: r}.",
               "out(n, r) :- scan{depot: d}, region{depot: d, name: n, rank: r}.",
               "out(p, t) :- scan{parcel: p, at: t}, !{ damage{parcel: p, at: u}, t < u, u <= t + 3 }.",

@@ -2,6 +2,7 @@ package dev.tallymark.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.depot.Depot;
@@ -11,6 +12,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
@@ -80,6 +82,24 @@ class SchemaGrowthTest {
   }
 
   @Test
+  void stateAtADepotIsFedTheOldFactsThatOnlyTheirDefaultSelects() {
+    fleet.scan("P1", "d000", 5, "arrive");
+    grow();
+    Deployment quiet =
+        deploy(
+            "quiet",
+            ScriptedFleet.QUIET
+                .replace("at: t}", "at: t, lane: \"main\"}")
+                .replace("at: u}", "at: u, lane: \"main\"}"));
+
+    fleet.scan("P2", "d000", 6, "arrive");
+    append("d000-a", SCAN, scan("P3", "side"));
+    fleet.close(2 * HOUR, "d000", "d001");
+
+    assertThat(fleet.answers("t0", quiet)).containsExactlyInAnyOrder(List.of("P1"), List.of("P2"));
+  }
+
+  @Test
   void aDeployedProgramKeepsANameThatTheSchemaTakes() {
     Deployment own =
         deploy(
@@ -90,6 +110,11 @@ class SchemaGrowthTest {
     fleet.scan("P1", "d000", 5, "arrive");
 
     assertThat(fleet.answers("t0", own)).containsExactly(List.of("P1"));
+    Genesis informed = fleet.genesis().atRevision(0);
+    informed.schemas().learn(known.changes());
+    assertThat(CompiledProgram.compile(own, informed, StartPoint.at(HOUR)))
+        .as("another plan")
+        .isPresent();
   }
 
   @Test
@@ -132,7 +157,7 @@ class SchemaGrowthTest {
     append("d000-a", DAMAGE, List.of("P1", "d000", 5L));
 
     fleet.member("d000-b").powerCut();
-    fleet.member("d000-b").start();
+    assertThatCode(fleet.member("d000-b")::start).doesNotThrowAnyException();
 
     assertThat(fleet.member("d000-b").node().schema().revision()).isOne();
   }
@@ -213,8 +238,12 @@ class SchemaGrowthTest {
 
   private Depot.Reply call(String member, BiConsumer<Depot, Consumer<Depot.Reply>> call) {
     var replies = new ArrayList<Depot.Reply>();
-    fleet.member(member).call(node -> call.accept(node, replies::add));
-    fleet.settle();
+    assertThatCode(
+            () -> {
+              fleet.member(member).call(node -> call.accept(node, replies::add));
+              fleet.settle();
+            })
+        .doesNotThrowAnyException();
     return replies.getFirst();
   }
 }

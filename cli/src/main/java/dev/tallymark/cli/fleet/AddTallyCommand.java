@@ -1,12 +1,9 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
-import dev.tallymark.server.wire.Address;
-import dev.tallymark.server.wire.Transport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "add-tally",
     description =
-        "Adds a tally node to a running fleet. Then `up` starts it, and `move-shard` gives it work.")
+        "Adds a tally node to a running fleet. Then `up` starts it, and `rebalance` gives it work.")
 public final class AddTallyCommand extends FleetCommand {
   @Parameters(paramLabel = "NAME", description = "Such as t3.")
   private String node;
@@ -48,28 +45,7 @@ public final class AddTallyCommand extends FleetCommand {
   }
 
   private void configure(FleetDir dir, FleetConfig config) throws IOException {
-    if (Newcomers.isOnLoopback(config) != (host == null)) {
-      throw new BadConfig(
-          host == null
-              ? "Name the node's machine with --host."
-              : "This fleet is on loopback, so leave --host out.");
-    }
-    if (host != null) {
-      ConfigureCommand.check("--host", List.of(host), 1, "a tally node");
-    }
-    if (!Endpoint.NAME.matcher(node).matches()
-        || node.equals(Transport.PROXY)
-        || config.sites().containsKey(node)
-        || config.processes().stream().anyMatch(it -> it.name().equals(node))) {
-      throw new BadConfig(
-          "A node's name is up to 62 letters, digits, `_` and `-`, and is no other node's or depot's.");
-    }
-    Endpoint endpoint =
-        Endpoint.on(
-            host == null ? Address.LOOPBACK : host,
-            node,
-            Optional.empty(),
-            Newcomers.ports(dir, config, node, 1));
+    Endpoint endpoint = Newcomers.endpoint(dir, config, node, Optional.empty(), host);
     FleetDir.writeJson(dir.fleetFile(), config.with(List.of(endpoint)));
   }
 }

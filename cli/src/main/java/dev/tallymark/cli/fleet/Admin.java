@@ -3,6 +3,7 @@ package dev.tallymark.cli.fleet;
 import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Keys;
@@ -15,12 +16,17 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Calls a running fleet with the admin's token, at whichever tally node answers. */
 record Admin(FleetDir dir) {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration HEALTH_PATIENCE = Duration.ofSeconds(3);
 
   Admin {
     if (!Files.exists(dir.tokensFile())) {
@@ -53,7 +59,7 @@ record Admin(FleetDir dir) {
         if (reply.statusCode() / 100 == 2) {
           return Json.MAPPER.readTree(reply.body());
         }
-        if (reply.statusCode() == 400 || reply.statusCode() == 409) {
+        if (List.of(400, 404, 409).contains(reply.statusCode())) {
           throw new BadConfig(
               Json.MAPPER.readTree(reply.body()).path("detail").asString(reply.body()));
         }
@@ -64,5 +70,36 @@ record Admin(FleetDir dir) {
     }
     throw new BadConfig(
         "No tally node confirmed " + what + ". Run this again when they are up." + troubles);
+  }
+
+  /** What the node says of its health, with any status, or nothing if it cannot be reached. */
+  Optional<JsonNode> health(Endpoint node) throws IOException, InterruptedException {
+    var keys = new Keys(dir);
+    HttpClient http = Trust.of(keys.authority()).http();
+    var request =
+        HttpRequest.newBuilder(URI.create(keys.url(node) + "/v1/health")).timeout(HEALTH_PATIENCE);
+    try {
+      return Optional.of(
+          Json.MAPPER.readTree(http.send(request.build(), BodyHandlers.ofString()).body()));
+    } catch (IOException | JacksonException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Revokes every certificate of the node that is older than the one in its file. */
+  void revokeOlderCertificates(Endpoint node) throws IOException, InterruptedException {
+    try {
+      revoke(node.name(), new Keys(dir).of(node).orElseThrow().issuedAt());
+    } catch (CertificateException e) {
+      throw new BadConfig("The key file of " + node.name() + " is damaged: " + e.getMessage());
+    }
+  }
+
+  void revoke(String node, long issuedBefore) throws IOException, InterruptedException {
+    call(
+        "PUT",
+        "/v1/revocations/" + node,
+        Json.object().put("issued_before", issuedBefore).toString(),
+        "the revocation");
   }
 }

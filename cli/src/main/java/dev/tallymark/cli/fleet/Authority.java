@@ -92,6 +92,12 @@ final class Authority {
     }
   }
 
+  /** The same, and later than any that it had, since a certificate's times are whole seconds. */
+  void certifyAnew(Endpoint process) throws IOException, InterruptedException {
+    Thread.sleep(1_000 - System.currentTimeMillis() % 1_000);
+    certify(process.host(), process.name());
+  }
+
   /** With a new key, in place of any that it had. */
   void certify(String host, String name) throws IOException {
     int kind = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;

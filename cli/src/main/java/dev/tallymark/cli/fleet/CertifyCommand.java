@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
@@ -7,18 +8,33 @@ import dev.tallymark.server.config.Keys;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tallymark certify}. */
 @Command(
     name = "certify",
-    description = "Gives nodes new keys and certificates, before the old ones expire.")
+    description = "Gives nodes new keys and certificates, which they take up with no restart.")
 public final class CertifyCommand extends FleetCommand {
   @Parameters(paramLabel = "NODE", description = "Such as d007-a (default: all).")
   private List<String> names = List.of();
 
+  @Option(
+      names = "--revoke",
+      description =
+          "Also revokes the earlier certificates of one node, which shuts it out until it has the new one.")
+  private boolean revoke;
+
   @Override
-  void run(FleetDir dir) throws IOException {
+  void run(FleetDir dir) throws IOException, InterruptedException {
+    if (revoke && names.size() != 1) {
+      throw new BadConfig(
+          "--revoke takes one node, since nodes that are shut out together can stop the fleet.");
+    }
+    if (revoke) {
+      revoke(dir, names.getFirst());
+      return;
+    }
     FleetConfig config = dir.config();
     var authority = new Authority(new Keys(dir));
     List<Endpoint> processes =
@@ -27,7 +43,24 @@ public final class CertifyCommand extends FleetCommand {
       authority.certify(process.host(), process.name());
     }
     System.out.printf(
-        "%s certificates are new. Copy keys/HOST to each host, and restart its nodes one by one.%n",
+        "%s certificates are new. Copy keys/HOST to each host. Its nodes take them up within seconds.%n",
         processes.size());
+  }
+
+  private static void revoke(FleetDir dir, String name) throws IOException, InterruptedException {
+    var admin = new Admin(dir);
+    var keys = new Keys(dir);
+    var authority = new Authority(keys);
+    if (dir.config().changes().removed().contains(name)) {
+      admin.revoke(name, System.currentTimeMillis());
+      System.out.println("The certificates of " + name + " are revoked.");
+      return;
+    }
+    Endpoint node = dir.config().process(name);
+    authority.certifyAnew(node);
+    admin.revokeOlderCertificates(node);
+    System.out.printf(
+        "The earlier certificates of %s are revoked. To let it in again, copy %s to its host.%n",
+        name, keys.fileOf(node.host(), name));
   }
 }

@@ -1,17 +1,21 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.Endpoint;
 import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.wire.Address;
+import dev.tallymark.server.wire.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** What adding a depot and adding a tally node have in common. */
+/** What the commands that add and move nodes have in common. */
 final class Newcomers {
   private Newcomers() {}
 
@@ -37,5 +41,46 @@ final class Newcomers {
     boolean runsHere = Files.exists(Share.file(dir));
     ClusterFile.write(
         dir, dir.config(), runsHere ? Optional.of(new StartLines(dir, share)) : Optional.empty());
+  }
+
+  /** A new node on a host, which is to be named unless the fleet is on loopback. */
+  static Endpoint endpoint(
+      FleetDir dir, FleetConfig config, String node, Optional<String> depot, @Nullable String host)
+      throws IOException {
+    if (!Endpoint.NAME.matcher(node).matches()
+        || node.equals(Transport.PROXY)
+        || config.sites().containsKey(node)
+        || config.changes().removed().contains(node)
+        || config.processes().stream().anyMatch(it -> it.name().equals(node))) {
+      throw new BadConfig(
+          "A node's name is up to 62 letters, digits, `_` and `-`, and no other node or depot has had it.");
+    }
+    return placed(dir, config, node, depot, host);
+  }
+
+  static Endpoint placed(
+      FleetDir dir, FleetConfig config, String node, Optional<String> depot, @Nullable String host)
+      throws IOException {
+    if (isOnLoopback(config) != (host == null)) {
+      throw new BadConfig(
+          host == null
+              ? "Name the node's machine with --host."
+              : "This fleet is on loopback, so leave --host out.");
+    }
+    if (host != null) {
+      ConfigureCommand.check("--host", List.of(host), 1, "a node");
+    }
+    if (depot.isPresent()
+        && config.nodes().stream()
+            .anyMatch(other -> other.depot().equals(depot) && other.host().equals(host))) {
+      throw new BadConfig(
+          "Another node of "
+              + depot.get()
+              + " is on "
+              + host
+              + ", and a depot's nodes never share a host.");
+    }
+    return Endpoint.on(
+        host == null ? Address.LOOPBACK : host, node, depot, ports(dir, config, node, 1));
   }
 }

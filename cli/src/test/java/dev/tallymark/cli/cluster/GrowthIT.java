@@ -13,8 +13,9 @@ class GrowthIT {
   private static final long DAY = 86_400_000;
 
   @Test
-  void theSchemaGrowsAndStaysAfterARestart(@TempDir Path temp) throws Exception {
-    try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
+  void itGainsColumnsCertificatesAndHistory(@TempDir Path temp) throws Exception {
+    try (var cluster =
+        Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual", "--tls")) {
       Node tally = cluster.node("t0");
       Node admin = tally.as(cluster.adminToken());
       Node depot = cluster.node("d000-b");
@@ -86,6 +87,45 @@ class GrowthIT {
                     .asInt())
             .isOne();
       }
+      revokeAndRenew(cluster, depot);
+      loadHistory(cluster, depot, temp.resolve("history"));
+    }
+  }
+
+  private static void revokeAndRenew(Cluster cluster, Node depot) throws Exception {
+    Path key = cluster.dir().resolve("keys/127.0.0.1/" + depot.name() + ".pem");
+    String revoked = Files.readString(key);
+    long process = depot.pid();
+    depot.signal("STOP");
+    Shell.succeed(Shell.tallymark("certify", "--dir", cluster.dir(), "--revoke", depot.name()));
+    String renewed = Files.readString(key);
+    Files.writeString(key, revoked);
+    depot.signal("CONT");
+
+    String scan = Cluster.scan("P3", "d000", 3 * DAY);
+    Shell.eventually(
+        "the node to be shut out",
+        () ->
+            depot.call("POST", "/v1/facts/scan", scan).status() == 503
+                && depot.get("/v1/health").status() == 503);
+
+    Files.writeString(key, renewed);
+    depot.insist("POST", "/v1/facts/scan", scan).is(200);
+    assertThat(depot.pid()).isEqualTo(process);
+  }
+
+  private static void loadHistory(Cluster cluster, Node depot, Path history) throws Exception {
+    Path scans = Files.createDirectories(history.resolve("scan"));
+    Files.writeString(scans.resolve("a.json"), Cluster.scan("P5", "d000", 9 * DAY));
+    Files.writeString(scans.resolve("b.json"), Cluster.scan("P4", "d000", 5 * DAY));
+
+    Shell.succeed(Shell.tallymark("ingest", "--history", history, "--cluster", cluster.dir()));
+
+    assertThat(depot.insist("GET", "/v1/clock", "").json().get("mode").asString())
+        .isEqualTo("wall");
+    try (Subscriber missing = cluster.node("t0").subscribe("missing")) {
+      assertThat(missing.through(20 * DAY).column("parcel"))
+          .containsExactlyInAnyOrder("P1", "P2", "P3", "P4", "P5");
     }
   }
 

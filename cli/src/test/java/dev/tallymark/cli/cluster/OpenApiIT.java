@@ -196,6 +196,16 @@ class OpenApiIT {
         200);
     api.call(tally, "PUT", "/v1/tallies/t2", "", 201);
     api.call(tally, "PUT", "/v1/shards/0", "{\"twins\": [\"t0\", \"t2\"]}", 202);
+    api.call(tally, "PUT", "/v1/tallies/t3", "", 201);
+    api.call(tally, "DELETE", "/v1/tallies/t0", "", 409);
+    api.call(tally, "DELETE", "/v1/tallies/t2", "", 409);
+    api.call(tally, "DELETE", "/v1/tallies/t3", "", 204);
+    api.call(tally, "PUT", "/v1/depots/d002/spares/d002-c", "", 204);
+    api.call(tally, "DELETE", "/v1/depots/d002/spares/d002-a", "", 409);
+    api.call(tally, "DELETE", "/v1/depots/d002/spares/d002-c", "", 204);
+    api.call(
+        tally, "PUT", "/v1/revocations/t3", "{\"issued_before\": \"2999-01-01T00:00:00Z\"}", 400);
+    api.call(tally, "PUT", "/v1/revocations/t3", "{\"issued_before\": 1000}", 204);
     for (String what :
         List.of("fleet", "fleet/lateness", "depots", "tallies", "retention", "tokens")) {
       api.call(tally, "GET", "/v1/" + what, "", 200);

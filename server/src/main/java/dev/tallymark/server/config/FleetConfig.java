@@ -41,7 +41,7 @@ public record FleetConfig(
     Optional<Endpoint> proxy,
     List<Endpoint> nodes,
     Retention retention,
-Optional<String> blindingFingerprint,
+    Optional<String> blindingFingerprint,
     NodeChanges changes) {
 
   /** A file from before nodes could be removed or moved has no changes. */
@@ -119,7 +119,7 @@ Optional<String> blindingFingerprint,
         proxy,
         all,
         retention,
-blindingFingerprint,
+        blindingFingerprint,
         next);
   }
 
@@ -154,7 +154,8 @@ blindingFingerprint,
         proxy,
         nodes,
         kept,
-        blindingFingerprint, changes);
+        blindingFingerprint,
+        changes);
   }
 
   public FleetConfig withBlindingKey(long fingerprint) {
@@ -167,7 +168,8 @@ blindingFingerprint,
         proxy,
         nodes,
         retention,
-        Optional.of(HexFormat.of().toHexDigits(fingerprint)), changes);
+        Optional.of(HexFormat.of().toHexDigits(fingerprint)),
+        changes);
   }
 
   /** The other depots have joined through the catalog, and older configurations lack them. */

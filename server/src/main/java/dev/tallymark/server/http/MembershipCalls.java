@@ -42,7 +42,7 @@ record MembershipCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bod
                       ? new Problem(
                           409,
                           node
-                              + " still runs a shard. Move that first, as `tallymark remove-tally` does.")
+                              + " still runs a shard. Move that first, as `tallymark remove-node` does.")
                       : new Problem(
                           404, "There is no tally node of this name. GET /v1/tallies lists them."));
         });

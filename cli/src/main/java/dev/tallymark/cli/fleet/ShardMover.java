@@ -1,0 +1,101 @@
+package dev.tallymark.cli.fleet;
+
+import dev.tallymark.server.Json;
+import dev.tallymark.server.config.BadConfig;
+import dev.tallymark.server.config.Endpoint;
+import dev.tallymark.server.config.FleetConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
+
+/** Has a running fleet make rounds of {@link ShardMoves}, each after the last has ended. */
+record ShardMover(Admin admin) {
+  private static final Duration LOOK = Duration.ofMillis(500);
+
+  /** A node that has just taken a twin says for a while that it is catching up. */
+  private static final int LOOKS_FOR_TAKERS = 60;
+
+  private static final int LOOKS_A_NOTE = 60;
+
+  void balance() throws IOException, InterruptedException {
+    while (begin(choosing(settled()).balancing())) {
+      // Each round starts from where the fleet then is.
+    }
+  }
+
+  void evacuate(String node) throws IOException, InterruptedException {
+    for (var shards = settled();
+        shards.stream().anyMatch(twins -> twins.contains(node));
+        shards = settled()) {
+      if (!begin(choosing(shards).evacuating(node))) {
+        throw new BadConfig(
+            "No other tally node can take a shard of "
+                + node
+                + ": it must serve, and be on another host than that shard's other twin.");
+      }
+    }
+  }
+
+  private boolean begin(SortedMap<Integer, List<String>> moves)
+      throws IOException, InterruptedException {
+    for (var move : moves.entrySet()) {
+      System.out.printf("Shard %d is moving to %s.%n", move.getKey(), move.getValue());
+      admin.call(
+          "PUT",
+          "/v1/shards/" + move.getKey(),
+          Json.object().set("twins", Json.tree(move.getValue())).toString(),
+          "the move");
+    }
+    return !moves.isEmpty();
+  }
+
+  /** Each shard's twins, once no move is under way. */
+  private List<List<String>> settled() throws IOException, InterruptedException {
+    for (int looks = 1; ; looks++) {
+      JsonNode shards = admin.call("GET", "/v1/tallies", "", "the moves").path("shards");
+      List<JsonNode> moving =
+          shards.valueStream().filter(shard -> !shard.path("leaving").isEmpty()).toList();
+      if (moving.isEmpty()) {
+        return shards
+            .valueStream()
+            .map(shard -> shard.path("twins").valueStream().map(JsonNode::asString).toList())
+            .toList();
+      }
+      if (looks % LOOKS_A_NOTE == 0) {
+        System.out.println("Still moving: " + moving);
+      }
+      Thread.sleep(LOOK);
+    }
+  }
+
+  private ShardMoves choosing(List<List<String>> shards) throws IOException, InterruptedException {
+    FleetConfig config = admin.dir().config();
+    var hosts = new TreeMap<String, String>();
+    var takers = new TreeSet<String>();
+    for (String node : config.tallies()) {
+      hosts.put(node, config.process(node).host());
+      if (serves(config.process(node))) {
+        takers.add(node);
+      } else {
+        System.err.println(node + " does not serve, so it is given no twin.");
+      }
+    }
+    return new ShardMoves(shards, hosts, takers);
+  }
+
+  private boolean serves(Endpoint node) throws IOException, InterruptedException {
+    for (int looks = 0; looks < LOOKS_FOR_TAKERS; looks++) {
+      Optional<JsonNode> health = admin.health(node);
+      if (health.isEmpty() || health.get().path("status").asString("").equals("serving")) {
+        return health.isPresent();
+      }
+      Thread.sleep(LOOK);
+    }
+    return false;
+  }
+}

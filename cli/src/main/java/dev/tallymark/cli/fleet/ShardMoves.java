@@ -1,0 +1,87 @@
+package dev.tallymark.cli.fleet;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Chooses one round of moves. In a round each shard changes one twin at most, and each node copies
+ * one twin at most.
+ */
+final class ShardMoves {
+  private final List<List<String>> shards;
+  private final Map<String, String> hosts;
+  private final SortedSet<String> free;
+  private final SortedMap<Integer, List<String>> moves = new TreeMap<>();
+
+  /**
+   * @param hosts by node
+   * @param takers the nodes that may be given a twin
+   */
+  ShardMoves(List<List<String>> shards, Map<String, String> hosts, Set<String> takers) {
+    this.shards = new ArrayList<>(shards);
+    this.hosts = hosts;
+    free = new TreeSet<>(takers);
+  }
+
+  /** By shard, its new twins. */
+  SortedMap<Integer, List<String>> evacuating(String node) {
+    free.remove(node);
+    for (int shard = 0; shard < shards.size(); shard++) {
+      if (shards.get(shard).contains(node)) {
+        move(shard, node, _ -> true);
+      }
+    }
+    return moves;
+  }
+
+  /** The same. Each move lessens the spread, so the rounds come to an end. */
+  SortedMap<Integer, List<String>> balancing() {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (int shard = 0; shard < shards.size() && !moved; shard++) {
+        List<String> twins = shards.get(shard);
+        String busier = Collections.max(twins, Comparator.comparingLong(this::load));
+        // A fleet that was founded with one tally node has shards with one twin.
+        moved =
+            !moves.containsKey(shard)
+                && (twins.size() < 2
+                    ? move(shard, "", _ -> true)
+                    : move(shard, busier, taker -> load(taker) + 1 < load(busier)));
+      }
+    }
+    return moves;
+  }
+
+  private boolean move(int shard, String from, Predicate<String> suits) {
+    List<String> twins = shards.get(shard);
+    String stays = twins.getFirst().equals(from) ? twins.getLast() : twins.getFirst();
+    boolean oneHost = Set.copyOf(hosts.values()).size() == 1;
+    Optional<String> taker =
+        free.stream()
+            .filter(node -> !twins.contains(node) && suits.test(node))
+            .filter(node -> oneHost || !Objects.equals(hosts.get(node), hosts.get(stays)))
+            .min(Comparator.comparingLong(this::load));
+    taker.ifPresent(
+        node -> {
+          free.remove(node);
+          shards.set(shard, List.of(stays, node));
+          moves.put(shard, shards.get(shard));
+        });
+    return taker.isPresent();
+  }
+
+  private long load(String node) {
+    return shards.stream().filter(twins -> twins.contains(node)).count();
+  }
+}

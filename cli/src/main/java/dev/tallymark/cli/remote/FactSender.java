@@ -1,0 +1,84 @@
+package dev.tallymark.cli.remote;
+
+import dev.tallymark.cli.remote.Receipt.Late;
+import dev.tallymark.cli.remote.Rows.Row;
+import dev.tallymark.client.Calls;
+import dev.tallymark.client.Refused;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Sends batches of rows to their depots, and notes what became of each. Threads may share it. */
+final class FactSender {
+  private final Fleet fleet;
+  private final Receipt receipt;
+  private final boolean keepLate;
+  private final Map<String, Calls> sites = new ConcurrentHashMap<>();
+
+  FactSender(Fleet fleet, Receipt receipt, boolean keepLate) {
+    this.fleet = fleet;
+    this.receipt = receipt;
+    this.keepLate = keepLate;
+  }
+
+  Calls site(String depot) {
+    return sites.computeIfAbsent(depot, fleet::asDepot);
+  }
+
+  /** One late row gets its whole batch refused, so the others go again without it. */
+  int send(String stream, List<Row> batch) throws IOException, InterruptedException {
+    String depot = batch.getFirst().depot();
+    if (fleet.urls().isEmpty() && !sites.containsKey(depot) && !fleet.depots().contains(depot)) {
+      throw new Failure(
+          Exit.NO, batch.getFirst().place() + ": this line's depot is not in cluster.json.");
+    }
+    Calls site = site(depot);
+    String path = "/v1/facts/" + RemoteCommand.segment(stream) + (keepLate ? "?late=keep" : "");
+    for (List<Row> rows = batch; !rows.isEmpty(); ) {
+      try {
+        JsonNode reply =
+            site.call(
+                "POST",
+                path,
+                rows.stream().map(Row::fact).collect(Collectors.joining("\n", "", "\n")));
+        int stored = withoutLate(rows, reply, Late.KEPT).size();
+        receipt.stored(depot, stored);
+        return stored;
+      } catch (Refused e) {
+        JsonNode problem = e.problem();
+        if (problem.has("line")) {
+          String what =
+              problem
+                  .path("detail")
+                  .asString()
+                  .replaceAll("^Line \\d+ \\(counting from 0\\)| Nothing was stored\\.$", "");
+          throw new Failure(
+              Failure.ofCall(e).exit(),
+              rows.get(problem.get("line").asInt()).place() + ": this line" + what);
+        }
+        if (problem.path("late").isEmpty()) {
+          throw e;
+        }
+        rows =
+            withoutLate(
+                rows, problem, problem.has("expired_through") ? Late.EXPIRED : Late.REFUSED);
+      }
+    }
+    return 0;
+  }
+
+  private List<Row> withoutLate(List<Row> rows, JsonNode reply, Late why) {
+    var late = new BitSet();
+    reply.path("late").forEach(line -> late.set(line.asInt()));
+    late.stream().forEach(line -> receipt.late(rows.get(line), why));
+    return IntStream.range(0, rows.size())
+        .filter(line -> !late.get(line))
+        .mapToObj(rows::get)
+        .toList();
+  }
+}

@@ -1,0 +1,214 @@
+package dev.tallymark.cli.remote;
+
+import dev.tallymark.cli.remote.Receipt.Late;
+import dev.tallymark.cli.remote.Rows.Row;
+import dev.tallymark.cli.remote.SortedRun.Dated;
+import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends sorted history to its depots, closes behind it, and then hands them over to the clock. In
+ * the order of time and with closes, a depot's index stays small, and programs need keep only a
+ * window.
+ */
+final class HistoryLoad {
+  static final class Options {
+    @Option(
+        names = "--history",
+        required = true,
+        paramLabel = "DIR",
+        description =
+            "Loads all files under DIR/STREAM, in any order, into depots that close manually, and then lets their clocks take over.")
+    Path directory = Path.of("");
+
+    @Option(
+        names = "--work",
+        paramLabel = "DIR",
+        description =
+            "For the sorted rows, and how far it has come. Default: .sorted in the history's directory.")
+    private @Nullable Path work;
+
+    @Option(
+        names = "--allowance",
+        paramLabel = "TIME",
+        converter = Times.SpanConverter.class,
+        description = "How far behind the clock the depots are then to close. Default: 5s.")
+    private Duration allowance = Duration.ofSeconds(5);
+
+    @Option(
+        names = "--keep-open",
+        description =
+            "Closes nothing and leaves the clocks alone, so that more history can follow.")
+    private boolean keepOpen;
+
+    Path work() {
+      return work == null ? directory.resolve(".sorted") : work;
+    }
+  }
+
+  // Even at three bytes a character this is below what a depot takes at once.
+  private static final int BATCH_CHARS = 4 << 20;
+  private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Scanners that are live already may still be sending facts of the last day. */
+  private static final long UNCLOSED_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  private final Options options;
+  private final Fleet fleet;
+  private final Receipt receipt;
+  private final boolean keepLate;
+  private final FactSender sender;
+  private final Consumer<String> note;
+  private final long lastClose = System.currentTimeMillis() - UNCLOSED_MILLIS;
+  private final Set<String> manual = new TreeSet<>();
+  private long told = System.nanoTime();
+
+  HistoryLoad(
+      Options options, Fleet fleet, Receipt receipt, boolean keepLate, Consumer<String> note) {
+    this.options = options;
+    this.fleet = fleet;
+    this.receipt = receipt;
+    this.keepLate = keepLate;
+    this.note = note;
+    sender = new FactSender(fleet, receipt, keepLate);
+  }
+
+  /** Returns a sentence on how it has left the depots. */
+  String run(SortedHistory history, char delimiter) throws IOException, InterruptedException {
+    history.sort(delimiter, this::tell);
+    SortedHistory.Progress begun = history.progress();
+    checkDepots(begun.depots(), begun.sentBefore() == Long.MAX_VALUE);
+    if (begun.sentBefore() != Long.MAX_VALUE) {
+      send(history);
+    }
+    String clock =
+        Json.object()
+            .put("mode", "wall")
+            .put("allowance_ms", options.allowance.toMillis())
+            .toString();
+    if (!options.keepOpen) {
+      Together.each(manual, depot -> fleet.asAdminAt(depot).call("PUT", "/v1/clock", clock));
+    }
+    history.delete();
+    if (options.keepOpen) {
+      return "Nothing is closed.";
+    }
+    return "Those depots close by the clock."
+        + (begun.depots().containsAll(fleet.depots())
+            ? ""
+            : " The others are as they were: see `tallymark depot clock`.");
+  }
+
+  private void checkDepots(List<String> depots, boolean allSent)
+      throws IOException, InterruptedException {
+    if (!fleet.urls().isEmpty() && depots.size() > 1) {
+      throw Failure.usage(
+          "--url names one depot, but the files have rows of "
+              + depots.size()
+              + ". Nothing was sent.");
+    }
+    List<String> modes =
+        Together.each(depots, depot -> sender.site(depot).get("/v1/clock").path("mode").asString());
+    for (int i = 0; i < depots.size(); i++) {
+      if (modes.get(i).equals("manual")) {
+        manual.add(depots.get(i));
+      } else if (!keepLate && !allSent) {
+        throw new Failure(
+            Exit.NO,
+            depots.get(i)
+                + " closes by the clock, so its history would be late. Nothing was sent. Found a fleet with `--clock manual` to load history into it."
+                + " Where answers have relied on those times, --keep-late puts it in the streams' _late companions.");
+      }
+    }
+    if (!options.keepOpen && !manual.isEmpty()) {
+      // The hand-over takes the admin's token, and must not be where the lack of it shows.
+      JsonNode caller = fleet.asAdminAt(manual.iterator().next()).get("/v1/me");
+      if (!caller.path("role").asString().equals("admin")) {
+        throw Failure.usage("Setting a depot's clock takes the admin's token. Nothing was sent.");
+      }
+    }
+  }
+
+  private void send(SortedHistory history) throws IOException, InterruptedException {
+    SortedHistory.Progress begun = history.progress();
+    try (SortedRun rows = history.open()) {
+      long passed = 0;
+      Dated next = rows.next();
+      for (; next != null && next.clock() < begun.sentBefore(); passed++) {
+        next = rows.next();
+      }
+      while (next != null) {
+        var batch = new ArrayList<Dated>();
+        for (long chars = 0; next != null && chars < BATCH_CHARS; next = rows.next()) {
+          batch.add(next);
+          chars += next.row().fact().length() + 1;
+        }
+        // The next batch may begin with more rows of this one's last millisecond.
+        long last = batch.getLast().clock();
+        sendAndClose(batch, last - 1);
+        history.markSentBefore(last);
+        passed += batch.size();
+        tell(
+            "Sent %d%% of %s, through %s"
+                .formatted(
+                    100 * passed / begun.rows(),
+                    Table.count(begun.rows(), "row"),
+                    Times.show(last)));
+      }
+    }
+    history.markSentBefore(Long.MAX_VALUE);
+  }
+
+  private void sendAndClose(List<Dated> batch, long through)
+      throws IOException, InterruptedException {
+    var byDepot = new TreeMap<String, Map<String, List<Row>>>();
+    for (Dated one : batch) {
+      byDepot
+          .computeIfAbsent(one.row().depot(), _ -> new TreeMap<>())
+          .computeIfAbsent(one.stream(), _ -> new ArrayList<>())
+          .add(one.row());
+    }
+    Together.each(byDepot.values(), this::sendStreams);
+    if (receipt.count(Late.REFUSED) + receipt.count(Late.EXPIRED) > 0) {
+      throw new Failure(
+          Exit.IN_PART,
+          receipt.firstLate(1).getFirst()
+              + ". Its depot had closed that time already, so the load has stopped. With --keep-late it goes on, and puts such rows in the _late companions.");
+    }
+    if (!options.keepOpen) {
+      String close = Json.object().put("through", Math.min(through, lastClose)).toString();
+      Together.each(
+          byDepot.keySet().stream().filter(manual::contains).toList(),
+          depot -> sender.site(depot).call("POST", "/v1/close", close));
+    }
+  }
+
+  private int sendStreams(Map<String, List<Row>> ofOneDepot)
+      throws IOException, InterruptedException {
+    int stored = 0;
+    for (var stream : ofOneDepot.entrySet()) {
+      stored += sender.send(stream.getKey(), stream.getValue());
+    }
+    return stored;
+  }
+
+  private void tell(String progress) {
+    if (System.nanoTime() - told > PROGRESS_NANOS) {
+      told = System.nanoTime();
+      note.accept(progress);
+    }
+  }
+}
