@@ -112,6 +112,8 @@ figures were measured and which options were only reasoned about. An entry descr
 - [The console asks only when somebody looks](the-console-asks-only-when-somebody-looks.md): who is to blame for a wait, and what it costs to say.
 - [Metrics are read when asked for](metrics-are-read-when-asked-for.md): what a scrape costs, and why it has a role of its own.
 - [The Kafka source closes its depot](the-source-closes-its-depot.md): a clock would overtake unread records.
+- [Nodes come and go under fixed names](nodes-come-and-go-under-fixed-names.md): replacing a voter with no change to Raft, a spare that an empty disk has forgotten, and revocation by time.
+- [History is sorted before it is sent](history-is-sorted-before-it-is-sent.md): and why a depot that joins cannot have any.
 - [A schema grows without rewriting a fact](a-schema-grows-without-rewriting-a-fact.md): rows without their defaults, programs that keep their revision, and what a new stream has closed.
 
 ## Residency

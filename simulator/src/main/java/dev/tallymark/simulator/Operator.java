@@ -186,8 +186,7 @@ final class Operator {
                     Fleet fleet = node.catalog().current();
                     Violation.check(
                         outcome != Outcome.REFUSED
-                            || (tooLate != null
-                                && (unplannable || mayBeRefused(change, fleet))),
+                            || (tooLate != null && (unplannable || mayBeRefused(change, fleet))),
                         "a good change is not refused",
                         change);
                     cluster

@@ -32,7 +32,8 @@ public record Fleet(
     Retention retention,
     SchemaChanges schema,
     Blinding blinding,
-    Revisions revisions, Membership membership) {
+    Revisions revisions,
+    Membership membership) {
 
   /** With the founding schema, and no blinding key. */
   public Fleet(
@@ -53,7 +54,8 @@ public record Fleet(
         retention,
         SchemaChanges.NONE,
         Blinding.NONE,
-        Revisions.NONE, Membership.NONE);
+        Revisions.NONE,
+        Membership.NONE);
   }
 
   Fleet withSchema(SchemaChanges changes) {
@@ -67,22 +69,45 @@ public record Fleet(
         retention,
         changes,
         blinding,
-        revisions, membership);
+        revisions,
+        membership);
   }
 
   public Fleet with(long newVersion, Blinding newer) {
     return new Fleet(
-        newVersion, sites, tallies, shards, programs, tokens, retention, schema, newer, revisions, membership);
+        newVersion,
+        sites,
+        tallies,
+        shards,
+        programs,
+        tokens,
+        retention,
+        schema,
+        newer,
+        revisions,
+        membership);
   }
 
   public Fleet with(long newVersion, SortedMap<String, Deployment> running, Revisions revised) {
     return new Fleet(
-        newVersion, sites, tallies, shards, running, tokens, retention, schema, blinding, revised, membership);
+        newVersion,
+        sites,
+        tallies,
+        shards,
+        running,
+        tokens,
+        retention,
+        schema,
+        blinding,
+        revised,
+        membership);
   }
 
   /** At the same version. */
   Fleet with(Membership changed) {
-    return new Fleet(version, sites, tallies, shards, programs, tokens, retention, schema, blinding, revisions, changed);
+    return new Fleet(
+        version, sites, tallies, shards, programs, tokens, retention, schema, blinding, revisions,
+        changed);
   }
 
   Fleet withTokens(SortedMap<String, Bearer> held) {
@@ -96,18 +121,39 @@ public record Fleet(
         retention,
         schema,
         blinding,
-        revisions, membership);
+        revisions,
+        membership);
   }
 
   public Fleet with(long newVersion, Retention kept) {
     return new Fleet(
-        newVersion, sites, tallies, shards, programs, tokens, kept, schema, blinding, revisions, membership);
+        newVersion,
+        sites,
+        tallies,
+        shards,
+        programs,
+        tokens,
+        kept,
+        schema,
+        blinding,
+        revisions,
+        membership);
   }
 
   /** The next version. */
   Fleet withPlacement(List<String> nodes, List<List<String>> twins) {
     return new Fleet(
-        version + 1, sites, nodes, twins, programs, tokens, retention, schema, blinding, revisions, membership);
+        version + 1,
+        sites,
+        nodes,
+        twins,
+        programs,
+        tokens,
+        retention,
+        schema,
+        blinding,
+        revisions,
+        membership);
   }
 
   /**
@@ -127,7 +173,17 @@ public record Fleet(
     }
     own.values().removeIf(program -> program.priority() != lane);
     return new Fleet(
-        version, sites, tallies, shards, own, tokens, retention, schema, blinding, revisions, membership);
+        version,
+        sites,
+        tallies,
+        shards,
+        own,
+        tokens,
+        retention,
+        schema,
+        blinding,
+        revisions,
+        membership);
   }
 
   /** Whether the depots can send everything again, so that a lost state costs only time. */
