@@ -16,6 +16,9 @@ Returning means that the count can fall, and our first sketch gave each entry a 
 while a message of its earlier life is still on its way. Now an entry is two numbers that only rise, `reserved` and `returned`, and copies merge by taking the greater of each.
 One rule remains: a node returns only out of a reservation that both members have confirmed. Otherwise a later life could reserve less, and have the return taken off its own count.
 
+**Spares were left out at first, and seed 1002073 showed that to be wrong.** The replica lost its disk, and the owner lost power just before the replica had copied its ledger.
+The spare took the owner's place, and the only copy lay on a node that nobody asked. Now every node pulls from all others of its site, and spares are sent each push, though nothing waits for them.
+
 A depot with one member down discloses nothing once its reservation is spent. It cannot acknowledge facts either, and any other depot will do.
 
 **Tuples and bytes** are counted where a flow writes them, by program, extract or arrangement, and are shared out to programs only every 5 to 60 s. Nothing waits for that.

@@ -1,5 +1,8 @@
 package dev.tallymark.fuzz;
 
+import dev.tallymark.depot.disclose.LedgerMessage;
+import dev.tallymark.node.link.DisclosureReplies;
+import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.catalog.CatalogDecoders;
 import dev.tallymark.depot.DepotDecoders;
@@ -109,6 +112,9 @@ public final class WireTarget {
     readers.add(TallyDecoders::meters);
     readers.add(DepotDecoders::request);
     readers.add(DepotDecoders::response);
+    readers.add(DisclosureRequests::decode);
+    readers.add(DisclosureReplies::decode);
+    readers.add(LedgerMessage::decode);
     readers.add(bytes -> PlanCodec.decode(bytes, Stage.GENESIS.schema()));
     return readers;
   }

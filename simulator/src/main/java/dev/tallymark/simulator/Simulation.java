@@ -1,5 +1,6 @@
 package dev.tallymark.simulator;
 
+import dev.tallymark.node.fleet.DisclosureCap;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.fakes.Machine;
@@ -136,6 +137,11 @@ public final class Simulation {
     addOffloaded();
     if (workload.isBlinded()) {
       BlindedValues.watch(cluster, seen);
+      if (seed % 4 == 3) {
+        // It is never reached, but the depots have to draw on it under the faults.
+        var cap = new Change.CapDisclosures(DisclosureCap.FLEET, OptionalLong.of(1L << 40));
+        operator.after(0, cap, _ -> tell("capped disclosures"));
+      }
     } else {
       growth.start();
     }

@@ -29,7 +29,7 @@ final class Ledger {
   /** A push that takes longer shows that the partner is away. */
   private static final long STALLED_MILLIS = 200;
 
-  /** How long a reader waits for the partner's newest entries. */
+  /** How long a reader waits for the other nodes' newest entries. */
   private static final long READ_PATIENCE_MILLIS = 1_000;
 
   private final Host host;
@@ -63,9 +63,7 @@ final class Ledger {
     saving = new Alarm(host.clock(), this::save);
     sweep = new Alarm(host.clock(), this::sweep);
     readDeadline = new Alarm(host.clock(), this::answerReaders);
-    if (replication.isInPair()) {
-      replication.pull();
-    }
+    replication.pull();
   }
 
   void follow(Site site) {
@@ -200,7 +198,7 @@ final class Ledger {
   private final class FromPartner implements LedgerReplication.Listener {
     @Override
     public void pulled() {
-      if (!readers.isEmpty()) {
+      if (!readers.isEmpty() && replication.hasPulledAll()) {
         answerReaders();
       }
       reserved.run();

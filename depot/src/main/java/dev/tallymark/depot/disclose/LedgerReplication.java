@@ -1,5 +1,10 @@
 package dev.tallymark.depot.disclose;
 
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.HashMap;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -12,25 +17,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a site's ledger on both members of its pair. A node pushes its own entries to its partner.
  * After a start it first pulls the partner's copy, since its own disk may be old or empty (I4).
+ *
+ * <p>Nothing waits for a spare. But a spare is sent each push once, and its copy is pulled too,
+ * because a member that has just left the pair may have the only one.
  */
 final class LedgerReplication {
   interface Listener {
-    /** It has the partner's copy now. */
+    /** It has another node's copy now. */
     void pulled();
 
-    /** The partner is about to read this node's copy. */
+    /** Another node is about to read this node's copy. */
     void settle();
   }
 
   private static final long FIRST_RETRY_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 1_000;
 
-  /** A request to the partner, which is repeated until it is answered or replaced. */
+  /** A request to another node, which is repeated until it is answered or replaced. */
   private final class Exchange {
     private final Alarm alarm = new Alarm(host.clock(), this::send);
+    private final Supplier<String> peer;
     private @Nullable LedgerMessage request;
     private Consumer<LedgerMessage> done = _ -> {};
     private long retryMillis;
+
+    Exchange(Supplier<String> peer) {
+      this.peer = peer;
+    }
 
     void begin(LedgerMessage.Kind kind, List<LedgerEntry> entries, Consumer<LedgerMessage> then) {
       request = new LedgerMessage(kind, ++lastId, site.epoch(), entries);
@@ -41,7 +54,7 @@ final class LedgerReplication {
 
     void send() {
       if (request != null) {
-        host.network().send(partner(), Topic.LEDGER, request.encode());
+        host.network().send(peer.get(), Topic.LEDGER, request.encode());
         alarm.moveTo(host.clock().steadyMillis() + retryMillis);
         retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
       }
@@ -60,7 +73,11 @@ final class LedgerReplication {
   private final LedgerStore store;
   private final Listener listener;
   private final Exchange push;
-  private final Exchange pull;
+  private final Map<String, Exchange> pulls = new HashMap<>();
+
+  /** The nodes whose copies it has asked for and does not have yet. */
+  private final Set<String> unpulled = new HashSet<>();
+
   private Site site;
   private long lastId;
   private boolean caughtUp;
@@ -71,8 +88,7 @@ final class LedgerReplication {
     this.site = site;
     this.listener = listener;
     lastId = host.random().nextLong();
-    push = new Exchange();
-    pull = new Exchange();
+    push = new Exchange(this::partner);
   }
 
   void follow(Site newer) {
@@ -93,9 +109,16 @@ final class LedgerReplication {
     return site.owner().equals(host.name()) || site.replica().equals(host.name());
   }
 
-  /** Begins afresh, so that it brings all that the partner has counted before this call. */
+  /** Begins afresh, so that it brings all that the others have counted before this call. */
   void pull() {
-    pullAfter(List.of());
+    for (String node : others()) {
+      unpulled.add(node);
+      pullAfter(node, List.of());
+    }
+  }
+
+  boolean hasPulledAll() {
+    return unpulled.isEmpty();
   }
 
   /** One at a time. Calls back when the entries are durable on both members. */
@@ -108,23 +131,28 @@ final class LedgerReplication {
           }
         };
     push.begin(LedgerMessage.Kind.PUSH, entries, _ -> onOneDisk.run());
+    var copy = new LedgerMessage(LedgerMessage.Kind.PUSH, ++lastId, site.epoch(), entries);
+    others().stream().filter(node -> !node.equals(partner())).forEach(node -> host.network().send(node, Topic.LEDGER, copy.encode()));
     store.merge(entries);
     host.disk().sync(onOneDisk);
   }
 
   void receive(String from, LedgerMessage message) {
+    if (!site.nodes().contains(from)) {
+      return;
+    }
     switch (message.kind()) {
       case SAVED -> push.take(message);
-      case PAGE -> pull.take(message);
+      case PAGE -> pullFrom(from).take(message);
       case PUSH -> {
+        store.merge(message.entries());
         if (from.equals(partner())) {
-          store.merge(message.entries());
           host.disk().sync(() -> reply(from, message, LedgerMessage.Kind.SAVED, List.of()));
         }
       }
       case PULL -> {
         // Until it knows of the new pair, it might still save entries for its old partner.
-        if (site.nodes().contains(from) && message.epoch() <= site.epoch()) {
+        if (message.epoch() <= site.epoch()) {
           Optional<LedgerEntry> last = message.entries().stream().findFirst();
           if (last.isEmpty()) {
             listener.settle();
@@ -135,23 +163,28 @@ final class LedgerReplication {
     }
   }
 
-  private void pullAfter(List<LedgerEntry> last) {
-    pull.begin(
+  private Exchange pullFrom(String node) {
+    return pulls.computeIfAbsent(node, _ -> new Exchange(() -> node));
+  }
+
+  private void pullAfter(String node, List<LedgerEntry> last) {
+    pullFrom(node).begin(
         LedgerMessage.Kind.PULL,
         last,
         page -> {
           store.merge(page.entries());
           if (page.entries().isEmpty()) {
             // The partner's disk may be the next to fail.
-            host.disk().sync(this::pulled);
+            host.disk().sync(() -> pulled(node));
           } else {
-            pullAfter(List.of(page.entries().getLast()));
+            pullAfter(node, List.of(page.entries().getLast()));
           }
         });
   }
 
-  private void pulled() {
-    caughtUp = true;
+  private void pulled(String node) {
+    unpulled.remove(node);
+    caughtUp |= node.equals(partner());
     listener.pulled();
   }
 
@@ -159,6 +192,10 @@ final class LedgerReplication {
       String to, LedgerMessage request, LedgerMessage.Kind kind, List<LedgerEntry> entries) {
     var reply = new LedgerMessage(kind, request.id(), site.epoch(), entries);
     host.network().send(to, Topic.LEDGER, reply.encode());
+  }
+
+  private List<String> others() {
+    return site.nodes().stream().filter(node -> !node.equals(host.name())).toList();
   }
 
   private String partner() {
