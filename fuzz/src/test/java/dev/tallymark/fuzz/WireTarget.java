@@ -1,16 +1,16 @@
 package dev.tallymark.fuzz;
 
-import dev.tallymark.depot.disclose.LedgerMessage;
-import dev.tallymark.node.link.DisclosureReplies;
-import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.analyzer.plan.PlanCodec;
 import dev.tallymark.catalog.CatalogDecoders;
 import dev.tallymark.depot.DepotDecoders;
+import dev.tallymark.depot.disclose.LedgerMessage;
 import dev.tallymark.depot.pair.PairDecoder;
 import dev.tallymark.engine.Values;
 import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.link.DepotClaim;
+import dev.tallymark.node.link.DisclosureReplies;
+import dev.tallymark.node.link.DisclosureRequests;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Pace;

@@ -1,6 +1,5 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.node.fleet.DisclosureCap;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.fakes.Machine;
@@ -8,6 +7,7 @@ import dev.tallymark.fakes.SmallFleet;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.LinkText;

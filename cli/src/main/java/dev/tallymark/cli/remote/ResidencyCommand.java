@@ -29,7 +29,9 @@ public final class ResidencyCommand extends RemoteCommand {
       throw Failure.usage("This calls every depot, so it takes a cluster.json, and no --url.");
     }
     Calls tally = fleet.asAdmin();
-    var report = new ResidencyReport(tally.get("/v1/schema"), tally.get("/v1/blinding"));
+    var report =
+        new ResidencyReport(
+            tally.get("/v1/schema"), tally.get("/v1/blinding"), tally.get("/v1/retention"));
     if (!ledgersOnly) {
       List<String> names = namesIn(tally.get("/v1/programs").path("programs"), "name");
       Together.each(names, name -> analysisOf(tally, name))
@@ -90,6 +92,12 @@ public final class ResidencyCommand extends RemoteCommand {
               : "none");
     }
     streams.print(out());
+    say(
+        "\nEvery tally node keeps the answers, with their disclosed values, for %s."
+            .formatted(
+                report.hasNonNull("answers_kept_ms")
+                    ? Times.exactly(report.get("answers_kept_ms").asLong())
+                    : "ever"));
     report.path("programs").forEachEntry(this::printProgram);
     printCounts("PROGRAM", report.path("programs"));
     printCounts("AUTHOR", report.path("authors"));

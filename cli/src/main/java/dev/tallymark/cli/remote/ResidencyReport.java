@@ -21,8 +21,10 @@ final class ResidencyReport {
   private final SortedMap<String, ObjectNode> authors = new TreeMap<>();
   private final SortedMap<String, ObjectNode> depots = new TreeMap<>();
 
-  /** Takes the replies to {@code GET /v1/schema} and {@code GET /v1/blinding}. */
-  ResidencyReport(JsonNode schema, JsonNode blinding) {
+  /**
+   * Takes the replies to {@code GET /v1/schema}, {@code /v1/blinding} and {@code /v1/retention}.
+   */
+  ResidencyReport(JsonNode schema, JsonNode blinding, JsonNode retention) {
     ArrayNode streams = json.putArray("streams");
     for (JsonNode stream : schema.path("streams")) {
       if (!stream.path("late").asBoolean(false)) {
@@ -33,6 +35,7 @@ final class ResidencyReport {
         one.set("offsite_ms", stream.has("offsite_ms") ? stream.get("offsite_ms") : one.nullNode());
       }
     }
+    json.set("answers_kept_ms", retention.path("answers_ms"));
     json.set("caps", blinding.path("caps"));
     json.putArray("unanswered");
   }

@@ -1,17 +1,17 @@
 package dev.tallymark.depot.disclose;
 
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Site;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +132,9 @@ final class LedgerReplication {
         };
     push.begin(LedgerMessage.Kind.PUSH, entries, _ -> onOneDisk.run());
     var copy = new LedgerMessage(LedgerMessage.Kind.PUSH, ++lastId, site.epoch(), entries);
-    others().stream().filter(node -> !node.equals(partner())).forEach(node -> host.network().send(node, Topic.LEDGER, copy.encode()));
+    others().stream()
+        .filter(node -> !node.equals(partner()))
+        .forEach(node -> host.network().send(node, Topic.LEDGER, copy.encode()));
     store.merge(entries);
     host.disk().sync(onOneDisk);
   }
@@ -168,18 +170,19 @@ final class LedgerReplication {
   }
 
   private void pullAfter(String node, List<LedgerEntry> last) {
-    pullFrom(node).begin(
-        LedgerMessage.Kind.PULL,
-        last,
-        page -> {
-          store.merge(page.entries());
-          if (page.entries().isEmpty()) {
-            // The partner's disk may be the next to fail.
-            host.disk().sync(() -> pulled(node));
-          } else {
-            pullAfter(node, List.of(page.entries().getLast()));
-          }
-        });
+    pullFrom(node)
+        .begin(
+            LedgerMessage.Kind.PULL,
+            last,
+            page -> {
+              store.merge(page.entries());
+              if (page.entries().isEmpty()) {
+                // The partner's disk may be the next to fail.
+                host.disk().sync(() -> pulled(node));
+              } else {
+                pullAfter(node, List.of(page.entries().getLast()));
+              }
+            });
   }
 
   private void pulled(String node) {

@@ -1,17 +1,19 @@
 package dev.tallymark.depot.disclose;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tallymark.fakes.World;
-import dev.tallymark.node.Topic;
-import org.junit.jupiter.api.Test;
-import java.util.SortedMap;
-import dev.tallymark.node.fleet.Site;
-import java.util.OptionalLong;
-import java.util.Optional;
+
 import dev.tallymark.fakes.Machine;
-import java.util.List;
+import dev.tallymark.fakes.World;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Topic;
+import dev.tallymark.node.fleet.Site;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import org.junit.jupiter.api.Test;
+
 /** The only copy of an entry may be on a node that has just left the pair. */
 class LedgerSpareTest {
   private static final Account ACCOUNT = new Account("missing", "ann");
@@ -46,11 +48,13 @@ class LedgerSpareTest {
 
   private Ledger boot(Host host) {
     var ledger = new Ledger(host, site, () -> {}, () -> {});
-    host.network().listen(Topic.LEDGER, (from, body) -> ledger.receive(from, LedgerMessage.decode(body)));
+    host.network()
+        .listen(Topic.LEDGER, (from, body) -> ledger.receive(from, LedgerMessage.decode(body)));
     return ledger;
   }
 
   private static Site site(long epoch, String owner, String replica, String spare) {
-    return new Site("d000", epoch, owner, replica, List.of(spare), OptionalLong.empty(), OptionalLong.empty());
+    return new Site(
+        "d000", epoch, owner, replica, List.of(spare), OptionalLong.empty(), OptionalLong.empty());
   }
 }
