@@ -16,8 +16,8 @@ That is a fiftieth of the fleet, so the table has those figures times 50. They a
 | all packings, gathered at one shard by item | 6.7 | 8.4 | 2.0 | 3.7 |
 | **the fullest node** | **19** | **23** | **9** | **16** |
 
-The plain rows on disk are worked out from their number and a sample's compression. The blinded figures are from before a token took 16 bytes in memory, and not 18.
-Programs keep 4 to 5 GiB of their own beside that, mostly `skipped_step`, the folded counts and the two copies of `downstream` that name the hub.
+The plain rows on disk are worked out from their number and a sample's compression. The blinded figures are from when a token took 18 bytes in memory. At 16, a later run had 5% less for its keys, and all 3,011 programs became live in it.
+During the backfill, narrower arrangements that are later retired added up to 2 GiB. Programs keep 4 to 5 GiB of their own beside that, mostly `skipped_step`, the folded counts and the two copies of `downstream` that name the hub.
 
 **A wrong guess.** We expected the history that only narrow programs search to be the waste. But broad programs with 48-hour windows need nearly all the same scans and dispatches.
 The real waste was in the quotas: arrangements spilled at half of the heap, scratch pages stopped at half of the free disk, and the store wrote 31 GiB of raw rows there and merged them again and again.
@@ -40,6 +40,14 @@ Backfills wait meanwhile. Rows in the store that would fill the disk now count t
 
 With a heap of 1,200 MiB and a disk quota of 200, for a twin whose arrangements needed about 1,100, 1,011 programs were deployed on real processes. Twelve were refused and 173 suspended, nearly all in four groups.
 All the others became live, with a median of 48 ms from a close to their progress, and `missing` had a p99 of 32 ms. We did not repeat that run with the older code.
+
+## A copy from a slow lender
+
+A scan over gigabytes of deleted rows outlasted the borrower's 6 s, and each repeated request was read again. The lender now keeps its last piece, and starts the lease after reading it.
+Simply doubling the borrower's patience would also slow its recovery from a lender that has died. So it grows only when a piece arrives after the borrower has given up, which proves that the lender was only slow.
+Trimmed outboxes are deleted in ranges, and the store compacts a twin's deleted ranges away.
+
+On a busy machine an empty twin copied 981 MB in 16 s, and had restored its 33 million rows 28 s later. At that pace the fullest twin of four shards would take about ten minutes, which we have not measured.
 
 ## Reserving
 
