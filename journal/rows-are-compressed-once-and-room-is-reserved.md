@@ -17,7 +17,7 @@ That is a fiftieth of the fleet, so the table has those figures times 50. They a
 | **the fullest node** | **19** | **23** | **9** | **16** |
 
 The plain rows on disk are worked out from their number and a sample's compression. The blinded figures are from when a token took 18 bytes in memory. At 16, a later run had 5% less for its keys, and all 3,011 programs became live in it.
-During the backfill, narrower arrangements that are later retired added up to 2 GiB. Programs keep 4 to 5 GiB of their own beside that, mostly `skipped_step`, the folded counts and the two copies of `downstream` that name the hub.
+That run also kept an arrangement of departures for twelve programs, at 2 GiB of memory and 1.4 of disk. We think that they test the blinded parcel in a way that the large one has no flag for. Programs keep 4 to 5 GiB of their own beside that, mostly `skipped_step`, the folded counts and the two copies of `downstream` that name the hub.
 
 **A wrong guess.** We expected the history that only narrow programs search to be the waste. But broad programs with 48-hour windows need nearly all the same scans and dispatches.
 The real waste was in the quotas: arrangements spilled at half of the heap, scratch pages stopped at half of the free disk, and the store wrote 31 GiB of raw rows there and merged them again and again.
