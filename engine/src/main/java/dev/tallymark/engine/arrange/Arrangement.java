@@ -8,7 +8,9 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.seal.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class Arrangement {
   private final ArrivalOrder arrivals;
   private final KeyWatches watches = new KeyWatches();
   private final List<WindowCounter> counters = new ArrayList<>();
+  private final Map<List<BatchOperator>, RefutedRows> refutations = new HashMap<>();
 
   // A ring, indexed by the number of a segment.
   private @Nullable Segment[] segments = new Segment[1];
@@ -295,6 +298,11 @@ public final class Arrangement {
   /** The counts of its rows that further programs may share. */
   List<WindowCounter> counters() {
     return counters;
+  }
+
+  /** What each of the anti-joins on its rows has found lately. */
+  Map<List<BatchOperator>, RefutedRows> refutations() {
+    return refutations;
   }
 
   long hashOf(byte[] key) {

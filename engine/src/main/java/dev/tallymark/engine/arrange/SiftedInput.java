@@ -92,7 +92,8 @@ final class SiftedInput extends ArrangedInput {
 
   @Override
   long bytes() {
-    return joinedKeys == null ? 0 : joinedKeys.bytes();
+    return (joinedKeys == null ? 0 : joinedKeys.bytes())
+        + (cursor == null ? 0 : cursor.filter().bytes());
   }
 
   @Override

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The triggers of one arranged table, compiled to batch operators. It discards only rows from which
@@ -62,6 +63,7 @@ final class TriggerFilter {
   private int guardColumn = -1;
 
   private long guardValue;
+  private @Nullable RefutedRows refuted;
   private final long leastClock;
 
   private final Optional<VariableWait> variableWait;
@@ -76,6 +78,9 @@ final class TriggerFilter {
       pipelines.add(affordable(compile(trigger), MAX_VALUES_PER_ROW / triggers.size()));
     }
     findGuard();
+    if (pipelines.size() == 1 && RefutedRows.suits(pipelines.getFirst())) {
+      refuted = RefutedRows.open(own.arrangement(), pipelines.getFirst());
+    }
     leastClock = triggers.stream().mapToLong(Trigger::leastClock).min().orElse(Time.NEVER);
   }
 
@@ -119,6 +124,7 @@ final class TriggerFilter {
 
   /** Lets only the rows pass that have one of these symbols in a column of the table. */
   void restrict(int column, Collection<String> symbols) {
+    stopSharing();
     var members = new IntOpenHashSet();
     symbols.forEach(symbol -> members.add(retain(symbol)));
     var test =
@@ -128,12 +134,17 @@ final class TriggerFilter {
 
   /** Lets only the rows pass whose keys have such a hash. */
   void restrictKeys(LongPredicate hashes) {
+    stopSharing();
     var test = new KeyTest(own.arrangement(), hashes);
     pipelines.forEach(pipeline -> pipeline.add(test));
   }
 
   /** Leaves in the batch's {@code rows} those that pass some trigger. */
   void sift(RowBatch batch) {
+    RefutedRows shared = refuted != null && refuted.isShared() ? refuted : null;
+    if (shared != null) {
+      shared.discardKnown(batch);
+    }
     batch.rows.mark(batch.passed, false);
     try {
       for (List<BatchOperator> pipeline : pipelines) {
@@ -146,10 +157,25 @@ final class TriggerFilter {
     } catch (ArithmeticException leftToTheEngine) {
       return;
     }
+    if (shared != null) {
+      shared.note(batch);
+    }
     batch.rows.keepWhere(batch.passed, true);
   }
 
+  long bytes() {
+    return refuted == null ? 0 : refuted.bytes();
+  }
+
+  private void stopSharing() {
+    if (refuted != null) {
+      refuted.close();
+      refuted = null;
+    }
+  }
+
   void close() {
+    stopSharing();
     constants.forEach(own.arrangement().values()::release);
     constants.clear();
   }
@@ -193,11 +219,11 @@ final class TriggerFilter {
           lookup.conditions().stream()
               .filter(one -> lookup.negated() || !tested.contains(one))
               .toList());
-      inner.filters.add(
-          new Filter(
-              Operator.GREATER_OR_EQUAL,
-              new PartnerColumn(searched, searched.clockColumn()),
-              new Constant(table.since())));
+      var partnerClock = new PartnerColumn(searched, searched.clockColumn());
+      if (table.since() > own.since() || !isNoEarlier(partnerClock, inner.filters)) {
+        inner.filters.add(
+            new Filter(Operator.GREATER_OR_EQUAL, partnerClock, new Constant(table.since())));
+      }
       // A variable that only the enclosing join binds must not be taken for the negation's own.
       if (!lookup.negated()
           || (inner.isExact && scope.known.keySet().containsAll(lookup.outer()))) {
@@ -205,6 +231,18 @@ final class TriggerFilter {
       }
     }
     return pipeline;
+  }
+
+  /**
+   * Whether a partner cannot be from before its row. It then needs no test of the program's {@code
+   * since}, and programs that began at different times have equal operators.
+   */
+  private boolean isNoEarlier(PartnerColumn partner, List<Filter> conditions) {
+    var row = new OwnColumn(own.arrangement(), own.arrangement().clockColumn());
+    return conditions.contains(new Filter(Operator.LESS, row, partner))
+        || conditions.contains(new Filter(Operator.LESS_OR_EQUAL, row, partner))
+        || conditions.contains(new Filter(Operator.GREATER, partner, row))
+        || conditions.contains(new Filter(Operator.GREATER_OR_EQUAL, partner, row));
   }
 
   private void compile(VariableWait wait, Scope scope) {
