@@ -33,6 +33,15 @@ final class ShardThread {
    */
   private static final long FOLLOW_MILLIS = 200;
 
+  /**
+   * In a burst of deploys, it waits a millisecond more for each new program and so many depots.
+   * Otherwise the depots of a large fleet would do little but open flows until the burst had ended.
+   */
+  private static final int DEPOTS_A_MILLI = 5;
+
+  private static final int FEW_PROGRAMS = 2;
+  private static final long LONGEST_FOLLOW_MILLIS = 3_000;
+
   private final Host host;
   private final LaneShard shard;
   private final Alarm following;
@@ -44,6 +53,7 @@ final class ShardThread {
   private final Set<Long> suspendedEverywhere = new HashSet<>();
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
+  private int programsFollowed = Integer.MAX_VALUE;
 
   /** {@code propose} and {@code handover} are called on the node's thread. */
   ShardThread(
@@ -141,6 +151,11 @@ final class ShardThread {
     berth.follow(own);
     suspendedEverywhere.removeIf(own.removed()::test);
     newest = null;
-    followDue = host.clock().steadyMillis() + FOLLOW_MILLIS;
+    long beyondFew = (long) own.programs().size() - programsFollowed - FEW_PROGRAMS;
+    programsFollowed = own.programs().size();
+    long forBurst = beyondFew * (own.sites().size() / DEPOTS_A_MILLI);
+    followDue =
+        host.clock().steadyMillis()
+            + Math.clamp(FOLLOW_MILLIS + forBurst, FOLLOW_MILLIS, LONGEST_FOLLOW_MILLIS);
   }
 }

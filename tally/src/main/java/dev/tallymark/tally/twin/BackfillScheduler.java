@@ -24,6 +24,12 @@ import java.util.TreeSet;
 final class BackfillScheduler {
   private static final long LOOK_MILLIS = 50;
 
+  /** A look visits each member at each depot that has moved, so looks get only a twentieth. */
+  private static final int LOOK_REST = 20;
+
+  private static final long FREE_LOOK_MILLIS = 4;
+  private static final long LONGEST_REST_MILLIS = 3_000;
+
   private final BackfillCohort.Context context;
   private final Alarm look;
   private final Alarm turn;
@@ -44,6 +50,7 @@ final class BackfillScheduler {
   private ProgramSet members = ProgramSet.NONE;
 
   private long lastNumber;
+  private long restsUntil = Long.MIN_VALUE;
   private boolean shortestsTurn;
 
   /** Of the largest depot that has left a program behind. */
@@ -59,7 +66,7 @@ final class BackfillScheduler {
   void reported(String depot) {
     if (!context.frontier().stranded(depot).equals(assigned.getOrDefault(depot, ProgramSet.NONE))) {
       reporting.add(depot);
-      look.within(planner.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
+      lookWithin(planner.isEmpty() && cohorts.isEmpty() ? 0 : LOOK_MILLIS);
     }
   }
 
@@ -109,7 +116,12 @@ final class BackfillScheduler {
     cohorts.forEach(BackfillCohort::stop);
   }
 
+  private void lookWithin(long millis) {
+    look.by(Math.max(now() + millis, restsUntil));
+  }
+
   private void look() {
+    long start = now();
     for (BackfillCohort cohort : List.copyOf(cohorts)) {
       List<Long> heavy = cohort.review(assigned::remove);
       dropped.addAll(heavy);
@@ -136,8 +148,10 @@ final class BackfillScheduler {
     if (!cohorts.isEmpty()) {
       turn.within(0);
     }
+    long excess = now() - start - FREE_LOOK_MILLIS;
+    restsUntil = now() + Math.clamp(LOOK_REST * excess, 0, LONGEST_REST_MILLIS);
     if (!cohorts.isEmpty() || !reporting.isEmpty() || !planner.isEmpty()) {
-      look.within(LOOK_MILLIS);
+      lookWithin(LOOK_MILLIS);
     }
   }
 

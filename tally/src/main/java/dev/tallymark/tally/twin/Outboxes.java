@@ -17,11 +17,23 @@ import java.util.stream.Stream;
 
 /** All that leaves a twin: an outbox for each shard, if there are several, and one for answers. */
 final class Outboxes {
+  /**
+   * Every twin reads every twin's statements, and while programs backfill those hold dozens of
+   * cuts. They are spaced so that a twin gets about this many bytes in all, which take it 2% of its
+   * time.
+   */
+  private static final long STATED_BYTES_A_MILLI = 5_000;
+
+  private static final int TWINS_A_SHARD = 2;
+  private static final long LONGEST_REST_MILLIS = 3_000;
+
   private final int shard;
   private final List<Outbox> toShards = new ArrayList<>();
   private final Outbox toAnswers;
   private byte[] finished = new byte[0];
   private byte[] report = new byte[0];
+  private boolean owesShards;
+  private long shardsDue = Long.MIN_VALUE;
 
   /** {@code saved} has the lengths that {@link #write} wrote, if there was a checkpoint. */
   Outboxes(Host host, LaneShard place, int shards, Optional<In> saved) {
@@ -73,12 +85,21 @@ final class Outboxes {
         });
   }
 
-  /** What {@link #state} says from now on. */
-  void word(Statements statements, byte[] newReport) {
-    if (leadToShards()) {
-      finished = statements.toShards();
-    }
+  /** What {@link #state} says to the answers from now on. The shards hear it when that is due. */
+  void word(byte[] newReport) {
+    owesShards = leadToShards();
     report = newReport;
+  }
+
+  /** Words what the shards have yet to hear, or else says when to try again. */
+  OptionalLong wordToShards(Statements statements, long now) {
+    if (owesShards && now >= shardsDue) {
+      owesShards = false;
+      finished = statements.toShards();
+      long bytes = (long) finished.length * TWINS_A_SHARD * toShards.size();
+      shardsDue = now + Math.min(bytes / STATED_BYTES_A_MILLI, LONGEST_REST_MILLIS);
+    }
+    return owesShards ? OptionalLong.of(shardsDue) : OptionalLong.empty();
   }
 
   /** Seals what is in them. */

@@ -65,6 +65,11 @@ public final class Twin {
    */
   private static final int CUT_REST = 4;
 
+  /** Only many backfills make a cut take longer than this. The excess is spaced further still. */
+  private static final long USUAL_CUT_MILLIS = 15;
+
+  private static final int EXCESS_REST = 12;
+
   private static final long HEARTBEAT_MILLIS = 1_000;
 
   /** A twin with no programs repeats itself to its peers only at one heartbeat in so many. */
@@ -389,7 +394,7 @@ public final class Twin {
       evaluations.sealed(neighbours.inputs(frontier.cuts().current()));
       notary.retry();
       frontier.cuts().took(now() - start);
-      cutDue = now() + Math.max(CUT_MILLIS, CUT_REST * (now() - start - 1));
+      cutDue = now() + Math.max(CUT_MILLIS, restAfterCut(now() - start - 1));
     }
     boolean more =
         evaluations.work(outboxes.all().anyMatch(Outbox::isCrowded), undisclosed::isFullFor);
@@ -419,6 +424,11 @@ public final class Twin {
     } else if (!atRest || sealsMoved) {
       turn.by(atRest ? cutDue : now());
     }
+  }
+
+  private static long restAfterCut(long millis) {
+    return CUT_REST * millis
+        + Math.clamp(EXCESS_REST * (millis - USUAL_CUT_MILLIS), 0, HEARTBEAT_MILLIS);
   }
 
   private void send(Planned planned, Item.Derived item) {
@@ -461,6 +471,7 @@ public final class Twin {
     } else if (now() < statementDue) {
       turn.by(statementDue);
     }
+    outboxes.wordToShards(statements, now()).ifPresent(turn::by);
     outboxes.state();
   }
 
@@ -485,7 +496,6 @@ public final class Twin {
     statements.finish(evaluations.finished());
     statementDue = now() + statements.restMillis();
     outboxes.word(
-        statements,
         statements.toAnswers(
             evaluations.version(),
             fence.state().round(),
