@@ -44,6 +44,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Answers are written behind](answers-are-written-behind.md): what an answer and a subscriber cost a node.
 - [A lane is a twin of its own](a-lane-is-a-twin-of-its-own.md): why the lanes share nothing, not even rows.
 - [One pass over a depot's log serves all twins](one-pass-serves-all-twins.md): a cache, a convoy, and Zstandard.
+- [A depot reads its history on workers, and spools extracts](history-is-read-on-workers-and-spooled.md): the hub's one thread was the limit.
 - [Lower lanes have a higher nice value](lower-lanes-have-a-higher-nice-value.md): who gets a full machine's CPU first.
 - [A backfill has a flow of its own](a-backfill-has-a-flow-of-its-own.md): cohorts, in place of a rate.
 - [A seal names programs in groups](seals-name-programs-in-groups.md): and repeats no list that the twin has.
@@ -79,6 +80,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [A hub without a flag](a-hub-without-a-flag.md): a busy depot without the optimizing compiler.
 - [At the instant of a close, a depot does only what the critical answers wait for](only-the-critical-seal-is-sent-at-a-close.md): delayed acknowledgements, fewer wake-ups, and a slow p99 that was cold code.
 - [A close keeps its round between the two members](a-close-keeps-its-round.md): closing alone under a lease, and the four holes that Spin finds in it.
+- [A short pause has a short grace](a-short-pause-has-a-short-grace.md): two pauses of 2 s passed for one long outage.
 - [A store counts its writes](a-store-counts-its-writes.md): two kinds of damage that RocksDB neither reported nor survived.
 - [Old segments of the log get filters in idle time](old-segments-get-filters-in-idle-time.md): finding one parcel without reading the whole look-back.
 
