@@ -38,6 +38,12 @@ Each row is one run on a very busy machine, so only the CPU means anything. It i
 Rows are about half of the workers' time, three to four times what one pass costs, and much of that is spent during the deploys, on arrangements that are soon replaced.
 Over half of what is left on the lane's thread is the stateful parts' engines. Most of those read only hours of history, so this share should be smaller with 50 hours. That is an extrapolation.
 
+## What the next full run showed
+With eight shards, the ordinary depots' machines were full, and their lanes' threads spent 88% on replies from sixteen twins. Turns got 7%, and only turns start programs, eight at a time.
+Each reply filled its flow again. By our reading, each few programs that were started or placed then cost a seal, and had the twin open its cohorts' flows again.
+Now a reply that gives neither room nor new terms fills nothing. A burst of programs is started 20 ms at a time, and placed in one turn.
+Seals that only show a backfill's progress are spaced by the size of the fleet: at 600 depots 1.9 s for a cohort and 1.3 s for rows, where they were 0.4 and 0.1. We could not measure this on one machine.
+
 ## Two defects on the way
 **A program that the twin held got no cut.** A new program is first *placed* past the entries that it does not need, and a depot did not do that for a held one.
 `skipped_step` was always busy with an arrangement's rows, so it never rested and was never released. That fits its standstill at the full size, but we did not reproduce it there. Placing now ignores holds.

@@ -43,8 +43,8 @@ final class BackfillReader implements Outlink.Cursor {
   /** Less than a full message can wait this long, and so can a seal that only shows progress. */
   private static final long QUIET_SEAL_MILLIS = 100;
 
-  /** A twin hears every depot for every cohort, so they wait a millisecond more for so many. */
-  private static final int DEPOTS_A_MILLI = 2;
+  /** A twin hears every depot for every cohort, so they wait this much more for each depot. */
+  private static final int MILLIS_A_DEPOT = 3;
 
   private static final class Member {
     final Program program;
@@ -103,7 +103,7 @@ final class BackfillReader implements Outlink.Cursor {
     this.parts = parts;
     this.shard = shard;
     this.again = again;
-    quietMillis = QUIET_SEAL_MILLIS + parts.depotCount() / DEPOTS_A_MILLI;
+    quietMillis = QUIET_SEAL_MILLIS + (long) parts.depotCount() * MILLIS_A_DEPOT;
     turnFuel = parts.fuel(0);
     long passed = parts.dispatcher().passed();
     var members = new ArrayList<Member>();
@@ -160,6 +160,11 @@ final class BackfillReader implements Outlink.Cursor {
     } else if (!fuel.isLeft()) {
       again.accept(0);
     }
+  }
+
+  @Override
+  public boolean asksForTurns() {
+    return true;
   }
 
   /** It will not be filled again. */

@@ -32,6 +32,9 @@ final class LogReader implements Outlink.Cursor {
   /** Old entries get less, for every twin may be catching up at once. */
   private static final long OLD_WORK_A_TURN = 10_000;
 
+  /** Enough for thousands of new programs. Each further turn would cost a seal that names them. */
+  private static final long PLACING_WORK_A_TURN = 100_000;
+
   private static final long WORK_A_STEP = 10;
 
   /** Programs further than this behind the log are far behind. */
@@ -128,6 +131,11 @@ final class LogReader implements Outlink.Cursor {
     if (more) {
       again.accept(0);
     }
+  }
+
+  @Override
+  public boolean asksForTurns() {
+    return true;
   }
 
   private void muster() {
@@ -334,7 +342,7 @@ final class LogReader implements Outlink.Cursor {
 
   /** A new program is ordered from the log's start, where it would wait behind every backfill. */
   private void placeNewcomers() {
-    fuel = parts.fuel(OLD_WORK_A_TURN);
+    fuel = parts.fuel(PLACING_WORK_A_TURN);
     pack.visit(
         log.start(),
         stray -> {

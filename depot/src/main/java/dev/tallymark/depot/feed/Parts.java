@@ -35,6 +35,11 @@ final class Parts {
   private static final long LIVE_WORK_A_TURN = 12_000;
 
   private static final long OTHER_WORK_A_TURN = 8_000;
+
+  /** About 20 ms, while more than a few programs wait to be started. */
+  private static final long BURST_WORK_A_TURN = 200_000;
+
+  private static final int FEW_PROGRAMS = 16;
   private static final long WORK_A_VISIT = 100;
   private static final long WORK_A_START = 1_000;
   private static final long WORK_A_COMPILATION = 16_000;
@@ -246,7 +251,8 @@ final class Parts {
 
   void work() {
     turns++;
-    var starting = fuel(OTHER_WORK_A_TURN);
+    // Each turn that starts programs makes every flow look at all of its strays again.
+    var starting = fuel(unstarted.size() > FEW_PROGRAMS ? BURST_WORK_A_TURN : OTHER_WORK_A_TURN);
     while (!unstarted.isEmpty() && starting.isLeft()) {
       start(unstarted.pollFirstEntry().getValue(), starting);
     }
@@ -301,6 +307,10 @@ final class Parts {
     running.put(program.id(), program);
     starts++;
     roll = null;
+    if (ready) {
+      // Flows can then place all newcomers in one turn, and tell their twins of them in one seal.
+      var _ = program.first();
+    }
     if (program.stateful() instanceof StatefulPart part) {
       if (!dispatcher.add(part, program::first)) {
         suspended.put(program.id(), new Suspended(program.id(), HOLE));

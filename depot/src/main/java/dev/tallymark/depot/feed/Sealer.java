@@ -47,6 +47,7 @@ final class Sealer {
   private boolean moved;
   private boolean passedPromise;
   private boolean strayPassedPromise;
+  private boolean rowsPassedOldClose;
   private boolean pressing;
   private long lookDue = Long.MIN_VALUE;
   private long changesSeen;
@@ -71,7 +72,7 @@ final class Sealer {
 
   void rowsPassed(RowFeed.Progress progress) {
     moved |= progress != RowFeed.Progress.NONE;
-    strayPassedPromise |= progress == RowFeed.Progress.OLD_CLOSE;
+    rowsPassedOldClose |= progress == RowFeed.Progress.OLD_CLOSE;
     passedPromise |= progress == RowFeed.Progress.URGENT;
     pressing |= progress == RowFeed.Progress.URGENT;
   }
@@ -100,6 +101,7 @@ final class Sealer {
     if (sealed == null
         || passedPromise
         || straysAreDue(now)
+        || oldRowsAreDue(now)
         || (moved && now - sealedAt >= POSITION_SEAL_MILLIS)
         || (current && !sealed.current())
         || late != sealed.late()
@@ -130,6 +132,7 @@ final class Sealer {
       moved = false;
       passedPromise = false;
       strayPassedPromise = false;
+      rowsPassedOldClose = false;
       flow.seal(codec.encode(sealed, flow.nextSerial(), flow.acknowledgedSerial()), now);
     }
   }
@@ -143,6 +146,23 @@ final class Sealer {
       again.accept(wait);
     }
     return strayPassedPromise && wait <= 0;
+  }
+
+  /**
+   * Rows that reach their limit are sealed at once. The seals on the way only let a twin raise that
+   * early, which matters at a large depot. The others' are spaced by the size of the fleet.
+   */
+  private boolean oldRowsAreDue(long now) {
+    if (!rowsPassedOldClose) {
+      return false;
+    }
+    long spacing =
+        STRAY_MILLIS + (parts.works().workers().readAhead() ? 0 : 2L * parts.depotCount());
+    long wait = rows.isBefore(pack.position()) ? sealedAt + spacing - now : 0;
+    if (wait > 0) {
+      again.accept(wait);
+    }
+    return wait <= 0;
   }
 
   private boolean holdsOtherwise(DepotClaim last, long now) {

@@ -9,6 +9,7 @@ import dev.tallymark.seal.flow.FlowName;
 import dev.tallymark.seal.flow.Forward;
 import dev.tallymark.seal.flow.Outflow;
 import dev.tallymark.seal.flow.Reply;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ public final class Outlink implements Link {
   public interface Cursor {
     /** Sends and seals what it can. */
     void fill(Outflow flow, long now);
+
+    /** Whether it sees to being filled again itself, unless it lacks room or waits for terms. */
+    default boolean asksForTurns() {
+      return false;
+    }
   }
 
   /** The owner of the log. */
@@ -66,6 +72,9 @@ public final class Outlink implements Link {
   }
 
   public void receive(Reply reply) {
+    Serving before = serving;
+    boolean hadRoom = before != null && before.flow.hasRoomToSpare();
+    byte[] terms = before == null ? new byte[0] : before.flow.terms();
     switch (reply) {
       case Reply.Open open -> open(open);
       case Reply.Durable durable ->
@@ -74,7 +83,16 @@ public final class Outlink implements Link {
           serving.flow.receive(ack, now());
       case Reply.Ack ack -> say(new Forward.Gone(ack.flow()));
     }
-    fill();
+    // Most replies change nothing for the cursor, and a depot gets hundreds a second.
+    if (hadRoom
+        && serving instanceof Serving same
+        && same.equals(before)
+        && same.cursor.asksForTurns()
+        && Arrays.equals(terms, same.flow.terms())) {
+      alarm.moveTo(Math.min(same.flow.due(), helloDue));
+    } else {
+      fill();
+    }
   }
 
   /** To be called when the log has more. */
