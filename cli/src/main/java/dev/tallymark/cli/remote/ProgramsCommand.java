@@ -24,7 +24,8 @@ import tools.jackson.databind.node.ObjectNode;
       ProgramsCommand.Resume.class,
       ProgramsCommand.Priority.class,
       VersionCommands.Versions.class,
-      VersionCommands.Restore.class
+      VersionCommands.Restore.class,
+      CompareCommand.class
     })
 public final class ProgramsCommand extends Family {
   @Command(name = "list", description = "Lists the programs. This is the default.")

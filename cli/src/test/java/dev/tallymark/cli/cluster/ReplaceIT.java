@@ -72,6 +72,8 @@ class ReplaceIT {
       assertThat(command(cluster, "programs", "versions", "missing", "--diff"))
           .contains("+++ version 2", "+++ version 3", "t + 2h }.");
       Path file = Files.writeString(temp.resolve("missing.dl"), quick);
+      assertThat(command(cluster, "programs", "compare", "missing", file))
+          .contains("+ missing {\"parcel\":\"C\"", "2 added, 0 removed, 2 the same");
       assertThat(command(cluster, "deploy", file, "--replace", "--start", "50h"))
           .contains("version 4");
     }
