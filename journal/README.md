@@ -174,5 +174,6 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Flink is compared with a full window](against-flink.md): the same job on Flink and Kafka, and where we lose.
 - [A version ends behind a fence at the answers](a-version-ends-behind-a-fence.md): why not at the twins, and why stamps alone lose rows.
 - [A later table is a relation of its own](a-later-table-is-a-relation-of-its-own.md): so nothing that plans share needs to know of versions.
+- [Blinded values are replaced by tokens as they leave a depot](blinded-values-are-replaced-as-they-leave.md): the cipher, the planner, flags in arrangements, and the costs.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.

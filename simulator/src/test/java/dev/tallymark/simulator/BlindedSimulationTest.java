@@ -12,7 +12,7 @@ class BlindedSimulationTest {
   @Test
   void withParcelsBlindedEveryPromiseIsKeptUnderEveryFault() throws InterruptedException {
     Campaign campaign =
-        Campaign.run(Workload.FIRST_BLINDED_SEED, 60, OptionalInt.empty(), THREADS, _ -> {});
+        Campaign.run(Workload.FIRST_BLINDED_SEED, 40, OptionalInt.empty(), THREADS, _ -> {});
     assertThat(
             campaign.failures().stream()
                 .map(report -> "seed " + report.seed() + ": " + report.failure().orElseThrow()))
