@@ -43,7 +43,8 @@ class QuestionsTest {
 
   private final String schema =
       Files.readString(
-          Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl"));
+              Path.of(System.getProperty("tallymark.home"), "examples/northgate/schema.dl"))
+          .replace(" blinded", "");
   private QuestionFleet fleet = fleetOf(schema);
 
   QuestionsTest() throws IOException {}
