@@ -23,6 +23,8 @@ A depot with one member down discloses nothing once its reservation is spent. It
 
 **Tuples and bytes** are counted where a flow writes them, by program, extract or arrangement, and are shared out to programs only every 5 to 60 s. Nothing waits for that.
 A depot did not know who reads an arrangement, so a twin's order now lists them.
+At first every flow was shared out by itself. Each deploy reopens all flows, so while 3,011 programs were deployed on 600 depots that took as much CPU as the feed.
+Now the flows that served the same programs are added up first, and only the readers of extracts that sent something are visited.
 
 ## Caps
 

@@ -1,15 +1,12 @@
 package dev.tallymark.depot.disclose;
 
-import dev.tallymark.analyzer.share.Extract;
-import dev.tallymark.analyzer.share.Outline;
-import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.depot.disclose.TrafficSums.Count;
+import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.RowOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +14,6 @@ import org.jspecify.annotations.Nullable;
  * share is sent once, and counts in full for each of the flow's programs that reads it.
  */
 public final class FlowTraffic {
-  /** Takes what one program is charged. */
-  interface Charges {
-    void add(Deployment program, long tuples, long bytes);
-  }
-
-  private static final class Count {
-    long tuples;
-    long bytes;
-  }
-
   private record Counts(
       Long2ObjectMap<Count> byProgram,
       Long2ObjectMap<Count> byExtract,
@@ -39,7 +26,7 @@ public final class FlowTraffic {
     }
   }
 
-  private final List<Long> programs;
+  private final ProgramSet programs;
   private final List<RowOrder.Wanted> arrangements;
   private final Consumer<FlowTraffic> collector;
 
@@ -48,7 +35,7 @@ public final class FlowTraffic {
 
   /** The collector is told, on the feed's thread, when there is something again. */
   FlowTraffic(List<Long> programs, RowOrder rows, Consumer<FlowTraffic> collector) {
-    this.programs = programs;
+    this.programs = ProgramSet.of(programs);
     arrangements = rows.arrangements();
     this.collector = collector;
   }
@@ -71,25 +58,15 @@ public final class FlowTraffic {
   }
 
   /** Hands over all that it has counted since the last time. */
-  void collect(
-      Map<Long, Deployment> runs, Function<Deployment, Outline> outlines, Charges charges) {
+  void collect(TrafficSums sums) {
     if (!(take() instanceof Counts taken)) {
       return;
     }
-    for (long id : programs) {
-      if (runs.get(id) instanceof Deployment program) {
-        charge(program, taken.byProgram.get(id), charges);
-        outlines.apply(program).extracts().stream()
-            .mapToLong(Extract::id)
-            .distinct()
-            .forEach(extract -> charge(program, taken.byExtract.get(extract), charges));
-      }
-    }
+    sums.addDerived(taken.byProgram);
+    sums.addExtracts(programs, taken.byExtract);
     for (RowOrder.Wanted wanted : arrangements) {
-      for (long id : wanted.readers()) {
-        if (runs.get(id) instanceof Deployment program) {
-          charge(program, taken.byArrangement.get(wanted.id()), charges);
-        }
+      if (taken.byArrangement.get(wanted.id()) instanceof Count count) {
+        sums.addRows(wanted.readers(), count);
       }
     }
   }
@@ -109,14 +86,8 @@ public final class FlowTraffic {
   }
 
   private static void add(Long2ObjectMap<Count> counts, long id, int tuples, int bytes) {
-    Count count = counts.computeIfAbsent(id, _ -> new Count());
+    Count count = TrafficSums.countOf(counts, id);
     count.tuples += tuples;
     count.bytes += bytes;
-  }
-
-  private static void charge(Deployment program, @Nullable Count count, Charges charges) {
-    if (count != null) {
-      charges.add(program, count.tuples, count.bytes);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallymark.depot.disclose;
 
+import dev.tallymark.analyzer.share.Extract;
 import dev.tallymark.analyzer.share.Outline;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Clock;
@@ -7,12 +8,15 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Moves what the flows have counted into the ledger, every few seconds and when it is read. */
@@ -61,27 +65,44 @@ final class TrafficCollector {
       schedule();
       return;
     }
-    var runs = new HashMap<Long, Deployment>();
+    if (!uncollected.isEmpty()) {
+      var sums = new TrafficSums();
+      uncollected.forEach(flow -> flow.collect(sums));
+      uncollected.clear();
+      charge(sums);
+    }
+    departedBefore = departed;
+    departed = new ArrayList<>();
+  }
+
+  private void charge(TrafficSums sums) {
+    var runs = new TreeMap<Long, Deployment>();
     Stream.of(departedBefore, departed, fleet.programs().values())
         .flatMap(Collection::stream)
         .flatMap(Deployment::runs)
         .forEach(run -> runs.put(run.id(), run));
     compiled.keySet().retainAll(runs.keySet());
-    var totals = new LinkedHashMap<Account, LedgerTotals>();
-    for (FlowTraffic flow : uncollected) {
-      flow.collect(
-          runs,
-          this::outlineOf,
-          (program, tuples, bytes) ->
-              totals.merge(
-                  Account.of(program.name(), program.author()),
-                  new LedgerTotals(0, tuples, bytes),
-                  LedgerTotals::plus));
+    Long2ObjectMap<TrafficSums.Count> charges =
+        sums.shareOut(readersByExtract(sums.hasExtracts() ? runs.values() : List.of()));
+    for (Deployment run : runs.values()) {
+      if (charges.get(run.id()) instanceof TrafficSums.Count count) {
+        ledger.addTraffic(Account.of(run.name(), run.author()), count.tuples, count.bytes);
+      }
     }
-    totals.forEach((account, sum) -> ledger.addTraffic(account, sum.tuples(), sum.bytes()));
-    uncollected.clear();
-    departedBefore = departed;
-    departed = new ArrayList<>();
+  }
+
+  private Long2ObjectMap<LongArrayList> readersByExtract(Collection<Deployment> runs) {
+    var index = new Long2ObjectOpenHashMap<LongArrayList>();
+    for (Deployment run : runs) {
+      for (Extract extract : outlineOf(run).extracts()) {
+        LongArrayList readers = index.computeIfAbsent(extract.id(), _ -> new LongArrayList());
+        // Two sends of a plan may be one extract.
+        if (readers.isEmpty() || readers.topLong() != run.id()) {
+          readers.add(run.id());
+        }
+      }
+    }
+    return index;
   }
 
   private Outline outlineOf(Deployment program) {
