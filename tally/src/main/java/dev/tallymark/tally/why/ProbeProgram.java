@@ -96,10 +96,12 @@ final class ProbeProgram {
     var narrowed = new ArrayList<Literal>();
     var enforced = new HashSet<Term>();
     var unfiltered = new HashSet<Term>();
+    var filtered = new HashSet<Term>();
     for (Literal literal : body) {
       narrowed.add(
           switch (literal) {
-            case Literal.Atom atom -> narrowed(atom, known, enforced, unfiltered);
+            case Literal.Atom atom ->
+                narrowed(withConstants(atom, known, filtered), known, enforced, unfiltered);
             case Literal.Point point -> {
               var inherited = new LinkedHashMap<>(known);
               inherited.keySet().retainAll(point.outer());
@@ -121,6 +123,27 @@ final class ProbeProgram {
           }
         });
     return List.copyOf(narrowed);
+  }
+
+  /**
+   * The planner filters only one of the atoms that share a variable with an equation. So each later
+   * atom of a stream gets the constant itself. Owners stay, since they show what is local.
+   */
+  private Literal.Atom withConstants(
+      Literal.Atom atom, Map<Variable, Term> known, Set<Term> filtered) {
+    Relation relation = subject.relation(atom.relation());
+    var arguments = new ArrayList<>(atom.arguments());
+    for (int i = 0; relation.kind() instanceof Relation.Stream && i < arguments.size(); i++) {
+      Column.Role role = relation.columns().get(i).role();
+      if (role != Column.Role.OWNER
+          && role != Column.Role.PRIVATE
+          && arguments.get(i) instanceof Variable variable
+          && known.get(variable) instanceof Term.Symbol value
+          && !filtered.add(variable)) {
+        arguments.set(i, value);
+      }
+    }
+    return new Literal.Atom(atom.relation(), List.copyOf(arguments), atom.span());
   }
 
   /** Equal floats need not be the same value, so those stay where they are. */
