@@ -36,22 +36,32 @@ public final class Analyzer {
 
   public static Result<Analysis> analyze(Program program) {
     var asWritten = new Analyzer(program);
-    Result<Analysis> result = asWritten.run();
+    Result<Analysis> result = asWritten.run(true);
     if (result.value().isPresent()) {
       return result;
     }
     Program rewritten = EarliestByNegation.rewrite(program, asWritten.verdicts);
-    Result<Analysis> retried = rewritten.equals(program) ? result : new Analyzer(rewritten).run();
+    Result<Analysis> retried = rewritten.equals(program) ? result : new Analyzer(rewritten).run(true);
     return retried.value().isPresent() ? retried : result;
   }
 
-  private Result<Analysis> run() {
+  /**
+   * For an accepted program that has been given an end. Its bounds can make a need seem earlier
+   * than a tick, but it still gives only those answers of the program that are final by that end.
+   */
+  static Result<Analysis> analyzeWithEnd(Program guarded) {
+    return new Analyzer(guarded).run(false);
+  }
+
+  private Result<Analysis> run(boolean checksTicks) {
     program.rules().forEach(rule -> judge(rule, rule.body(), true));
     Result<Strata> strata = Strata.of(needs);
     var diagnostics = new ArrayList<>(strata.diagnostics());
     diagnostics.addAll(
         UnboundedNeeds.find(program, needs, verdicts, !strata.diagnostics().isEmpty()));
-    diagnostics.addAll(new TickRule(program, needs, verdicts).check());
+    if (checksTicks) {
+      diagnostics.addAll(new TickRule(program, needs, verdicts).check());
+    }
     // One written rule may have become several, and each would report the same place.
     var places = new HashSet<List<Object>>();
     diagnostics.removeIf(

@@ -93,7 +93,7 @@ public final class Compiler {
     long until = startPoint.scope().until();
     return until == Time.FOR_EVER || ExactStamps.holdFor(whole)
         ? planFromStart(whole, layout, startPoint)
-        : Analyzer.analyze(EndGuards.apply(whole, until))
+        : Analyzer.analyzeWithEnd(EndGuards.apply(whole, until))
             .then(guarded -> planFromStart(guarded, layout, startPoint));
   }
 

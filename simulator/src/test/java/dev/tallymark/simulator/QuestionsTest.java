@@ -352,6 +352,25 @@ class QuestionsTest {
         .isEqualTo(Verdict.NO_CANDIDATE);
   }
 
+  @Test
+  void theNextScanIsDecidedOnceTheDepotsHaveClosedThroughIt() {
+    String source =
+        """
+        .decl next(parcel: symbol, at: time, then: time)
+        .output next
+        next(p, t, n) :- scan{parcel: p, at: t}, n = min u : { scan{parcel: p, at: u}, u > t }.
+        """;
+    Deployment next = fleet.deploy("next", source, StartPoint.BEGINNING);
+    for (long hour = 1; hour <= 3; hour++) {
+      scan("P", "d000", hour * HOUR, "arrive");
+    }
+    fleet.closeAll(2 * HOUR, ALL);
+
+    assertThat(ask(source)).containsExactly(List.of("next", "P", HOUR, 2 * HOUR));
+    assertThat(fleet.why(next, "next", Map.of("at", HOUR, "then", 3 * HOUR)).verdict())
+        .isEqualTo(Verdict.REFUTED);
+  }
+
   private static QuestionFleet fleetOf(String schema) {
     List<List<Object>> stops = List.of(List.of("r", "d000"), List.of("r", "d001"));
     return new QuestionFleet(

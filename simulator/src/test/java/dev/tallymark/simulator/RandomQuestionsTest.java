@@ -66,6 +66,14 @@ class RandomQuestionsTest {
     assertThat(outcomes.get("answers")).isGreaterThan((int) SEEDS / 2);
   }
 
+  /** The bounds that end this program once made the compiler refuse its tick. */
+  @Test
+  void aProgramThatCanBeDeployedCanBeAsked() {
+    var trial = new Trial(1165, RandomCases.withoutLateStreams(1165), new Random(1165 * 7919));
+    assertThat(trial.begin()).isTrue();
+    trial.ask();
+  }
+
   @Test
   void noVerdictOfWhyIsWrong() {
     forEachSeed(Trial::why);
@@ -80,7 +88,8 @@ class RandomQuestionsTest {
             .boxed()
             .flatMap(
                 seed -> {
-                  var trial = new Trial(seed);
+                  var random = new Random(new SplittableRandom(seed).nextLong());
+ var trial = new Trial(seed, caseOf(seed, random), random);
                   try {
                     if (trial.begin()) {
                       check.accept(trial);
@@ -101,6 +110,16 @@ class RandomQuestionsTest {
     assertThat(failures).isEmpty();
   }
 
+  private static Case caseOf(long seed, Random random) {
+    Case open =
+        switch ((int) (seed % 4)) {
+          case 0 -> RandomCases.around(WindowedPrograms.of(random), seed);
+          case 1 -> RandomCases.around(IndirectNegations.of(random), seed);
+          default -> RandomCases.withoutLateStreams(seed);
+        };
+    return random.nextInt(4) == 0 ? RandomCases.blinded(open) : open;
+  }
+
   private final class Trial {
     final Case subject;
     private final Random random;
@@ -109,15 +128,9 @@ class RandomQuestionsTest {
     private final List<Event> played;
     private Cut closes;
 
-    Trial(long seed) {
-      random = new Random(new SplittableRandom(seed).nextLong());
-      Case open =
-          switch ((int) (seed % 4)) {
-            case 0 -> RandomCases.around(WindowedPrograms.of(random), seed);
-            case 1 -> RandomCases.around(IndirectNegations.of(random), seed);
-            default -> RandomCases.withoutLateStreams(seed);
-          };
-      subject = random.nextInt(4) == 0 ? RandomCases.blinded(open) : open;
+    Trial(long seed, Case subject, Random random) {
+      this.subject = subject;
+      this.random = random;
       fleet = new QuestionFleet(seed, subject.schema(), subject.statics(), 1 + random.nextInt(3));
       startPoint =
           subject.since() > 0 ? StartPoint.hidingBefore(subject.since()) : StartPoint.BEGINNING;

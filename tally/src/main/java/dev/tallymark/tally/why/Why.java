@@ -1,5 +1,6 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
@@ -58,7 +59,7 @@ public final class Why {
     covered = new StartPoint(Time.NEVER, deployment.requestedStart().since(), scope);
     probes = new Probes(caller, deployment, source, covered);
     Schema schema = caller.genesis().atRevision(version.schemaRevision()).schema();
-    Program written = caller.compute(source, () -> Language.check(schema, source));
+    Program written = caller.compute(source, () -> Language.check(schema, source).then(Analyzer::analyze)).program();
     subject = probes.compute(() -> new Subject(written));
     fleet = caller.fleet();
   }
