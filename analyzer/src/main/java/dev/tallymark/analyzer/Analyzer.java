@@ -41,7 +41,8 @@ public final class Analyzer {
       return result;
     }
     Program rewritten = EarliestByNegation.rewrite(program, asWritten.verdicts);
-    Result<Analysis> retried = rewritten.equals(program) ? result : new Analyzer(rewritten).run(true);
+    Result<Analysis> retried =
+        rewritten.equals(program) ? result : new Analyzer(rewritten).run(true);
     return retried.value().isPresent() ? retried : result;
   }
 

@@ -20,6 +20,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
@@ -108,10 +109,13 @@ public final class Compiler {
 
   private static Result<Compiled> plan(
       Analysis whole, Layout layout, RestrictedProgram restricted) {
+    boolean hasEnd = restricted.lookBack().startPoint().scope().until() != Time.FOR_EVER;
+    Function<Program, Result<Analysis>> analyzer =
+        hasEnd ? Analyzer::analyzeWithEnd : Analyzer::analyze;
     Optional<Analysis> analyzed =
         restricted.program().equals(whole.program())
             ? Optional.of(whole)
-            : Analyzer.analyze(restricted.program()).value();
+            : analyzer.apply(restricted.program()).value();
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->

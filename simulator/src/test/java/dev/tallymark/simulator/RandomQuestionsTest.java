@@ -89,7 +89,7 @@ class RandomQuestionsTest {
             .flatMap(
                 seed -> {
                   var random = new Random(new SplittableRandom(seed).nextLong());
- var trial = new Trial(seed, caseOf(seed, random), random);
+                  var trial = new Trial(seed, caseOf(seed, random), random);
                   try {
                     if (trial.begin()) {
                       check.accept(trial);

@@ -59,7 +59,10 @@ public final class Why {
     covered = new StartPoint(Time.NEVER, deployment.requestedStart().since(), scope);
     probes = new Probes(caller, deployment, source, covered);
     Schema schema = caller.genesis().atRevision(version.schemaRevision()).schema();
-    Program written = caller.compute(source, () -> Language.check(schema, source).then(Analyzer::analyze)).program();
+    Program written =
+        caller
+            .compute(source, () -> Language.check(schema, source).then(Analyzer::analyze))
+            .program();
     subject = probes.compute(() -> new Subject(written));
     fleet = caller.fleet();
   }
