@@ -34,12 +34,14 @@ final class ShardThread {
   private static final long FOLLOW_MILLIS = 200;
 
   /**
-   * In a burst of deploys, it waits a millisecond more for each new program and so many depots.
-   * Otherwise the depots of a large fleet would do little but open flows until the burst had ended.
+   * While changes keep coming the wait doubles, up to this much for each depot. Otherwise the
+   * depots of a large fleet would do little but open flows until a burst of deploys had ended.
    */
-  private static final int DEPOTS_A_MILLI = 5;
+  private static final long MILLIS_A_DEPOT = 5;
 
-  private static final int FEW_PROGRAMS = 2;
+  /** A burst has ended if no change comes for this long after the wait. */
+  private static final long QUIET_MILLIS = 1_000;
+
   private static final long LONGEST_FOLLOW_MILLIS = 3_000;
 
   private final Host host;
@@ -53,7 +55,7 @@ final class ShardThread {
   private final Set<Long> suspendedEverywhere = new HashSet<>();
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
-  private int programsFollowed = Integer.MAX_VALUE;
+  private long followMillis = FOLLOW_MILLIS;
 
   /** {@code propose} and {@code handover} are called on the node's thread. */
   ShardThread(
@@ -151,11 +153,11 @@ final class ShardThread {
     berth.follow(own);
     suspendedEverywhere.removeIf(own.removed()::test);
     newest = null;
-    long beyondFew = (long) own.programs().size() - programsFollowed - FEW_PROGRAMS;
-    programsFollowed = own.programs().size();
-    long forBurst = beyondFew * (own.sites().size() / DEPOTS_A_MILLI);
-    followDue =
-        host.clock().steadyMillis()
-            + Math.clamp(FOLLOW_MILLIS + forBurst, FOLLOW_MILLIS, LONGEST_FOLLOW_MILLIS);
+    long now = host.clock().steadyMillis();
+    long longest =
+        Math.clamp(own.sites().size() * MILLIS_A_DEPOT, FOLLOW_MILLIS, LONGEST_FOLLOW_MILLIS);
+    followMillis =
+        now > followDue + QUIET_MILLIS ? FOLLOW_MILLIS : Math.min(2 * followMillis, longest);
+    followDue = now + followMillis;
   }
 }

@@ -37,32 +37,49 @@ final class DepotProgress {
 
   private long length;
 
+  /** Whether the coverage and the stranded programs still reflect a seal of the live flow. */
+  private boolean hasClaim;
+
   Coverage coverage() {
     return coverage;
   }
 
   void restore(Coverage saved) {
     coverage = saved;
+    hasClaim = false;
     claimed = saved;
   }
 
   /** The twin now runs these programs, and has nothing of the log for those that are fresh. */
   void follow(ProgramSet programs, ProgramSet fresh) {
     coverage = coverage.retain(programs).with(fresh, Reach.START);
+    hasClaim = false;
   }
 
   /** The live flow is being opened, with every program where it now is. */
   void opened() {
     claimed = coverage;
     stranded = ProgramSet.NONE;
+    hasClaim = false;
   }
 
   /** Takes a seal of the live flow, which was ordered for so many programs. */
   void claimed(DepotClaim claim, int programs, long now) {
     Coverage newer = claim.coverage();
-    Invariant.check(newer.follows(claimed, programs), "a depot's seals never go back");
     boolean onlyUsualMoved =
         newer.grouping().equals(claimed.grouping()) && newer.places().equals(claimed.places());
+    long usual = newer.usual().position();
+    length = claim.length();
+    late = claim.late() ? requireNonNullElse(late, new Outset(ProgramSet.NONE, usual, now)) : null;
+    // Each step of an arrangement's backfill brings a seal that moves no program.
+    if (hasClaim
+        && onlyUsualMoved
+        && newer.usual().equals(claimed.usual())
+        && claim.backfilling().equals(behind)) {
+      return;
+    }
+    hasClaim = true;
+    Invariant.check(newer.follows(claimed, programs), "a depot's seals never go back");
     // If a backfill has taken some program beyond the usual place, that place may now overtake it.
     coverage =
         onlyUsualMoved && coverage.listed().size() == newer.listed().size()
@@ -70,9 +87,6 @@ final class DepotProgress {
             : newer.advance(coverage.listed(), coverage);
     claimed = newer;
 
-    long usual = newer.usual().position();
-    length = claim.length();
-    late = claim.late() ? requireNonNullElse(late, new Outset(ProgramSet.NONE, usual, now)) : null;
     if (stranded.size() != behind.size() || !claim.backfilling().equals(behind)) {
       behind = ProgramSet.of(claim.backfilling());
       outsets.removeIf(outset -> outset.programs.intersection(behind).isEmpty());
@@ -94,6 +108,7 @@ final class DepotProgress {
   void abandon() {
     behind = ProgramSet.NONE;
     stranded = ProgramSet.NONE;
+    hasClaim = false;
     late = null;
   }
 
