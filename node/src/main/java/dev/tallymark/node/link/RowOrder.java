@@ -3,6 +3,7 @@ package dev.tallymark.node.link;
 import dev.tallymark.analyzer.plan.ArrangementSpec;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
  */
 public record RowOrder(List<Wanted> arrangements, Coverage have) {
   public static final RowOrder NONE = new RowOrder(List.of(), Coverage.nothing());
+
+  /** A few bytes can name thousands. The catalog has no room for programs with more than this. */
+  private static final long MOST_READERS = 1 << 20;
 
   /** Above the id of every program. */
   private static final long FIRST_READER = 1L << 62;
@@ -63,7 +67,15 @@ public record RowOrder(List<Wanted> arrangements, Coverage have) {
   }
 
   public static RowOrder read(In in) {
-    List<Wanted> arrangements = in.list(Wanted::read);
+    var arrangements = new ArrayList<Wanted>();
+    long readers = 0;
+    for (int left = in.index(); left > 0; left--) {
+      arrangements.add(Wanted.read(in));
+      readers += arrangements.getLast().readers.size();
+      if (readers > MOST_READERS) {
+        throw new In.Malformed("too many readers of arrangements");
+      }
+    }
     return arrangements.isEmpty() ? NONE : new RowOrder(arrangements, Coverage.read(in));
   }
 }
