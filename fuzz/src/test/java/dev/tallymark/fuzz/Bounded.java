@@ -1,5 +1,6 @@
 package dev.tallymark.fuzz;
 
+import java.lang.management.ClassLoadingMXBean;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -11,16 +12,20 @@ public final class Bounded {
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
-  private Bounded() {}
+  private static final ClassLoadingMXBean CLASSES = ManagementFactory.getClassLoadingMXBean();
+private static final int MOST_RUNS = 10;
+
+private Bounded() {}
 
   public static void run(Runnable reader) {
-    if (allocatedBy(reader) <= MAX_BYTES) {
-      return;
-    }
-    // Once more, because to load and instrument a class takes memory too.
-    if (allocatedBy(reader) > MAX_BYTES) {
-      throw new AssertionError("a short input took more than " + (MAX_BYTES >> 20) + " MiB");
-    }
+    // To load and instrument a class takes memory too, so a run that loaded one proves nothing.
+long classes = CLASSES.getTotalLoadedClassCount();
+for (int run = 1; allocatedBy(reader) > MAX_BYTES; run++) {
+  if (classes == CLASSES.getTotalLoadedClassCount() || run == MOST_RUNS) {
+    throw new AssertionError("a short input took more than " + (MAX_BYTES >> 20) + " MiB");
+  }
+  classes = CLASSES.getTotalLoadedClassCount();
+}
   }
 
   private static long allocatedBy(Runnable reader) {
