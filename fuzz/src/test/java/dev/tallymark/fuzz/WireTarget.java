@@ -115,6 +115,9 @@ public final class WireTarget {
     readers.add(DisclosureRequests::decode);
     readers.add(DisclosureReplies::decode);
     readers.add(LedgerMessage::decode);
+    for (Topic topic : List.of(Topic.values()).subList(TOPICS, Topic.values().length)) {
+      readers.add(body -> socket(framed(new Envelope("t1", "t0", topic, body))));
+    }
     readers.add(bytes -> PlanCodec.decode(bytes, Stage.GENESIS.schema()));
     return readers;
   }

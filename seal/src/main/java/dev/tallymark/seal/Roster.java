@@ -54,7 +54,11 @@ public final class Roster {
     byte[] encoded = in.bytes();
     Roster roster = lastRead;
     if (roster == null || !Arrays.equals(roster.encoded, encoded)) {
-      roster = new Roster(new In(encoded).list(In::text));
+      List<String> names = new In(encoded).list(In::text);
+      if (names.isEmpty()) {
+        throw new In.Malformed("a roster with no depot");
+      }
+      roster = new Roster(names);
       lastRead = roster;
     }
     return roster;
