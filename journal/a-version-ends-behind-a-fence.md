@@ -29,3 +29,8 @@ A fresh run costs a look-back. `ExactStamps` spares it where a row fixes its sta
 
 **What the simulator found.** A node that held answers back offered a peer its last *saved* places, which after a restart were none. The peer concluded that nobody had its answers, and gave them up.
 The offer now names the true places, and the loan waits until nothing is held. With versions in every seed, 300 seeds made 1,317 replacements and 262 tables, and refused 442 as too late.
+
+A later seed cut the power of the only tally node while a depot was unreachable. Progress is told before it is durable, so the node had forgotten it, and a replacement chose a time that subscribers had passed.
+We had thought that a node which has caught up has made its progress again, but it catches up only with the depots that it can hear.
+Syncing before each `progress` would cost every answer its latency, and asking every node to have heard every depot would let one restart during an outage block replacements.
+So one node is enough, which either has been up since the program was added or has been whole since it started.

@@ -119,6 +119,7 @@ final class NewVersions {
         call,
         outcome ->
             !(outcome instanceof ReplaceOutcome.Silent
+                || outcome instanceof ReplaceOutcome.Unsure
                 || outcome instanceof ReplaceOutcome.Unknown
                 || outcome instanceof ReplaceOutcome.Refused),
         outcome -> {

@@ -130,6 +130,24 @@ class ReplaceTest {
   }
 
   @Test
+  void progressThatAPowerCutTookStillCounts() {
+    Deployment program = deploy("missing", missing(2));
+    fleet.close(200, "d000", "d001");
+    fleet.world.runUntil(() -> !fleet.events("t2", program, Optional.empty()).isEmpty(), 5_000);
+    Runnable heal = fleet.world.network().isolate(ScriptedFleet.site("d001"));
+    for (String node : List.of("t0", "t1", "t2")) {
+      fleet.tally(node).powerCut();
+      fleet.tally(node).start();
+    }
+    fleet.world.run(30_000);
+
+    assertThat(replace(program, missing(3), 100)).isEqualTo(new ReplaceOutcome.Unsure());
+    heal.run();
+    fleet.settle();
+    assertThat(replace(program, missing(3), 100)).isEqualTo(tooLate("missing", 200));
+  }
+
+  @Test
   void aChangeIsRefusedOnceItsFenceIsGone() {
     Deployment program = deploy("seen", seen("arrive"));
     AnswerFence fence = fence(program, 100);

@@ -83,6 +83,9 @@ public final class TallyNode implements Tally {
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
 
+  /** Whether its twins have worked through the log of every depot since it started. */
+  private boolean hasBeenWhole;
+
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
   }
@@ -113,7 +116,8 @@ public final class TallyNode implements Tally {
     inquiries = new Inquiries(host, catalog, this::askTwin);
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
-    replacements = new Replacements(host, genesis, catalog, answers, this::hasCaughtUp);
+    replacements =
+        new Replacements(host, genesis, catalog, answers, this::hasCaughtUp, this::hasLostNothing);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(
@@ -154,7 +158,13 @@ public final class TallyNode implements Tally {
     if (suspended(program).isPresent()) {
       done.accept(Optional.of(new Held(List.of(), false)));
     } else {
-      new HeldAnswers(inquiries, planOf(program), disclosures, asker, done).gather();
+      // The version that progress has reached.
+      Deployment run =
+          program.earlierRuns().stream()
+              .filter(one -> answers.progress(program) < one.tenure().until())
+              .findFirst()
+              .orElse(program);
+      new HeldAnswers(inquiries, planOf(run), disclosures, asker, done).gather();
     }
   }
 
@@ -279,6 +289,19 @@ public final class TallyNode implements Tally {
     return replacements;
   }
 
+  /** Progress is told before it is durable, and a silent depot keeps it from being made again. */
+  private boolean hasLostNothing(long origin) {
+    return origin > versionAtStart.orElse(Long.MAX_VALUE) || noteIfWhole();
+  }
+
+  private boolean noteIfWhole() {
+    hasBeenWhole =
+        hasBeenWhole
+            || (catalog.current().shards().stream().anyMatch(twins -> twins.contains(host.name()))
+                && isWhole());
+    return hasBeenWhole;
+  }
+
   private boolean hasCaughtUp(Lane lane) {
     return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
   }
@@ -314,6 +337,7 @@ public final class TallyNode implements Tally {
 
   /** Any node may say that a new lane has caught up. If it is wrong, answers only come later. */
   private void endPreviousRuns() {
+    var _ = noteIfWhole();
     answers
         .caughtUpInNewLanes()
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));

@@ -43,6 +43,9 @@ final class ReplaceProblems {
           throw Problem.unavailable(
               "every tally node must confirm that its subscribers have not passed the time, and no word came from %s. Nothing was changed"
                   .formatted(String.join(" or ", nodes)));
+      case ReplaceOutcome.Unsure _ ->
+          throw Problem.unavailable(
+              "every tally node has restarted, and one must hear every depot before it knows how far subscribers had come. Nothing was changed");
       case ReplaceOutcome.Unknown _ -> throw Problem.noQuorum();
     };
   }

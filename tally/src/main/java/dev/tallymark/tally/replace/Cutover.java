@@ -129,7 +129,7 @@ final class Cutover {
   /** Goes on only if every node has replied, and none has passed the time. */
   private void poll(Optional<AnswerFence> fence, Consumer<LogPoll.Replies> then) {
     if (programs.isEmpty()) {
-      then.accept(new LogPoll.Replies(Collections.emptySortedMap(), List.of()));
+      then.accept(new LogPoll.Replies(Collections.emptySortedMap(), List.of(), true));
       return;
     }
     context.poll.ask(
@@ -148,6 +148,8 @@ final class Cutover {
             finish(new ReplaceOutcome.TooLate(passed));
           } else if (!replies.silent().isEmpty()) {
             finish(new ReplaceOutcome.Silent(replies.silent()));
+          } else if (!replies.complete()) {
+            finish(new ReplaceOutcome.Unsure());
           } else {
             then.accept(replies);
           }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -32,8 +33,12 @@ import java.util.stream.LongStream;
  * also lifts any fence whose owner has stopped asking about it.
  */
 final class LogPoll {
-  /** The marks of each node that has replied, in the order of the origins that were asked about. */
-  record Replies(SortedMap<String, List<LogMark>> byNode, List<String> silent) {
+  /**
+   * The marks of each node that has replied, in the order of the origins that were asked about.
+   *
+   * @param complete whether some node has lost nothing of these programs' progress in a restart
+   */
+  record Replies(SortedMap<String, List<LogMark>> byNode, List<String> silent, boolean complete) {
     LongStream of(int index, ToLongFunction<LogMark> part) {
       return byNode.values().stream().mapToLong(marks -> part.applyAsLong(marks.get(index)));
     }
@@ -54,12 +59,14 @@ final class LogPoll {
       byte[] question,
       List<String> nodes,
       SortedMap<String, List<LogMark>> replies,
+      Set<String> complete,
       Consumer<Replies> done) {}
 
   private final Host host;
   private final Catalog catalog;
   private final Answers answers;
   private final Predicate<Lane> hasCaughtUp;
+  private final LongPredicate hasLostNothing;
   private final Map<Long, Poll> open = new HashMap<>();
   private final Alarm look;
 
@@ -72,7 +79,13 @@ final class LogPoll {
    */
   private final Set<Long> vouched = new HashSet<>();
 
-  LogPoll(Host host, Catalog catalog, Answers answers, Predicate<Lane> hasCaughtUp) {
+  LogPoll(
+      Host host,
+      Catalog catalog,
+      Answers answers,
+      Predicate<Lane> hasCaughtUp,
+      LongPredicate hasLostNothing) {
+    this.hasLostNothing = hasLostNothing;
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
@@ -104,7 +117,9 @@ final class LogPoll {
             .natural(behind.map(AnswerFence::id).orElse(NO_FENCE))
             .list(origins, (origin, out) -> out.natural(origin))
             .toBytes();
-    open.put(name, new Poll(question, catalog.current().tallies(), new TreeMap<>(), done));
+    open.put(
+        name,
+        new Poll(question, catalog.current().tallies(), new TreeMap<>(), new HashSet<>(), done));
     askAgain(name, now() + millis);
   }
 
@@ -134,8 +149,11 @@ final class LogPoll {
       case QUESTION -> reply(from, name, in.natural(), in.natural(), in.list(In::natural));
       case FENCE_IN_USE -> heardAt.replace(name, now());
       case REPLY -> {
-        if (open.get(name) instanceof Poll poll && poll.nodes.contains(from)) {
-          poll.replies.putIfAbsent(from, in.list(_ -> new LogMark(in.signed(), in.signed())));
+        if (open.get(name) instanceof Poll poll && silent(poll).contains(from)) {
+          if (in.flag()) {
+            poll.complete.add(from);
+          }
+          poll.replies.put(from, in.list(_ -> new LogMark(in.signed(), in.signed())));
           if (silent(poll).isEmpty()) {
             finish(name, poll);
           }
@@ -150,10 +168,11 @@ final class LogPoll {
     if (fence == NO_FENCE
         ? fleet.version() >= version && hasCaughtUpWith(origins, fleet)
         : vouched.contains(fence)) {
+      boolean complete = origins.stream().allMatch(hasLostNothing::test);
       answers.saveMarks(
           origins,
           marks -> {
-            Out out = start(Kind.REPLY, name);
+            Out out = start(Kind.REPLY, name).flag(complete);
             out.list(marks, (mark, o) -> o.signed(mark.progress()).signed(mark.highWater()));
             host.network().send(to, Topic.VERSIONS, out.toBytes());
           });
@@ -181,7 +200,7 @@ final class LogPoll {
 
   private void finish(long name, Poll poll) {
     open.remove(name);
-    poll.done.accept(new Replies(poll.replies, silent(poll)));
+    poll.done.accept(new Replies(poll.replies, silent(poll), !poll.complete.isEmpty()));
   }
 
   private static List<String> silent(Poll poll) {

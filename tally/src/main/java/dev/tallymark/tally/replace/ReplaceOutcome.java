@@ -26,6 +26,9 @@ public sealed interface ReplaceOutcome {
   /** These tally nodes did not say how far their subscribers have come. */
   record Silent(List<String> nodes) implements ReplaceOutcome {}
 
+  /** Every tally node has restarted, and none has yet worked out again how far it had come. */
+  record Unsure() implements ReplaceOutcome {}
+
   /** The catalog did not answer. The same request again tells whether it was made. */
   record Unknown() implements ReplaceOutcome {}
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,11 +36,20 @@ public final class Replacements {
   /** For each run that has finished here, by id, how many looks ago that was. */
   private Map<Long, Integer> finished = Map.of();
 
-  /** {@code hasCaughtUp} says whether this node has caught up with a lane since it started. */
+  /**
+   * @param hasCaughtUp whether this node has caught up with a lane since it started
+   * @param hasLostNothing whether a program, by its origin, has come as far here as it had before
+   *     that
+   */
   public Replacements(
-      Host host, Genesis genesis, Catalog catalog, Answers answers, Predicate<Lane> hasCaughtUp) {
+      Host host,
+      Genesis genesis,
+      Catalog catalog,
+      Answers answers,
+      Predicate<Lane> hasCaughtUp,
+      LongPredicate hasLostNothing) {
     this.catalog = catalog;
-    var poll = new LogPoll(host, catalog, answers, hasCaughtUp);
+    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, hasLostNothing);
     context = new Cutover.Context(host, genesis, answers, poll, new Workers(host));
     poll.follow(catalog.current());
     host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
