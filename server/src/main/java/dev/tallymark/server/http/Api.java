@@ -95,7 +95,7 @@ public final class Api {
     routes.add("GET", ROWS, elsewhere);
     routes.add("PUT", PRIORITY, elsewhere);
     routes.add("GET", VERSIONS, elsewhere);
-    routes.add("PUT", STATIC, elsewhere);
+    routes.add("PUT", STATIC, gate.forAdmin(misdirected("a depot", "a tally node")));
     routes.add("PUT", "/v1/schema", gate.forAdmin(misdirected("a depot", "a tally node")));
     return routes;
   }
