@@ -30,3 +30,22 @@ A refutation is always a derived row, never the absence of one. In a first sketc
 ## What the random programs found
 `RandomQuestionsTest` stops a random history part of the way, and holds each verdict to the oracle. In its first 1,200 seeds, 4 of 3,475 verdicts were wrong, all for one reason.
 A probe leaves out the head, so `n = count : { … }` became a threshold that streams, while the program itself waited for `n`. The candidate had "passed" and was then forgotten, which gave "no candidate" for a row that was waiting.
+
+The same test of `ask` found a program whose tick the compiler refused once the rules had bounds for the question's end. A program that has been accepted is now not checked for that again.
+
+## Measured
+Four depots with 2 million scans in all, blinded parcels and three tally nodes, on eight cores of a machine with a load of about 80. A script made the calls through the Python package, after one warming call.
+`missing` ran in the critical lane, and its wait is from sending the closes to the alert.
+
+| | calls | median | slowest |
+| --- | --- | --- | --- |
+| `ask` where one parcel is, one after another | 15 | 0.20 s | 0.25 s |
+| the same, a hundred at once | 100 | 2.3 s | 2.4 s |
+| `why` for a refuted parcel, which takes two probes | 8 | 1.04 s | 1.10 s |
+| the wait of `missing`, alone | 102 | 13 ms | 24 ms |
+| the same, beside the hundred | 42 | 14 ms | 71 ms |
+
+So the target of 1 s is missed for `why`, and for questions that come together. The hundred probably wait out the 2 s for which a burst of deploys is gathered into one pass, but we did not confirm that.
+`why` took 1.7 s while a probe had the parcel as an equation. The planner gave that filter to only one of two atoms, so the other read every scan.
+
+For 30 s, 24 clients asked both kinds of question while a tally node was killed and a depot's owner was paused for 6 s. All 462 replies were as expected, and no question was left on a twin.
