@@ -70,6 +70,13 @@ class AnalystToolsIT {
     String leak = ".decl who(s: symbol) .output who who(s) :- scan{signer: s}.";
     assertThat(tally.insist("POST", "/v1/ask", leak).is(422).json().get("diagnostics"))
         .isNotEmpty();
+    tally.insist("POST", "/v1/ask", WHERE.replace("at: t}", "at: t, signer: \"Ann\"}")).is(200);
+    Shell.eventually(
+        "the guess to be in the audit log",
+        () ->
+            Shell.run("grep", "-rqs", "guesses.*scan.signer", "--include=*audit*", cluster.dir())
+                    .status()
+                == 0);
     tally.insist("POST", "/v1/ask?thru=1", WHERE).is(400);
   }
 

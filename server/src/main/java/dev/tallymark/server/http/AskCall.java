@@ -44,8 +44,6 @@ final class AskCall {
         bytes -> {
           var source = new Source("question.dl", ProgramCalls.decode(bytes));
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-          // A question is gone when it ends, so the audit log has to keep what was asked.
-          exchange.remarks().put("source", source.text());
           threads.start(
               session,
               steps ->
@@ -117,6 +115,9 @@ final class AskCall {
       long startedAt = System.nanoTime();
       long toldAt = startedAt;
       long count = 0;
+      if (!ask.guesses().isEmpty()) {
+        exchange.later(() -> exchange.remarks().set("guesses", Json.tree(ask.guesses())));
+      }
       if (verbose) {
         write(Json.object().set("question", AskJson.question(ask)) + "\n");
       }

@@ -9,8 +9,10 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.privacy.PrivateGuesses;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.QuestionName;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeSet;
 
 /**
@@ -54,6 +57,7 @@ public final class Ask {
   private final TreeSet<Long> changes = new TreeSet<>();
 
   private final Set<Identity> given = new HashSet<>();
+  private final SortedMap<String, Integer> guesses;
   private final StartPoint covered;
   private final List<Relation> outputs;
   private long rememberedBytes;
@@ -73,6 +77,9 @@ public final class Ask {
         caller.compute(
             source,
             () -> Language.check(caller.genesis().schema(), source).then(Analyzer::analyze));
+    guesses =
+        caller.compute(
+            source, () -> Result.of(PrivateGuesses.of(analysis.program()).counts(), List.of()));
     through = end.orElseGet(() -> closedThrough(caller, streamsOf(analysis)));
     Fleet fleet = caller.fleet();
     revisions = fleet.revisions();
@@ -102,6 +109,11 @@ public final class Ask {
   /** It gives the answers that a {@code progress} through this time covers. */
   public long through() {
     return through;
+  }
+
+  /** How many constants it compares with each private column. */
+  public SortedMap<String, Integer> guesses() {
+    return guesses;
   }
 
   public List<Relation> outputs() {
