@@ -91,6 +91,14 @@ public final class TokenCheck {
           refusals.add(TokenRefusals.leak("in `" + head.relation() + "`", head.span()));
         }
       }
+      // A need leaves with every tuple that rests on it, and is never blinded.
+      if (step instanceof Step.Decide decide) {
+        Set<Variable> awaited = TokenUses.variables(decide.need());
+        awaited.retainAll(Variables.of(decide.candidate()));
+        if (!open.containsAll(awaited)) {
+          refusals.add(TokenRefusals.inNeed(decide.point().span()));
+        }
+      }
       if (stage.sends().stream().anyMatch(send -> send.relation().equals(head.relation()))
           && Arrays.stream(marks(relation(head.relation())))
               .anyMatch(column -> head.arguments().get(column).type() != Type.SYMBOL)) {

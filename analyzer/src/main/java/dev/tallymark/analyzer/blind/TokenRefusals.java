@@ -53,6 +53,15 @@ final class TokenRefusals {
                 + " `to_string(strlen(p))`");
   }
 
+  static Diagnostic inNeed(Span span) {
+    return error(
+            "blinded-computed",
+            "what an answer waits for cannot be computed from a blinded value",
+            span,
+            "the answer's seal would show it")
+        .help("take the bound from a constant, an open column or a static relation");
+  }
+
   static Diagnostic mixed(Span span) {
     return error(
             "blinded-mixed",

@@ -167,6 +167,8 @@ class BlindingTest {
           blinded-computed | r("", n) :- scan{parcel: p}, n = range(0, 99), n < strlen(p).
           blinded-computed | r("", n) :- scan{parcel: p}, n = count : { i = range(0, strlen(p)) }.
           blinded-computed | r("", n) :- tick(1h, w), n = max to_number(p) : { scan{parcel: p, at: w} }.
+          blinded-computed | r("", t) :- scan{parcel: p, depot: d, at: t}, !{ scan{depot: d, at: u}, t < u, u <= t + to_number(p) }.
+          blinded-computed | r("", t) :- scan{parcel: p, depot: d, at: t}, e = t + strlen(p), count : { scan{depot: d, at: u}, t < u, u <= e } = 0.
           blinded-mixed    | r(p, t) :- scan{parcel: p, at: t}, scan{route: p, at: t}.
           blinded-mixed    | r(x, t) :- scan{route: x, at: t}, !scan{parcel: x, at: t}.
           blinded-mixed    | r(p, t) :- scan{parcel: p, at: t}, scan{route: x, at: t}, p != x.
