@@ -168,6 +168,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Rows from the far future move to the new end](future-rows-move-to-the-new-end.md): one scan with a wrong year kept all later ones.
 - [The target of 3,000 programs is missed](what-the-full-size-showed.md): where the time goes at the full size, and two defects that it showed.
 - [Five more runs at the full size](five-runs-at-the-full-size.md): what each build ran into, and why 1,208 programs still did not become live.
+- [The bookkeeping of a burst of deploys starved the fleet](the-bookkeeping-of-a-burst-starved-the-fleet.md): three more runs at 600 depots, and why a small rig could not show it.
 - [A twin spends its backfill on a few programs](a-twin-spends-its-backfill-on-a-few-programs.md): not on appending; and why eight shards failed.
 - [Equal work is shared inside the operators](equal-work-is-shared-inside-the-operators.md): counts, anti-joins and searches, but no engines.
 - [An author's costliest extracts leave the pack](costly-extracts-leave-the-pack.md): and thousands of guards are indexed.
