@@ -34,3 +34,12 @@ A later seed cut the power of the only tally node while a depot was unreachable.
 We had thought that a node which has caught up has made its progress again, but it catches up only with the depots that it can hear.
 Syncing before each `progress` would cost every answer its latency, and asking every node to have heard every depot would let one restart during an outage block replacements.
 So one node is enough, which either has been up since the program was added or has been whole since it started.
+
+**Whole was not enough.** Seed 1002770 accepted a time that an answer had passed, 8 s after every tally disk had been emptied. Its trace has shifted since, so we scripted the case.
+A node is whole when its own twins have caught up, but another shard may not have, and a first backfill is excused. So a restarted node now asks the depots for their closes once it is whole, and vouches for a program only when its log has reached them.
+Asking only when a replacement comes would let any later outage of a depot block it. Draining the program as a question does would also cover facts beyond the closes, but costs a round of checks for each reader of a table. We did not build that, and list the gap as a known issue.
+
+**A cursor skipped static answers.** In seed 1000768 an answer that follows from a new table alone reached only subscribers that began afresh. It has no stamp, so a cursor with any progress was taken to have had it, which held while a program had one version.
+For a cursor it now counts as stamped just after its version begins. Storing that stamp would have made it expire.
+The same seed then failed again: a second table at the same time had overridden one that had already given such an answer, so the answer came from a table that was never in force.
+We could have let the judge allow that. Instead the fence and the log's high water count it at the same instant, so the second table is too late by a millisecond.

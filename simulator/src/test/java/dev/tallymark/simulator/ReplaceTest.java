@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog.Outcome;
 import dev.tallymark.node.fleet.Change;
@@ -39,8 +40,11 @@ class ReplaceTest {
       idle(r, w) :- region(_, r), tick(1h, w), !{ region(d, r), scan{depot: d, at: t}, w <= t, t < w + 1h }.
       """;
 
+  private static final String NAMED =
+      ".decl named(region: symbol)\n.output named\nnamed(r) :- region(_, r).\n";
+
   /** Node t2 has no twin, so it has only what the twins send it. */
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+  private ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
 
   @Test
   void eachVersionAnswersForItsOwnTimeOnOneSubscription() {
@@ -145,6 +149,88 @@ class ReplaceTest {
     heal.run();
     fleet.settle();
     assertThat(replace(program, missing(3), 100)).isEqualTo(tooLate("missing", 200));
+  }
+
+  @Test
+  void anEmptyDiskVouchesOnlyOnceItsProgressIsBack() {
+    fleet = new ScriptedFleet(2, 4, 2);
+    Deployment program = deploy("missing", missing(2));
+    fleet.close(200, "d000", "d001");
+    fleet.settle();
+    // The first shard's nodes hear every depot, and so are whole.
+    Runnable heal =
+        fleet
+            .world
+            .network()
+            .cut(ScriptedFleet.site("d001"), fleet.catalog.fleet().shards().get(1));
+    fleet.catalog.fleet().tallies().forEach(fleet::wipeAndStart);
+    fleet.world.run(30_000);
+
+    assertThat(replace(program, missing(3), 100)).isEqualTo(new ReplaceOutcome.Unsure());
+    heal.run();
+    fleet.settle();
+    assertThat(replace(program, missing(3), 100)).isEqualTo(tooLate("missing", 200));
+    assertThat(replace(program, missing(3), 200)).isEqualTo(done(200, "missing"));
+  }
+
+  @Test
+  void anOutageLongAfterARestartHoldsNoReplacementUp() {
+    Deployment program = deploy("missing", missing(2));
+    fleet.close(200, "d000", "d001");
+    for (String node : List.of("t0", "t1", "t2")) {
+      fleet.tally(node).crash();
+      fleet.tally(node).start();
+    }
+    fleet.world.run(30_000);
+    fleet.world.network().isolate(ScriptedFleet.site("d001"));
+    fleet.close(300, "d000");
+
+    assertThat(replace(program, missing(3), 400)).isEqualTo(done(400, "missing"));
+  }
+
+  @Test
+  void aSubscriberThatWasAwayGetsTheStaticAnswersOfANewTableOnce() {
+    putRegions("north", "south", Time.NEVER);
+    Deployment program = deploy("named", NAMED);
+    fleet.close(100, "d000", "d001");
+    fleet.settle();
+    String cursor = fleet.events("t0", program, Optional.empty()).getLast().cursor();
+    assertThat(putRegions("north", "west", 100)).isEqualTo(done(100, "named"));
+
+    List<Tally.Event> resumed = fleet.events("t1", program, Optional.of(cursor));
+    assertThat(rowsOf(resumed)).containsExactly("west v2");
+    Optional<String> after = Optional.of(resumed.getLast().cursor());
+    assertThat(rowsOf(fleet.events("t2", program, after))).isEmpty();
+    fleet.close(200, "d000", "d001");
+    fleet.settle();
+    assertThat(rowsOf(fleet.events("t2", program, after))).isEmpty();
+    assertThat(rowsOf(fleet.events("t0", program, Optional.of(cursor)))).containsExactly("west v2");
+  }
+
+  @Test
+  void aTableThatHasGivenAnAnswerIsPastItsOwnTime() {
+    putRegions("north", "south", Time.NEVER);
+    deploy("named", NAMED);
+    assertThat(putRegions("north", "west", 100)).isEqualTo(done(100, "named"));
+
+    assertThat(putRegions("north", "east", 100)).isEqualTo(tooLate("named", 101));
+    assertThat(putRegions("north", "east", 101)).isEqualTo(done(101, "named"));
+  }
+
+  @Test
+  void aFenceHoldsTheStaticAnswersOfALaterVersion() {
+    putRegions("north", "south", Time.NEVER);
+    Deployment program = deploy("named", NAMED);
+    Runnable heal =
+        fleet.world.network().lose(one -> one.topic() == Topic.FLOW && one.to().equals("t2"));
+    assertThat(putRegions("north", "west", 100)).isEqualTo(done(100, "named"));
+    fence(program, 100);
+    fleet.world.run(100);
+    heal.run();
+    fleet.world.run(3_000);
+    assertThat(rowsOf(fleet.events("t2", program, Optional.empty()))).doesNotContain("west v2");
+
+    assertThat(rowsAt("t2", program)).contains("west v2");
   }
 
   @Test

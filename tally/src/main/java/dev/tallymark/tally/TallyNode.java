@@ -59,6 +59,7 @@ import java.util.stream.Collectors;
 public final class TallyNode implements Tally {
   private static final long LANE_CHANGE_MILLIS = 1_000;
   private static final long ASK_AGAIN_MILLIS = 100;
+  private static final long CONFIRM_AGAIN_MILLIS = 1_000;
 
   private final Host host;
 
@@ -79,9 +80,13 @@ public final class TallyNode implements Tally {
   private final SiteReports sites;
   private final Lookout lookout;
   private final Questions questions;
+  private final RestartRecovery recovery;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
+
+  /** The first that a quorum has confirmed. No earlier life of this node knew a later program. */
+  private long confirmedVersion = Long.MAX_VALUE;
 
   /** Whether its twins have worked through the log of every depot since it started. */
   private boolean hasBeenWhole;
@@ -125,6 +130,7 @@ public final class TallyNode implements Tally {
     sites = new SiteReports(host, catalog);
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
+    recovery = new RestartRecovery(done -> questions().pollDepots(done), this::planOf, answers);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
@@ -291,14 +297,21 @@ public final class TallyNode implements Tally {
 
   /** Progress is told before it is durable, and a silent depot keeps it from being made again. */
   private boolean hasLostNothing(long origin) {
-    return origin > versionAtStart.orElse(Long.MAX_VALUE) || noteIfWhole();
+    return origin > confirmedVersion
+        || (noteIfWhole() && recovery.hasRegained(origin, catalog.current()));
   }
 
   private boolean noteIfWhole() {
-    hasBeenWhole =
-        hasBeenWhole
-            || (catalog.current().shards().stream().anyMatch(twins -> twins.contains(host.name()))
-                && isWhole());
+    Fleet fleet = catalog.current();
+    if (!hasBeenWhole
+        && fleet.shards().stream().anyMatch(twins -> twins.contains(host.name()))
+        && isWhole()) {
+      hasBeenWhole = true;
+      // Now, and not when it is asked, so that a later outage of a depot holds nothing up.
+      if (fleet.programs().values().stream().anyMatch(one -> one.origin() <= confirmedVersion)) {
+        recovery.askDepots();
+      }
+    }
     return hasBeenWhole;
   }
 
@@ -321,10 +334,19 @@ public final class TallyNode implements Tally {
           if (fresh || catalog.current().version() > 0) {
             versionAtStart = OptionalLong.of(catalog.current().version());
             answers.listen();
+            confirmVersion(fresh);
           } else {
             host.clock().after(ASK_AGAIN_MILLIS, this::askForVersion);
           }
         });
+  }
+
+  private void confirmVersion(boolean fresh) {
+    if (fresh) {
+      confirmedVersion = catalog.current().version();
+    } else {
+      host.clock().after(CONFIRM_AGAIN_MILLIS, () -> catalog.refresh(this::confirmVersion));
+    }
   }
 
   private void follow(Fleet fleet) {

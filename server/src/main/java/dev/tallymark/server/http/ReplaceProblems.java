@@ -45,7 +45,7 @@ final class ReplaceProblems {
                   .formatted(String.join(" or ", nodes)));
       case ReplaceOutcome.Unsure _ ->
           throw Problem.unavailable(
-              "every tally node has restarted, and one must hear every depot before it knows how far subscribers had come. Nothing was changed");
+              "every tally node has restarted, and one must hear every depot and catch up with their closes before it knows how far subscribers had come. Nothing was changed");
       case ReplaceOutcome.Unknown _ -> throw Problem.noQuorum();
     };
   }

@@ -42,8 +42,7 @@ final class Ahead {
   }
 
   /** False if the subscriber came with it. It has it from now on, either way. */
-  boolean add(AnswerLog.Stored answer, long progress) {
-    long stamp = answer.tuple().stamp();
+  boolean add(AnswerLog.Stored answer, long stamp, long progress) {
     boolean named = stamp > Math.max(progress, forgotten);
     if (!named && expected.isEmpty()) {
       return true;

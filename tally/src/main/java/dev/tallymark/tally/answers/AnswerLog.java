@@ -70,6 +70,7 @@ final class AnswerLog {
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
   private int version;
+  private VersionStarts starts = VersionStarts.of(List.of());
 
   /** How far each run has come that began beyond the log's progress, by where it began. */
   private final TreeMap<Long, Long> beyondGaps = new TreeMap<>();
@@ -147,6 +148,7 @@ final class AnswerLog {
   void runsAs(Deployment program, Supplier<Planned> itsPlan) {
     plan = itsPlan;
     planned = null;
+    starts = VersionStarts.of(program.history());
     resumedFrom = program.versionRuns().getFirst().resumedFrom();
     if (version != program.tenure().version()) {
       // A tenure may have been cut short. The runs that go on say again how far they have come.
@@ -159,6 +161,12 @@ final class AnswerLog {
   /** Says whether the answer was new. To be followed by {@link #wake()}. */
   boolean add(int output, Tuple tuple, int ofVersion) {
     return !hasExpired(tuple.stamp()) && offer(output, tuple, ofVersion);
+  }
+
+  /** The least progress that promises a subscriber has had this answer. */
+  long coveredAt(Stored answer) {
+    long stamp = answer.tuple.stamp();
+    return stamp == Time.NEVER ? starts.firstInstant(answer.version) : stamp;
   }
 
   /** No subscriber of this log has had an answer or a progress past this time. */
@@ -242,12 +250,15 @@ final class AnswerLog {
   }
 
   private boolean offer(int output, Tuple tuple, int ofVersion) {
+    // A version that has given an answer from its tables alone must be in force for some time.
+    long begins = tuple.stamp() == Time.NEVER ? starts.firstInstant(ofVersion) : Time.FOR_EVER;
     return tail.offer(
         identityOf(output, tuple),
         output,
         planned().plan().outputs().get(output),
         tuple,
-        ofVersion);
+        ofVersion,
+        begins == Time.FOR_EVER ? tuple.stamp() : begins);
   }
 
   /**

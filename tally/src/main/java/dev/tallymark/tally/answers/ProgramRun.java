@@ -140,8 +140,14 @@ final class ProgramRun {
     }
     long limit = awaitsEarlierVersion() ? Time.NEVER : fenceLimit.getAsLong();
     var passing = new ArrayList<Item.Derived>();
-    answers.forEach(answer -> (answer.tuple().stamp() > limit ? held : passing).add(answer));
+    answers.forEach(answer -> (timeOf(answer.tuple()) > limit ? held : passing).add(answer));
     addToLog(passing);
+  }
+
+  /** An answer that follows from no fact counts as the first of its version. */
+  private long timeOf(Tuple answer) {
+    boolean timeless = answer.stamp() == Time.NEVER && tenure.from() != Time.NEVER;
+    return timeless ? tenure.from() + 1 : answer.stamp();
   }
 
   private void addToLog(List<Item.Derived> answers) {

@@ -80,9 +80,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       position = read.isEmpty() ? next.length : position;
       for (AnswerLog.Stored stored : read) {
         position = stored.position() + 1;
-        if ((had == Time.NEVER || stored.tuple().stamp() > had)
+        long covered = log.coveredAt(stored);
+        if ((had == Time.NEVER || covered > had)
             && !log.hasExpired(stored.tuple().stamp())
-            && ahead.add(stored, next.through)
+            && ahead.add(stored, covered, next.through)
             && position > sent) {
           events.add(answerOf(stored));
         }

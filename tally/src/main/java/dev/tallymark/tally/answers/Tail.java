@@ -60,7 +60,8 @@ final class Tail {
   }
 
   /** Says whether the answer was new. */
-  boolean offer(byte[] identity, int output, Relation relation, Tuple tuple, int version) {
+  boolean offer(
+      byte[] identity, int output, Relation relation, Tuple tuple, int version, long time) {
     long hash = Sightings.hash(identity);
     if (!clerk.recent.add(identity, hash)) {
       return false;
@@ -72,7 +73,7 @@ final class Tail {
     sightings.add(hash, date);
     generation = unwritten.isEmpty() ? clerk.recent.generation() : generation;
     unwritten.add(new Unwritten(identity, new Entry(length++, output, tuple, version)));
-    latestStamp = Math.max(latestStamp, tuple.stamp());
+    latestStamp = Math.max(latestStamp, time);
     clerk.note(this, 1);
     return true;
   }
