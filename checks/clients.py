@@ -43,8 +43,11 @@ class Scanner:
             time.sleep(0.05)
         raise SystemExit
 
+    def encode(self, stream, fact):
+        return dict(zip(COLUMNS[stream], fact))
+
     def post(self, stream, facts, keep=False):
-        body = "".join(json.dumps(dict(zip(COLUMNS[stream], f))) + "\n" for f in facts)
+        body = "".join(json.dumps(self.encode(stream, f)) + "\n" for f in facts)
         result = self.insist(f"/v1/facts/{stream}" + "?late=keep" * keep, body)
         self.run.record["posts"].append({**result, "stream": stream, "facts": facts, "keep": keep})
         if result["status"] == 200:
@@ -143,7 +146,7 @@ class Subscriber:
 
     def listen(self, node):
         fleet, end = self.run.fleet, time.time() + (600 if self.node else self.random.uniform(0.3, 8))
-        link = connect(fleet.nodes[node]["url"], 8 if self.node else 3)
+        link = connect(fleet.known[node]["url"], 8 if self.node else 3)
         try:
             link.request("GET", f"/v1/programs/{self.name}/answers", headers={
                 "Authorization": "Bearer " + fleet.config["analyst_token"],

@@ -5,6 +5,8 @@ from judge import Judge
 from lanes import LATE
 from model import HOUR
 
+REPLACED = "late_per_route"
+
 
 def events(record, name="missing"):
     return next(s["events"] for s in record["subscriptions"] if s["name"] == name and s["node"])
@@ -24,6 +26,14 @@ def marks(record):
 
 def last_audit(record):
     return next(a["facts"] for a in reversed(record["audits"]) if a["stream"] == "scan")
+
+
+def whole_question(record):
+    return next(q for q in record["questions"] if q["start"] is None and len(q["lines"]) > 1 and "done" in q["lines"][-1])
+
+
+def reason(record, verdict):
+    return next(e["reply"] for e in record["explanations"] if e["reply"]["verdict"] == verdict and "unreachable" not in e["reply"])
 
 
 def late_post(record):
@@ -129,6 +139,19 @@ FORGERIES = {
         ("expiry", lambda r: events(r).insert(1, ("expired", 1e18, {"through": 5}))),
         ("evidence", lambda r: r["evidence"][0].update(status=410)),
     ],
+    "versions": [
+        ("version", lambda r: next(e[2] for e in events(r, REPLACED) if e[0] == "answer" and e[2]["version"] > 1).update(version=1)),
+        ("right", lambda r: r["programs"][REPLACED].update(rules=[(t + HOUR, rules) for t, rules in r["programs"][REPLACED]["rules"]])),
+        ("complete", lambda r: r["programs"][REPLACED].update(rules=r["programs"][REPLACED]["rules"][:1])),
+        ("right", lambda r: r.update(tables={})),
+    ],
+    "questions": [
+        ("ask-done", lambda r: whole_question(r)["lines"].pop(0)),
+        ("ask", lambda r: whole_question(r).update(through=0)),
+        ("why", lambda r: reason(r, "refuted").update(verdict="derived")),
+        ("why", lambda r: reason(r, "waiting").update(verdict="no candidate", facts=[])),
+        ("why", lambda r: reason(r, "derived")["facts"][0].update(at=1)),
+    ],
     "retention": [
         ("durable", lambda r: r.update(keep_facts=r["keep_facts"] + 24 * HOUR)),
         ("durable", lambda r: r["audits"][-1].update(stream="scan", facts=[], got=r["posts"][-1]["got"])),
@@ -142,9 +165,9 @@ FORGERIES = {
 
 def unnoticed(scenario, record):
     """The forgeries that the judge lets pass."""
-    shown = lambda s: s["name"] in ("missing", LATE) or s["name"].startswith("lost.")
+    shown = lambda s: s["name"] in ("missing", LATE, REPLACED) or s["name"].startswith("lost.")
     kept = {s["name"]: s for s in record["subscriptions"] if shown(s) and s["node"]}
-    small = {**record, "subscriptions": [s for name, s in kept.items() if name in ("missing", TWIN, LATE)], "siblings": kept}
+    small = {**record, "subscriptions": [s for name, s in kept.items() if name in ("missing", TWIN, LATE) or name == REPLACED and scenario == "versions"], "siblings": kept}
     honest, frozen, passed = Judge(small).verdict().broken, pickle.dumps(small), []
     for number, (promise, forge) in enumerate(FORGERIES[scenario]):
         forged = pickle.loads(frozen)

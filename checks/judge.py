@@ -2,6 +2,7 @@
 import bisect
 from collections import Counter, defaultdict
 
+import timeline
 from model import ALL, COLUMNS, FOREVER, RELATION, Model, clock
 
 
@@ -44,6 +45,10 @@ class Judge:
         self.evidence()
         self.agreement()
         self.withdrawals()
+        if self.r["end"]:
+            timeline.versions(self)
+            timeline.questions(self)
+            timeline.explanations(self)
         for name, entry in self.r["programs"].items():
             if "refused" in entry:
                 limit = max(self.may_expire(depot, entry["removed"]) for depot in self.r["depots"])
@@ -166,6 +171,10 @@ class Judge:
 
     def model(self, name):
         entry = self.r["programs"][name]
+        if "rules" in entry:
+            if name not in self.models:
+                self.models[name] = timeline.spliced(self, entry["rules"], self.r["tables"])
+            return self.models[name][0]
         first_tick = entry["since"]
         if first_tick is None:  # Ticks from before `start` may have answers too.
             first_tick = min(0, entry["start"] or 0) if not self.r["wall"] else int(self.r["began"])
@@ -180,6 +189,8 @@ class Judge:
         entry, model = self.r["programs"][s["name"]], self.model(s["name"])
         due = sorted(((min(max([last] + [n[1] for n in needs]) for last, needs in ways), row)
                       for row, ways in model.items()), reverse=True)
+        if "rules" in entry:
+            due = sorted(self.models[s["name"]][1], reverse=True)
         if entry.get("start") is not None:  # Answers that were final by then may come, and need not.
             due = [(time, row) for time, row in due if time > entry["start"]]
         have, here, progress, node = set(), set(), -FOREVER, None

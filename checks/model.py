@@ -7,6 +7,7 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
+import everyday
 import family
 import histories
 
@@ -50,7 +51,7 @@ def stretched(program, hour=HOUR):
 
 
 def family_of(program):
-    return histories if program.split(".")[0] in histories.SHAPES else family
+    return next((module for module in (histories, everyday) if program.split(".")[0] in module.SHAPES), family)
 
 
 def source(program, hour):
@@ -92,17 +93,17 @@ def closure(edges):
 
 
 class Model:
-    def __init__(self, facts, depots, hour, since, horizon, first_tick=None):
+    def __init__(self, facts, depots, hour, since, horizon, first_tick=None, static=None):
         """With `since` None, no fact is hidden."""
         self.f = {s: [x for x in facts.get(s, ()) if since is None or clock(s, x) >= since] for s in COLUMNS}
         self.first_tick = since if first_tick is None else first_tick
-        self.static, self.h, self.since, self.horizon = statics(depots), hour, since, horizon
+        self.static, self.h, self.since, self.horizon = static or statics(depots), hour, since, horizon
         self.named = depots
 
     def answers(self, program):
         if stretched(program):
             base, hour = stretched(program, self.h)
-            return Model(self.f, self.named, hour, self.since, self.horizon, self.first_tick).answers(base)
+            return Model(self.f, self.named, hour, self.since, self.horizon, self.first_tick, self.static).answers(base)
         ways = family_of(program).derivations(self, program, closure) if "." in program else getattr(self, program)()
         return group((row, (last, needs)) for row, last, needs in ways)
 

@@ -15,12 +15,15 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import blinding
 import doctor
 import lanes
 import longlife
 import midway
+import revisions
 import scenarios
 import sites
+import wording
 from clients import now
 from fleet import tallymark
 from judge import Judge
@@ -29,7 +32,7 @@ from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
          ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts", "holiday"], ["lookback"], ["writeoff"],
-         ["midway"], ["burst"], ["resumes"], ["delivered"], ["deadlines"]]
+         ["midway"], ["burst"], ["resumes"], ["delivered"], ["deadlines"], ["versions"], ["rolling"], ["questions"], ["growth"], ["blinding"], ["splits", "reasons"]]
 LIMIT = 320
 
 
@@ -49,7 +52,7 @@ def play(name, seed, keep, seconds):
             from interface import interface
             interface(trial)
         else:
-            next(getattr(m, name) for m in (scenarios, longlife, lanes, sites, midway) if hasattr(m, name))(trial)
+            next(getattr(m, name) for m in (scenarios, longlife, lanes, sites, midway, revisions, blinding, wording) if hasattr(m, name))(trial)
     except TimeoutError as stuck:
         trial.probe("heals", False, str(stuck))
     except Exception:

@@ -3,6 +3,7 @@ import os
 import random
 import threading
 import time
+from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -21,9 +22,10 @@ class Trial:
         self.over = self.calm = False
         self.churning, self.seals, self.subscribers, self.scanners, self.notes = threading.Lock(), [], [], {}, []
         self.record = {key: [] for key in ("posts", "closes", "subscriptions", "audits", "evidence", "probes", "one_disk", "faults",
-                                              "moves", "suspensions", "rebuilds")}
+                                              "moves", "suspensions", "rebuilds", "revisions", "questions", "explanations")}
         self.record.update(programs={}, joined={}, end=None, began=now(), horizon=0, depots=[], keep_facts=None, keep_answers=None,
-                           written_off=None)
+                           written_off=None, tables={}, epoch=0)
+        self.epoch, self.scanner, self.tally = 0, Scanner, Counter()
         self.standing, self.edges, self.far_dues = PROGRAMS, False, ()
 
     def found(self, depots, *options, wall=False, joiners=0, density=16):
@@ -39,13 +41,13 @@ class Trial:
             add(program) if add else add_program(self, program, program, self.origin)
             self.subscribers.append(Subscriber(self, program))
         self.started = time.time()
-        self.scanners = {d: Scanner(self, d, self.clock()) for d in self.record["depots"]}
+        self.scanners = {d: self.scanner(self, d, self.clock()) for d in self.record["depots"]}
         self.sidelines = [spawn(self, analysts or (lambda: churn(self))), spawn(self, lambda: inspect(self))]
         self.recover("the start")
 
     def clock(self):
         """Under a manual clock, two hours pass in a second."""
-        return int(now()) if self.wall else int((time.time() - self.started) * 8) * HOUR // 4
+        return int(now()) if self.wall else self.epoch + int((time.time() - self.started) * 8) * HOUR // 4
 
     def probe(self, promise, kept, detail):
         self.record["probes"].append((promise, bool(kept), detail))
