@@ -11,6 +11,7 @@ from lanes import spread
 from longlife import havoc, members
 
 PARCEL = re.compile(r"[PE]-?\d+é\d+".encode())
+CONTAINER = re.compile(rb'(?<=")C-?\d+-\d+(?=")')
 STANDING = ["missing", "worst_depot", "late_per_route", "route_in_trouble", "unseen", "weekly.london"]  # Only the first shows parcels.
 CAPS = {"signed": 40, "ann": 300, "eve": 0}
 # Each would put the digits of a parcel's number, or a signer, into a number, a time, a need or an error.
@@ -57,7 +58,7 @@ class Analyst:
     def call(self, method, path, body=None):
         reply = call(self.t.fleet.known[self.random.choice(self.t.fleet.tallies)]["url"], method, path, self.token, body, 15)
         text = json.dumps([json.loads(line) for line in reply.body.splitlines()], ensure_ascii=False).encode() if reply.status == 200 else reply.body
-        self.seen |= set(PARCEL.findall(text))
+        self.seen |= set(PARCEL.findall(text) + CONTAINER.findall(text))
         if path == "/v1/programs/missing/why":  # It may repeat answers, which every analyst may read.
             self.seen -= {parcel.encode() for parcel in shown(self.t, "missing")}
         self.t.probe("private", SECRET.encode() not in text, f"{method} {path} shows a signer: {text[:300]}")
@@ -112,7 +113,7 @@ def shown(t, name):
     return {row[0] for s in t.subscribers if s.name == name for row in list(s.rows)}
 
 
-def count_ledgers(t, ann, earlier):
+def count_ledgers(t, ann, earlier, before_faults=False):
     """The ledgers count at least what has been shown, and none of them ever counts less than it did."""
     least = {("programs", name): len(shown(t, name)) for name in ("missing", "signed")} | {("authors", "ann"): len(ann.seen)}
     ledgers = {depot: ledger(t, depot) for depot in t.scanners}
@@ -122,7 +123,8 @@ def count_ledgers(t, ann, earlier):
         t.probe("ledger", all(values[d] >= n for d, n in earlier.get(name, {}).items()), f"{name} had {earlier.get(name)}, and now {values}")
         earlier[name] = values
     for account in (account for book in ledgers.values() for account in book["accounts"]):
-        if account["author"] == "eve" or account["author"] == "admin" and account["program"] in STANDING[1:]:
+        # A crash adds an unused reservation to the count, even one that a cap kept from being used.
+        if account["author"] == "eve" and before_faults or account["author"] == "admin" and account["program"] in STANDING[1:]:
             t.probe("ledger", not account["values"], f"nothing may be disclosed for {account}")
 
 
@@ -147,6 +149,7 @@ def blinding(t):
     f.back_up(*f.nodes)
     time.sleep(14)
     eve.cheat()
+    count_ledgers(t, ann, earlier, before_faults=True)
     havoc(t, 1, (f.tallies, f.tallies))
     for scanner in t.scanners.values():
         scanner.hold()

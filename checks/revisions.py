@@ -10,7 +10,7 @@ from fleet import tallymark, until
 from lanes import PRIORITIES, follow, spread
 from longlife import expires, havoc, members, retain
 from model import COLUMNS, FOREVER, HOUR, NORTHGATE, source
-from timeline import READERS, amended
+from timeline import amended, reads_a_table
 from trial import STORM
 
 # Each program takes turns among rules that have the same output.
@@ -19,6 +19,13 @@ VARIANTS = {rules[0]: rules for rules in [
         "not_received", "worst_depot", "late_per_route", "no_deliveries", "cut_off", "page_once", "volume", "missing_unless_contained")),
     ["missing.24", "missing.12", "missing.36"], ["roamer.2", "roamer.3"], ["zoned.1", "zoned.2"], ["following.0", "following.3"],
     ["ranked.50", "ranked.95"], ["daily.kathmandu", "daily.auckland"], ["sessions.3", "sessions.9"]]}
+REWRITES = {rules[0]: rules for rules in [
+    ["lost.24.north.any", "lost.12.any.here", "lost.36.chief.d001"], ["fresh.12.any.any", "fresh.24.R1.here", "fresh.12.north.around"],
+    ["legs.12.any", "legs.36.any"], ["hauled.12.any", "hauled.24.any"], ["handled.4.3", "handled.12.3", "handled.12.4"],
+    ["skipped.0.arrive", "skipped.0.delivered"], ["patient.4.any", "patient.12.R1"], ["overdue.0.any", "overdue.12.R1"],
+    ["rescanned.2.any", "rescanned.12.any"], ["crowded.2.any", "crowded.12.any"], ["routed.2.north", "routed.12.any"],
+    ["paged.1.any", "paged.12.R1"], ["piled.1.any", "piled.3.R0"], ["trail.0.d000", "trail.0.d001"], ["chain.12.d000", "chain.24.d001"],
+    ["aboard.1.any", "aboard.3.any", "aboard.6.any"], ["unseen", "unseen.12"], ["totals", "totals.36"]]}
 EVERYDAY = ["missing", *(f"{shape}.{zone}" for shape in ("daily", "overnight") for zone in everyday.ZONES), "weekly.london", "weekly.havana",
             "monthly.havana", "monthly.auckland", "weekend.london", "weekend.havana", "following.0", "following.30", "ranked.50", "ranked.95",
             "ranked.100", "punctual.3", "sessions.9", "roamer.3"]
@@ -40,7 +47,7 @@ def revise(t, path, parameter, body, r):
 
 def replace(t, name, r):
     entry = t.record["programs"][name]
-    rules = r.choice([rules for rules in VARIANTS[entry["program"]] if rules != entry["rules"][-1][1]])
+    rules = r.choice([rules for rules in t.variants[entry["program"]] if rules != entry["rules"][-1][1]])
     if (start := revise(t, f"/v1/programs/{name}?replace=true", "&start", source(rules, t.hour), r)) is not None:
         entry["rules"] = amended(entry["rules"], start, rules)
 
@@ -103,13 +110,13 @@ def reviser(t, number):
         if step < 0.5:
             new_table(t, r)
         elif step < 0.7:
-            ask(t, r.choice([name for name in VARIANTS if name.split(".")[0] in READERS]), r)
+            ask(t, r.choice(list(filter(reads_a_table, t.variants))), r)
         elif step < 0.8:
-            program = r.choice([name for name in VARIANTS if name.split(".")[0] in READERS])
+            program = r.choice(list(filter(reads_a_table, t.variants)))
             follow(t, f"later{count}", program, r.choice((None, r.randrange(t.clock() + 1))), r.choice(PRIORITIES))
             t.record["programs"][f"later{count}"]["rules"] = [(-FOREVER, program)]
         else:
-            replace(t, r.choice(list(VARIANTS)[number::3]), r)
+            replace(t, r.choice(list(t.variants)[number::3]), r)
         time.sleep(r.uniform(0.2, 2))
 
 
@@ -123,19 +130,20 @@ def conclude(t, *proofs):
         t.probe("checker", t.tally[what], f"there was no `{what}`, so this proves nothing")
 
 
-def revisable(t, *options):
+def revisable(t, variants, *options):
+    t.variants = variants
     t.found(3, "--proxy", *options, density=8)
-    f = spread(t, ["missing", *VARIANTS])
-    for name in VARIANTS:
+    f = spread(t, ["missing", *variants])
+    for name in variants:
         t.record["programs"][name]["rules"] = [(-FOREVER, name)]
     f.back_up(*f.nodes)
     t.sidelines += [spawn(t, lambda number=number: reviser(t, number)) for number in range(3)]
     return f
 
 
-def versions(t):
+def versions(t, variants=VARIANTS):
     """Rules and tables are replaced all the time, also while a site is behind and while nodes lose their disks."""
-    f = revisable(t, "--tallies", 4, "--shards", 2)
+    f = revisable(t, variants, "--tallies", 4, "--shards", 2)
     time.sleep(12)
     with t.fault("a site cut off in a storm"):
         f.network(seed=t.seed, cut=["d001"], **STORM)
@@ -151,11 +159,16 @@ def versions(t):
     conclude(t, "start 200", "start 409", "from 200")
 
 
+def rewrites(t):
+    """The same with recursions, states and thresholds, and with new rules that run elsewhere or read other tables."""
+    versions(t, REWRITES)
+
+
 def rolling(t):
     """The same under a wall clock, with facts that expire, so that a version cannot be evaluated again from its start."""
     t.found(2, "--proxy", "--tallies", 4, "--shards", 2, wall=True, density=2)
     t.record["epoch"], names = t.origin - 100 * t.hour, ["missing.24", "not_received", "late_per_route", "no_deliveries", "volume", "zoned.1"]
-    f = spread(t, names)
+    f, t.variants = spread(t, names), VARIANTS
     retain(t, 150 * t.hour, None)
     for name in names:
         t.record["programs"][name]["rules"] = [(-FOREVER, name)]
@@ -247,7 +260,7 @@ def remove(t, name):
 def growth(t):
     """The schema grows while a site is cut off, disks from before it come back, and tally nodes are removed, one of them dead."""
     COLUMNS["weighed"], t.scanner = ("parcel", "depot", "at"), WeighingScanner
-    f = revisable(t, "--tallies", 5, "--shards", 2)
+    f = revisable(t, VARIANTS, "--tallies", 5, "--shards", 2)
     time.sleep(6)
     with t.fault("the schema grows while a site is cut off and a member is dead"):
         f.network(seed=t.seed, cut=["d001"], **STORM)

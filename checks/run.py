@@ -32,7 +32,8 @@ from trial import Trial
 
 LANES = [["pairs"], ["twins"], ["spares", "outages"], ["wall", "rot"], ["roster", "spill"], ["interface", "overlap"],
          ["sharing"], ["retention"], ["moves"], ["quotas", "backlog"], ["priorities"], ["starts", "holiday"], ["lookback"], ["writeoff"],
-         ["midway"], ["burst"], ["resumes"], ["delivered"], ["deadlines"], ["versions"], ["rolling"], ["questions"], ["growth"], ["blinding"], ["splits", "reasons"]]
+         ["midway"], ["burst"], ["resumes"], ["delivered"], ["deadlines"],
+         ["versions"], ["rewrites"], ["rolling"], ["questions"], ["growth"], ["blinding"], ["splits", "reasons"]]
 LIMIT = 320
 
 

@@ -3,7 +3,9 @@ from collections import defaultdict
 
 from model import FOREVER, RELATION, Model, statics
 
-READERS = ("late_per_route", "no_deliveries", "cut_off", "zoned")  # The shapes that read a static relation.
+
+def reads_a_table(program):
+    return program.split(".")[0] in ("late_per_route", "no_deliveries", "cut_off", "zoned", "patient") or "north" in program
 
 
 def amended(timeline, time, value):
@@ -27,7 +29,7 @@ def spliced(judge, rules, tables):
     for start, end in zip(cuts, cuts[1:] + [FOREVER]):
         program = in_force(rules, end)
         static = {name: in_force(tables.get(name, ()), end, rows) for name, rows in statics(r["named"]).items()}
-        key = program, repr(static) if program.split(".")[0] in READERS else None
+        key = program, repr(static) if reads_a_table(program) else None
         if key not in judge.models:
             judge.models[key] = Model(judge.facts, r["named"], r["hour"], None, r["horizon"], r["epoch"], static).answers(program)
         for row, found in judge.models[key].items():

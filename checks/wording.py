@@ -1,6 +1,8 @@
 """Holds the newer calls to the words of the interface, on a few facts that are placed by hand, and `why` to every program's model."""
 import json
+import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from clients import Subscriber, change
 from fleet import call, until
@@ -140,19 +142,24 @@ def reasons(t):
     for scanner in t.scanners.values():
         scanner.close(closed)
     model = Model(acknowledged(t.record["posts"]) | {"scan_late": ()}, t.named, HOUR, None, closed, 0)
-    for s in list(t.subscribers):
+
+    def question(s):
         until(lambda: s.progress >= closed, 30)
         columns = next((list(data["row"]) for kind, _, data in s.events if kind == "answer"), None)
         rows, shape = model.answers(s.name), s.name.split(".")[0]
         final = {row for row, ways in rows.items() if min(map(final_at, ways)) <= closed}
-        for row in t.random.sample(sorted(final), min(2, len(final))) + sorted(set(rows) - final)[:1] if columns else ():
+        for row in random.Random(t.seed).sample(sorted(final), min(2, len(final))) + sorted(set(rows) - final)[:1] if columns else ():
             other = (*row[:-1], row[-1] + (1 if isinstance(row[-1], int) else "x"))
             for asked in (dict(zip(columns, row)), dict(zip(columns, other)), dict(zip(columns[:-1] or columns, row))):
                 reply = change(t, "POST", f"/v1/programs/{s.name}/why", {"relation": RELATION.get(shape, shape), "row": asked})
                 derived, verdict = any(one[:len(asked)] == tuple(asked.values()) for one in final), reply.json.get("verdict")
-                fits = verdict == "derived" if derived else verdict == "waiting" and reply.json["awaits"] if asked.get(columns[-1]) == row[-1] \
-                    else verdict in ("waiting", "refuted", "no candidate")
+                pending = tuple(asked.values()) in rows
+                fits = verdict in (["derived"] if derived else ["waiting"] if pending else ["waiting", "refuted", "no candidate"])
+                fits = fits and bool(reply.json["awaits"]) == (verdict == "waiting")
                 t.probe("why", fits, f"why {s.name} {asked}, closed {closed}, {'final' if derived else 'not final'}: {reply.status} {reply.body[:300]}")
                 t.tally[f"why {verdict}"] += 1
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(question, list(t.subscribers)))
     t.notes.append(str(dict(t.tally)))
     t.finish()
