@@ -1,6 +1,7 @@
 """Holds the newer calls to the words of the interface, on a few facts that are placed by hand, and `why` to every program's model."""
 import json
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -128,6 +129,15 @@ def splits(t):
         t.probe("api", all(set(book.get(name, ())) == {"values", "tuples", "bytes"} for name in ("seen", "gone")), f"the ledger is {book}")
         refused = call(t.fleet.known[f"{depot}-a"]["url"], "GET", "/v1/disclosures", t.fleet.config["analyst_token"]).status
         t.probe("api", refused == 403, f"an analyst's look at the ledger got {refused}")
+
+    # Nodes that have lost every answer must still know that `progress` has passed a time.
+    t.fleet.network(cut=["d001"])
+    t.fleet.kill(*t.fleet.tallies)
+    t.fleet.empty(*t.fleet.tallies)
+    t.fleet.start(*t.fleet.tallies)
+    threading.Timer(12, t.fleet.network).start()
+    s.expect(409, "PUT", "/v1/programs/seen?replace=true&start=3000", SEEN % "e")
+    s.expect(200, "PUT", "/v1/programs/seen?replace=true&start=9000", SEEN % "e")
     t.record["subscriptions"].clear()  # These programs have no model.
 
 
