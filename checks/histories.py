@@ -102,7 +102,7 @@ def derivations(model, name, closure):
     elif shape == "handled":
         for row, facts in grouped(scans, lambda x: (x[0], x[2] - x[2] % span)).items():
             if len(times := sorted({x[2] for x in facts})) >= int(a):
-                yield row, times[int(a) - 1], []
+                yield from ((row, t, []) for t in times[int(a) - 1:])  # Each later scan derives the row again.
     elif shape == "legs":
         yield from ((leg, leg[4], []) for leg in legs_of(model.f["dispatch"], span))
     elif shape == "hauled":
