@@ -180,3 +180,7 @@ figures were measured and which options were only reasoned about. An entry descr
 - [Blinded values are replaced by tokens as they leave a depot](blinded-values-are-replaced-as-they-leave.md): the cipher, the planner, flags in arrangements, and the costs.
 
 [alternatives/](alternatives) keeps designs that were built and lost, as patches with their base commits.
+
+## Bugs
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+
