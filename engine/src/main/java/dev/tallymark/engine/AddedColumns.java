@@ -47,8 +47,7 @@ public final class AddedColumns {
    */
   public static List<byte[]> fit(List<byte[]> rows, Relation relation, Schema schema) {
     int columns = relation.columns().size();
-    if (schema.revision() == 0
-        || rows.isEmpty()
+    if (rows.isEmpty()
         || Values.decode(rows.getFirst()).size() == columns) {
       return rows;
     }

@@ -48,20 +48,19 @@ public interface Engine {
    */
   record Setup(
       Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since, InPlace inPlace) {
-    /** A stage sees a static relation with the columns that it was planned for. */
+    /**
+     * A stage sees a static relation with the columns that it was planned for. A later table may
+     * have more than its schema knows of.
+     */
     public Setup {
-      if (schema.revision() > 0) {
-        Map<String, List<byte[]>> given = statics;
+      Map<String, List<byte[]>> given = statics;
         statics = new HashMap<>(given);
         for (Table table : stage.tables()) {
           Relation relation = table.relation();
           // A later table is found by its name, though the map does not list it.
           if (relation.kind() instanceof Relation.Static
               && given.get(relation.name()) instanceof List<byte[]> rows) {
-            statics.put(relation.name(), AddedColumns.fit(rows, relation, schema));
-          }
-        }
-      }
+            statics.put(relation.name(), AddedColumns.fit(rows, relation, schema)); } }
     }
 
     /** For an engine that keeps all its tables itself. */

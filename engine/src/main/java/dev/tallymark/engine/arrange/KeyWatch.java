@@ -51,8 +51,12 @@ final class KeyWatch {
     }
   }
 
+  /**
+   * Whether it will hear of every later row with this hash. That takes both filters, since a false
+   * positive of its own need not be one of its group's.
+   */
   boolean has(long hash) {
-    return keys.contains(hash);
+    return keys.contains(hash) && group.keys.contains(hash);
   }
 
   boolean isEmpty() {

@@ -274,6 +274,8 @@ final class WindowCounter {
   /** Returns how many other rows it looked at. */
   private int fold(long at, CountedWindow window) {
     if (hasMoved(window)) {
+      // The window is counted again when a partition falls due, so this row's depot must have one.
+      partitionOf(window, at);
       return 0;
     }
     long group = groupOf(at, window);

@@ -114,7 +114,9 @@ public final class StageEngine implements Engine {
         (name, table) -> {
           connectInput(setup, table);
           connectSends(setup.stage().sends(), sink, table);
-          if (!restoring || circuit.isFixed(name)) {
+          // An output that copies a later table is derived, and has the founding table's name.
+          boolean isGiven = !(table.table().relation().kind() instanceof Relation.Derived);
+          if (isGiven && (!restoring || circuit.isFixed(name))) {
             load(table, setup.statics().getOrDefault(name, List.of()));
           }
         });

@@ -1,0 +1,11 @@
+# N3: a table with an added column suspended the relation's older readers
+
+**How it showed.** A static relation gained a column and then a table. Every program of the founding schema that read it was suspended with `Malformed`, for good.
+
+**Cause.** `Engine.Setup` and `AddedColumns.fit` cut rows to the planned columns only if the plan's schema had been revised. It is the table that is newer.
+
+**Fix.** Both always compare the rows with the planned columns. A program that was suspended in this way can be resumed.
+
+**Test.** `LaterTableTest`, and its mutant.
+
+**Cost.** One row of each static relation is decoded when an engine is made.

@@ -1,0 +1,11 @@
+# W6: a static relation that was an output kept its founding rows
+
+**How it showed.** After a new table, `.output region` gave the rows of the new table and those of the founding one.
+
+**Cause.** Such an output is a derived relation that copies the later table, and it has the static relation's name. `StageEngine` loaded rows into every table by its name.
+
+**Fix.** Nothing is loaded into a derived relation.
+
+**Test.** `LaterTableTest`, and its mutant.
+
+**Cost.** None. Wrong rows that were already given stay in their answer log until the program is added again.
