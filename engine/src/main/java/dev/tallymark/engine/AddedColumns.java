@@ -47,8 +47,7 @@ public final class AddedColumns {
    */
   public static List<byte[]> fit(List<byte[]> rows, Relation relation, Schema schema) {
     int columns = relation.columns().size();
-    if (rows.isEmpty()
-        || Values.decode(rows.getFirst()).size() == columns) {
+    if (rows.isEmpty() || Values.decode(rows.getFirst()).size() == columns) {
       return rows;
     }
     var added = new AddedColumns(schema.layout(relation));

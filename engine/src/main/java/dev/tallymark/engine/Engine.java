@@ -54,13 +54,15 @@ public interface Engine {
      */
     public Setup {
       Map<String, List<byte[]>> given = statics;
-        statics = new HashMap<>(given);
-        for (Table table : stage.tables()) {
-          Relation relation = table.relation();
-          // A later table is found by its name, though the map does not list it.
-          if (relation.kind() instanceof Relation.Static
-              && given.get(relation.name()) instanceof List<byte[]> rows) {
-            statics.put(relation.name(), AddedColumns.fit(rows, relation, schema)); } }
+      statics = new HashMap<>(given);
+      for (Table table : stage.tables()) {
+        Relation relation = table.relation();
+        // A later table is found by its name, though the map does not list it.
+        if (relation.kind() instanceof Relation.Static
+            && given.get(relation.name()) instanceof List<byte[]> rows) {
+          statics.put(relation.name(), AddedColumns.fit(rows, relation, schema));
+        }
+      }
     }
 
     /** For an engine that keeps all its tables itself. */
