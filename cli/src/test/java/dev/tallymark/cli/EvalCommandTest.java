@@ -43,6 +43,29 @@ class EvalCommandTest {
   }
 
   @Test
+  void aFactFromBefore1970CountsAndTicksStillBeginThen() throws IOException {
+    write("packed.facts", "P1\tB1\td007\t-1000\n");
+    String source = ".output packed\n.decl ticks(t: time)\n.output ticks\nticks(t) :- tick(1h, t).";
+    String schema = NORTHGATE.resolve("schema.dl").toString();
+    assertThat(eval(write("old.dl", source).toString(), "--schema", schema, "--through", "5")).isZero();
+    assertThat(answers("packed")).containsExactly("P1\tB1\td007\t-1000");
+    assertThat(answers("ticks")).containsExactly("0");
+  }
+
+  @Test
+  void aRowWhoseSymbolsHoldTheDelimiterIsQuoted() throws IOException {
+    String source =
+        """
+        .decl o(a: symbol, b: symbol)
+        .output o
+        o("a\\tb", "c"). o("a", "b\\tc"). o("a", "b").
+        """;
+    assertThat(eval(write("tabs.dl", source).toString())).isZero();
+    assertThat(answers("o"))
+        .containsExactlyInAnyOrder("\"a\tb\"\t\"c\"", "\"a\"\t\"b\tc\"", "a\tb");
+  }
+
+  @Test
   void aStreamOrAStaticRelationCanBeAnOutput() throws IOException {
     write("packed.facts", "P1\tB1\td007\t5\nP2\tB1\td007\t9\n");
     write("region.facts", "d007\tnorth\n");

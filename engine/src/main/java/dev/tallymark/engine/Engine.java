@@ -44,7 +44,7 @@ public interface Engine {
    * What an engine is made from.
    *
    * @param statics the tuples of each static or input relation, in the form of {@link Values}
-   * @param since facts with an earlier clock are ignored, and ticks start here
+   * @param since facts with an earlier clock are ignored, and ticks start here. If no fact is ignored, they start at 0.
    */
   record Setup(
       Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since, InPlace inPlace) {
@@ -108,7 +108,7 @@ public interface Engine {
    * The engine has now been given every fact and tuple that follows from this cut. Cuts need not
    * grow, since twins overtake each other: a need is met only by one cut that covers all of it, and
    * state is forgotten only along a chain of growing cuts. Before the first cut no {@code Decide}
-   * step decides anything.
+   * step decides anything, unless all that it reads follows from the static relations.
    */
   void advance(Cut cut);
 

@@ -1,4 +1,5 @@
 package dev.tallymark.engine;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,8 +40,9 @@ class LaterTableTest {
   @Test
   void aColumnThatWasAddedSinceThePlanIsLeftOut() {
     String program = ".decl out(d: symbol, r: symbol)\n.output out\nout(d, r) :- region(d, r).";
-    assertThat(answersOf(program, List.of("d0", "south", 7L)))
-        .containsExactly(List.of("d0", "south"));
+    var answers = new ArrayList<List<Object>>();
+assertThatCode(() -> answers.addAll(answersOf(program, List.of("d0", "south", 7L)))).doesNotThrowAnyException();
+assertThat(answers).containsExactly(List.of("d0", "south"));
   }
 
   private static List<List<Object>> answersOf(String program, List<Object> laterRow) {

@@ -51,7 +51,7 @@ final class Run {
     plan.schema().statics().forEach(relation -> statics.put(relation.name(), new ArrayList<>()));
     var named = new ArrayList<String>();
     List<String> declared = List.of();
-    long since = 0;
+    long since = Time.NEVER;
     for (Step step : test.steps()) {
       switch (step) {
         case Step.Fact(_, Atom atom) when isStatic(atom) ->

@@ -1,4 +1,5 @@
 package dev.tallymark.engine.files;
+import java.util.Arrays;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -41,23 +42,48 @@ final class AnswerFile implements Closeable {
   }
 
   void write(byte[] values) throws IOException {
-    reader.open(values);
-    for (int column = 0; column < types.length; column++) {
-      if (column > 0) {
-        text.raw(delimiter);
-      }
-      if (reader.next()) {
-        text.raw(values, reader.start(), reader.length());
-      } else {
-        text.raw(format(reader.number(), types[column]).getBytes(UTF_8));
-      }
-    }
-    if (types.length == 0) {
-      text.octet('(').octet(')');
-    }
+    byte[] line = lineOf(values, false);
+    text.raw(isPlain(line) ? line : lineOf(values, true));
     if (text.octet('\n').size() >= BUFFER) {
       flush();
     }
+  }
+
+  /** Quoted values are as RFC 4180 has them. */
+  private byte[] lineOf(byte[] values, boolean quoted) {
+    var line = new Out();
+    reader.open(values);
+    for (int column = 0; column < types.length; column++) {
+      if (column > 0) {
+        line.raw(delimiter);
+      }
+      byte[] value =
+          reader.next()
+              ? Arrays.copyOfRange(values, reader.start(), reader.start() + reader.length())
+              : format(reader.number(), types[column]).getBytes(UTF_8);
+      line.raw(quoted ? quote(value) : value);
+    }
+    if (types.length == 0) {
+      line.octet('(').octet(')');
+    }
+    return line.toBytes();
+  }
+
+  /** Whether it is one line, and can be split into its columns in only one way. */
+  private boolean isPlain(byte[] line) {
+    int delimiters = 0;
+    for (int at = 0; at < line.length; at++) {
+      if (line[at] == '\n' || line[at] == '\r') {
+        return false;
+      }
+      int end = Math.min(line.length, at + delimiter.length);
+      delimiters += Arrays.equals(line, at, end, delimiter, 0, delimiter.length) ? 1 : 0;
+    }
+    return types.length <= 1 || delimiters == types.length - 1;
+  }
+
+  private static byte[] quote(byte[] value) {
+    return ('"' + new String(value, UTF_8).replace("\"", "\"\"") + '"').getBytes(UTF_8);
   }
 
   void finish() throws IOException {

@@ -38,6 +38,20 @@ final class Functors {
     b = arguments.length < 2 ? a : arguments[1];
   }
 
+  /** It wraps around as repeated multiplication would, and is cut towards zero as division is. */
+  private boolean wholePower(long[] r, boolean unsigned) {
+    long base = r[a];
+    long exponent = r[b];
+    if (exponent < 0 && !unsigned && base != 1 && base != -1) {
+      return base == 0 ? machine.noValue() : put(r, 0);
+    }
+    long power = 1;
+    for (; exponent != 0; exponent >>>= 1, base *= base) {
+      power *= (exponent & 1) == 0 ? 1 : base;
+    }
+    return put(r, power);
+  }
+
   Check wrapping() {
     boolean unsigned = type == Type.UNSIGNED;
     boolean real = type == Type.FLOAT;
@@ -61,10 +75,7 @@ final class Functors {
                   ? floats((x, y) -> x % y)
                   : binary(unsigned ? Long::remainderUnsigned : (x, y) -> x % y));
       case POWER ->
-          binary(
-              (x, y) ->
-                  Numbers.fromDouble(
-                      StrictMath.pow(Numbers.toDouble(x, type), Numbers.toDouble(y, type)), type));
+          real ? floats(StrictMath::pow) : r -> wholePower(r, unsigned);
       case WRAPPING, AT_PERCENTILE -> unary(x -> x);
       case IF -> throw new IllegalArgumentException("a conditional is compiled with its branches");
       case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> comparison();

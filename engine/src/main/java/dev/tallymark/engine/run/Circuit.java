@@ -1,4 +1,8 @@
 package dev.tallymark.engine.run;
+import dev.tallymark.seal.Time;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.engine.run.Shape.Tier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -41,8 +45,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stage, wired up. On its agenda the fixed relations come first, stratum by stratum; then what
- * they alone give to the changing ones; then the changing strata, each with its decisions last.
+ * A stage, wired up. On its agenda the fixed relations come first, stratum by stratum; then each
+ * further {@link Tier}, with what the earlier ones alone give it, and its strata, each with its
+ * decisions last.
  */
 final class Circuit implements QueryBuilder.Sources {
   // Names no relation: the candidates of the step that is being wired.
@@ -59,6 +64,7 @@ final class Circuit implements QueryBuilder.Sources {
   final Shape shape;
   final Map<String, LiveTable> tables = new LinkedHashMap<>();
   final List<Decision> decisions = new ArrayList<>();
+  private final List<Decision> decisionsWithoutWaits = new ArrayList<>();
   private final Map<String, Store> watchedCandidates = new HashMap<>();
   final List<Decider> deciders = new ArrayList<>();
   final List<Expiry> expiries = new ArrayList<>();
@@ -73,6 +79,12 @@ final class Circuit implements QueryBuilder.Sources {
 
   /** How many tasks at the start of the agenda compute fixed relations. */
   final int fixedTasks;
+
+  /** How many compute those and the next tier. */
+  final int timelessTasks;
+
+  /** Those that decide the second tier, and those that begin the third. */
+  private final List<Integer> unfinishedTasks = new ArrayList<>();
 
   private final Engine.InPlace inPlace;
   private final Waiting.Context context;
@@ -114,13 +126,45 @@ final class Circuit implements QueryBuilder.Sources {
     keepSets(stage, recent);
     for (int stratum = -1; stratum < stage.strata().size(); stratum++) {
       int current = stratum;
-      schedule(head -> isFixed(head) && shape.stratum(head) == current, stratum, true);
+      schedule(head -> shape.stratum(head) == current, stratum, Tier.FIXED);
     }
     fixedTasks = agenda.size();
+    scheduleAll(stage, Tier.DECIDED);
+    timelessTasks = agenda.size();
+    scheduleAll(stage, Tier.TIMED);
+  }
+
+  private void scheduleAll(Stage stage, Tier tier) {
     for (int stratum = -1; stratum < stage.strata().size(); stratum++) {
       boolean first = stratum < 0;
-      schedule(head -> first && !isFixed(head), stratum, false);
+      schedule(_ -> first, stratum, tier);
     }
+  }
+
+  /** An older build could save an engine before it had decided the second tier. */
+  void finishDecidedTier() {
+    if (decisionsWithoutWaits.stream().anyMatch(one -> one.store().rows().size() > 0)) {
+      unfinishedTasks.forEach(agenda::wake);
+    }
+  }
+
+  /** The cuts that the candidates of a tier are decided under. */
+  private Cuts cutsOf(Tier tier) {
+    if (tier == Tier.TIMED) {
+      return cuts;
+    }
+    // Its candidates wait for nothing, so any cut will do.
+    var beginning = new Cuts();
+    beginning.deciding = Cut.level(new Roster(List.of("")), 1, Time.NEVER);
+    return beginning;
+  }
+
+  /** All that waits for closes, if it may ask a relation that is saved with it for their depots. */
+  List<Waiting> waitsOnSavedRelations() {
+    return decisionsWithoutWaits.isEmpty()
+        ? List.of()
+        : Stream.concat(decisions.stream().filter(one -> !decisionsWithoutWaits.contains(one)).map(Decision::waiting), expiries.stream().map(Expiry::waiting))
+            .toList();
   }
 
   LiveTable table(String relation) {
@@ -199,9 +243,7 @@ final class Circuit implements QueryBuilder.Sources {
         atOnce ? List.of(candidate) : List.of(candidate, folded(head, step.point()));
     var decision =
         new Decision(
-            machine,
-            cuts,
-            table(head),
+            machine, cutsOf(shape.tier(head)), table(head),
             pending,
             new Waiting(context, pending, columns, step.need()),
             delta(concat(test, step.then()), 0, step.head().arguments()),
@@ -211,6 +253,9 @@ final class Circuit implements QueryBuilder.Sources {
                         new TurnOrder(level, time -> delta(List.of(candidate), 0, List.of(time))))
                 .orElse(null));
     decisions.add(decision);
+    if (shape.tier(head) == Tier.DECIDED) {
+      decisionsWithoutWaits.add(decision);
+    }
 
     decisionsByStratum.computeIfAbsent(shape.stratum(head), _ -> new ArrayList<>()).add(decision);
     hold(head, decision);
@@ -307,15 +352,13 @@ final class Circuit implements QueryBuilder.Sources {
     return QueryBuilder.delta(this, new Scope(machine), body, at, results);
   }
 
-  // Fixed tables come last, since the waits of the others may ask them for indexes.
+  // The earlier tiers come last, since the waits of the others may ask them for indexes.
   private void keepSets(Stage stage, Map<String, Integer> recent) {
     Set<String> sets = stage.stateless() ? Set.of() : shape.mustBeSets();
     Set<String> compacted = stage.compacted();
     tables.forEach(
         (name, live) -> {
-          if (isFixed(name)) {
-            return;
-          }
+          if (shape.tier(name) != Tier.TIMED) { return; }
           boolean probed = live.store().isProbed();
           boolean delayed = inPlace.delayed().contains(name);
           boolean exact = probed || (sets.contains(name) && !delayed) || counted.contains(name);
@@ -334,7 +377,7 @@ final class Circuit implements QueryBuilder.Sources {
             live.keep(expiry(live.store(), live.table(), spent));
           }
         });
-    tables.keySet().stream().filter(this::isFixed).forEach(name -> table(name).keep(null));
+    tables.keySet().stream().filter(name -> shape.tier(name) != Tier.TIMED).forEach(name -> table(name).keep(null));
   }
 
   private @Nullable Expiry expiry(Store store, Table table, List<Wait> spent) {
@@ -352,22 +395,29 @@ final class Circuit implements QueryBuilder.Sources {
     return expiry;
   }
 
-  private void schedule(Predicate<String> seeded, int stratum, boolean ofFixed) {
+  private void schedule(Predicate<String> seeded, int stratum, Tier tier) {
     for (Seed seed : seeds) {
-      if (seeded.test(seed.head)) {
-        agenda.wake(agenda.add(() -> seed.trigger.fire(Rows.NONE)));
+      if (shape.tier(seed.head) == tier && seeded.test(seed.head)) {
+        int task = agenda.add(() -> seed.trigger.fire(Rows.NONE));
+        agenda.wake(task);
+        if (tier == Tier.TIMED) {
+          unfinishedTasks.add(task);
+        }
       }
     }
     tables.forEach(
         (name, live) -> {
-          if (isFixed(name) == ofFixed && shape.stratum(name) == stratum) {
+          if (shape.tier(name) == tier && shape.stratum(name) == stratum) {
             live.schedule();
           }
         });
     List<Decision> here = decisionsByStratum.get(stratum);
-    if (!ofFixed && here != null) {
-      deciders.add(new Decider(machine, agenda, cuts, here));
-      agenda.add(deciders.getLast());
+    if (here != null && tier == (decisionsWithoutWaits.containsAll(here) ? Tier.DECIDED : Tier.TIMED)) {
+      deciders.add(new Decider(machine, agenda, cutsOf(tier), here));
+      int task = agenda.add(deciders.getLast());
+      if (tier == Tier.DECIDED) {
+        unfinishedTasks.add(task);
+      }
     }
   }
 

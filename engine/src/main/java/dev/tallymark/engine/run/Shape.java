@@ -25,10 +25,23 @@ import org.jspecify.annotations.Nullable;
 
 /** What can be told about a stage's relations from its steps. */
 final class Shape {
+  /**
+   * Each tier is derived to its end before the next begins. Plans rely on that, since any wait may
+   * ask a relation that reads no stream which depots it is for.
+   */
+  enum Tier {
+    FIXED,
+    /** It follows from the static relations too, but by way of a cycle through a point. */
+    DECIDED,
+    /** It reads streams, ticks or tuples of other stages. */
+    TIMED
+  }
+
   private final Stage stage;
   private final List<Step> steps;
   private final Map<String, Integer> strata = new HashMap<>();
   private final Set<String> changing = new HashSet<>();
+  private final Set<String> timed = new HashSet<>();
   private @Nullable Map<String, List<Atom>> atomsByRelation;
 
   Shape(Stage stage) {
@@ -45,21 +58,34 @@ final class Shape {
         changing.add(table.relation().name());
       }
     }
-    for (int known = -1; known < changing.size(); ) {
-      known = changing.size();
+    timed.addAll(changing);
+    for (int known = -1; known < changing.size() + timed.size(); ) {
+      known = changing.size() + timed.size();
       for (Step step : steps) {
         if (step instanceof Step.Decide || !readsOnlyFixed(body(step))) {
           changing.add(step.head().relation());
+          if (waitsOrReadsTimed(step)) {
+            timed.add(step.head().relation());
+          }
         }
       }
     }
+  }
+
+  private boolean waitsOrReadsTimed(Step step) {
+    return (step instanceof Step.Decide decide && !decide.need().isEmpty())
+        || atoms(body(step)).anyMatch(atom -> timed.contains(atom.relation()));
   }
 
   List<Step> steps() {
     return steps;
   }
 
-  /** Whether all of it follows from the static relations. */
+  Tier tier(String relation) {
+    return isFixed(relation) ? Tier.FIXED : timed.contains(relation) ? Tier.TIMED : Tier.DECIDED;
+  }
+
+  /** Whether all of it follows from the static relations, by joins alone. */
   boolean isFixed(String relation) {
     return !changing.contains(relation);
   }
@@ -75,7 +101,7 @@ final class Shape {
 
   /** Whether tuples of a relation can still come once the steps for a head have begun. */
   boolean growsDuring(String relation, String head) {
-    return isFixed(head) ? stratum(relation) == stratum(head) : !isFixed(relation);
+    return isFixed(head) ? stratum(relation) == stratum(head) : tier(relation) == tier(head);
   }
 
   /**

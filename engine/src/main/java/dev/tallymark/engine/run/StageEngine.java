@@ -154,7 +154,7 @@ public final class StageEngine implements Engine {
       streams[stream] = new Port(table, codec, circuit.shape.usedColumns(relation));
       streams[stream].fillFrom(new AddedColumns(setup.schema().layout(relation)));
     } else if (relation.kind() instanceof Relation.Tick(long period, var from)) {
-      tickers.add(new Ticker(table, period, from.orElse(since)));
+      tickers.add(new Ticker(table, period, from.orElse(since == Time.NEVER ? 0 : since)));
     }
   }
 
@@ -447,7 +447,12 @@ public final class StageEngine implements Engine {
   }
 
   private void restore(InputStream saved) throws IOException {
+    List<Waiting> putOff = circuit.waitsOnSavedRelations();
+    putOff.forEach(Waiting::putOffWatching);
     In header = Snapshot.read(saved, circuit.changing, codec);
+    circuit.finishDecidedTier();
+    circuit.agenda.drain(circuit.timelessTasks);
+    putOff.forEach(Waiting::watchPutOffRows);
     machine.setUndefined(header.natural());
     tickers.forEach(ticker -> ticker.resumeAt(header.signed()));
     finished = readCut(header);

@@ -1,4 +1,5 @@
 package dev.tallymark.engine.wait;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.engine.Due;
@@ -55,6 +56,7 @@ public final class Waiting {
   private @Nullable Sweep sweep;
   private final IntArrayList woken = new IntArrayList();
   private int nextGate;
+  private @Nullable IntArrayList putOff;
 
   /** {@code row} names the store's first columns. */
   public Waiting(Context context, Store store, List<? extends Term> row, List<Wait> waits) {
@@ -82,6 +84,10 @@ public final class Waiting {
    * @return the wait's position, or {@link #MET}
    */
   public int watch(int row, @Nullable Cut cut, int limit) {
+    if (putOff != null) {
+      putOff.add(row);
+      return 0;
+    }
     store.read(row, scope.registers());
     for (int i = 0; i < parts.length; i++) {
       long time = parts[i].time();
@@ -98,6 +104,17 @@ public final class Waiting {
       return 0;
     }
     return MET;
+  }
+
+  /** For rows that are restored before the relations that say which depots they wait for. */
+  public void putOffWatching() {
+    putOff = new IntArrayList();
+  }
+
+  public void watchPutOffRows() {
+    IntArrayList rows = requireNonNull(putOff);
+    putOff = null;
+    rows.forEach(row -> watch(row, null, MET));
   }
 
   /** Starts a round of {@link #wake}. */

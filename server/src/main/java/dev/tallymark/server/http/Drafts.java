@@ -80,7 +80,7 @@ final class Drafts {
       throw new Problem(
           400, "A trial takes `source`, and may have `facts`, `since` and `through`.");
     }
-    long since = time(request, "since", 0);
+    long since = time(request, "since", Time.NEVER);
     long through = time(request, "through", Time.FOR_EVER);
     List<Trial.Fact> facts = facts(request.path("facts"));
     Plan plan = plan(new Source("draft.dl", request.get("source").stringValue()), poll);

@@ -1,0 +1,14 @@
+# W7: a constant relation that recursed through a negation was derived late
+
+**How it showed.** A program worked out a rota from its constants, by a cycle through a negation, and used it to say which depots another negation reads.
+Deployed over stored facts, it gave false answers with no needs. If only one twin did, the tally nodes halted.
+
+**Cause.** Plans take every relation that reads no stream for whole from the beginning. But the engine decided nothing before its first cut,
+so an earlier candidate found the rota empty, and an empty group of depots is always closed.
+
+**Fix.** The engine derives such relations to their end, after the fixed ones and before anything that reads a stream (`Shape.Tier`).
+They are saved where they were, so restored rows now look for their depots only once the whole checkpoint has been read.
+
+**Test.** `ConstantCycleTest`, and its mutants.
+
+**Cost.** Such a relation is always kept whole. Older checkpoints are still read.
