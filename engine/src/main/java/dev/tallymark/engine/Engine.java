@@ -44,7 +44,8 @@ public interface Engine {
    * What an engine is made from.
    *
    * @param statics the tuples of each static or input relation, in the form of {@link Values}
-   * @param since facts with an earlier clock are ignored, and ticks start here. If no fact is ignored, they start at 0.
+   * @param since facts with an earlier clock are ignored, and ticks start here. If no fact is
+   *     ignored, they start at 0.
    */
   record Setup(
       Schema schema, Stage stage, Map<String, List<byte[]>> statics, long since, InPlace inPlace) {

@@ -1,7 +1,7 @@
 package dev.tallymark.engine;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.RunScope;
@@ -41,8 +41,9 @@ class LaterTableTest {
   void aColumnThatWasAddedSinceThePlanIsLeftOut() {
     String program = ".decl out(d: symbol, r: symbol)\n.output out\nout(d, r) :- region(d, r).";
     var answers = new ArrayList<List<Object>>();
-assertThatCode(() -> answers.addAll(answersOf(program, List.of("d0", "south", 7L)))).doesNotThrowAnyException();
-assertThat(answers).containsExactly(List.of("d0", "south"));
+    assertThatCode(() -> answers.addAll(answersOf(program, List.of("d0", "south", 7L))))
+        .doesNotThrowAnyException();
+    assertThat(answers).containsExactly(List.of("d0", "south"));
   }
 
   private static List<List<Object>> answersOf(String program, List<Object> laterRow) {

@@ -74,8 +74,7 @@ final class Functors {
               real
                   ? floats((x, y) -> x % y)
                   : binary(unsigned ? Long::remainderUnsigned : (x, y) -> x % y));
-      case POWER ->
-          real ? floats(StrictMath::pow) : r -> wholePower(r, unsigned);
+      case POWER -> real ? floats(StrictMath::pow) : r -> wholePower(r, unsigned);
       case WRAPPING, AT_PERCENTILE -> unary(x -> x);
       case IF -> throw new IllegalArgumentException("a conditional is compiled with its branches");
       case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> comparison();

@@ -1,8 +1,4 @@
 package dev.tallymark.engine.run;
-import dev.tallymark.seal.Time;
-import dev.tallymark.seal.Roster;
-import dev.tallymark.seal.Cut;
-import dev.tallymark.engine.run.Shape.Tier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +14,7 @@ import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
+import dev.tallymark.engine.run.Shape.Tier;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Waiting;
@@ -30,7 +27,10 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -163,7 +163,11 @@ final class Circuit implements QueryBuilder.Sources {
   List<Waiting> waitsOnSavedRelations() {
     return decisionsWithoutWaits.isEmpty()
         ? List.of()
-        : Stream.concat(decisions.stream().filter(one -> !decisionsWithoutWaits.contains(one)).map(Decision::waiting), expiries.stream().map(Expiry::waiting))
+        : Stream.concat(
+                decisions.stream()
+                    .filter(one -> !decisionsWithoutWaits.contains(one))
+                    .map(Decision::waiting),
+                expiries.stream().map(Expiry::waiting))
             .toList();
   }
 
@@ -243,7 +247,9 @@ final class Circuit implements QueryBuilder.Sources {
         atOnce ? List.of(candidate) : List.of(candidate, folded(head, step.point()));
     var decision =
         new Decision(
-            machine, cutsOf(shape.tier(head)), table(head),
+            machine,
+            cutsOf(shape.tier(head)),
+            table(head),
             pending,
             new Waiting(context, pending, columns, step.need()),
             delta(concat(test, step.then()), 0, step.head().arguments()),
@@ -358,7 +364,9 @@ final class Circuit implements QueryBuilder.Sources {
     Set<String> compacted = stage.compacted();
     tables.forEach(
         (name, live) -> {
-          if (shape.tier(name) != Tier.TIMED) { return; }
+          if (shape.tier(name) != Tier.TIMED) {
+            return;
+          }
           boolean probed = live.store().isProbed();
           boolean delayed = inPlace.delayed().contains(name);
           boolean exact = probed || (sets.contains(name) && !delayed) || counted.contains(name);
@@ -377,7 +385,9 @@ final class Circuit implements QueryBuilder.Sources {
             live.keep(expiry(live.store(), live.table(), spent));
           }
         });
-    tables.keySet().stream().filter(name -> shape.tier(name) != Tier.TIMED).forEach(name -> table(name).keep(null));
+    tables.keySet().stream()
+        .filter(name -> shape.tier(name) != Tier.TIMED)
+        .forEach(name -> table(name).keep(null));
   }
 
   private @Nullable Expiry expiry(Store store, Table table, List<Wait> spent) {
@@ -412,7 +422,8 @@ final class Circuit implements QueryBuilder.Sources {
           }
         });
     List<Decision> here = decisionsByStratum.get(stratum);
-    if (here != null && tier == (decisionsWithoutWaits.containsAll(here) ? Tier.DECIDED : Tier.TIMED)) {
+    if (here != null
+        && tier == (decisionsWithoutWaits.containsAll(here) ? Tier.DECIDED : Tier.TIMED)) {
       deciders.add(new Decider(machine, agenda, cutsOf(tier), here));
       int task = agenda.add(deciders.getLast());
       if (tier == Tier.DECIDED) {

@@ -1,4 +1,5 @@
 package dev.tallymark.engine.wait;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.plan.Wait;
