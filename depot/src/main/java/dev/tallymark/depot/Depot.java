@@ -14,6 +14,9 @@ public interface Depot {
   /** In a close: every stream, even one that this node has not heard of. */
   List<Integer> ALL_STREAMS = List.of(Integer.MAX_VALUE);
 
+  /** Of the rows of one call. With the stamps of late facts, they must still fit one message. */
+  int MAX_APPEND_BYTES = 24 << 20;
+
   sealed interface Reply {}
 
   /**

@@ -6,6 +6,7 @@ import dev.tallymark.depot.disclose.Account;
 import dev.tallymark.depot.disclose.DisclosureThread;
 import dev.tallymark.depot.disclose.LedgerTotals;
 import dev.tallymark.depot.feed.LaneFeeds;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.Lead;
@@ -86,12 +87,15 @@ public final class DepotNode implements Depot {
 
   @Override
   public void append(int stream, List<byte[]> rows, boolean keepLate, Consumer<Reply> done) {
+    FactBatch batch = FactBatch.of(rows);
     if (!exists(stream)) {
       done.accept(new Refused("there is no stream number " + stream));
     } else if (Streams.isCompanion(stream)) {
       done.accept(new Refused("only the depot writes here: send late facts with ?late=keep"));
+    } else if (batch.buffer().length > MAX_APPEND_BYTES) {
+      done.accept(new Refused("the facts of one call may take " + MAX_APPEND_BYTES + " bytes"));
     } else {
-      submit(new Request.Append(stream, rows, keepLate), replyTo(done));
+      submit(new Request.Append(stream, batch, keepLate), replyTo(done));
     }
   }
 

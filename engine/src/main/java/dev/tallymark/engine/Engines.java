@@ -14,6 +14,9 @@ public final class Engines {
    */
   public static final String HASH_KEY_PROPERTY = "tallymark.hashKey";
 
+  private static final int ROWS_A_SLICE = 256;
+  private static final long MAX_COPIED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private Engines() {}
 
   /** What follows from the static relations alone is computed and sent by the first runs. */
@@ -36,11 +39,21 @@ public final class Engines {
     return restore(setup, sink, Pages.HEAP, saved);
   }
 
-  /** A copy on the heap of an engine that is at rest, and is not being saved. */
+  /**
+   * A copy on the heap of an engine that is at rest, and is not being saved.
+   *
+   * @throws Runaway if its saved form is too large for the heap
+   */
   public static Engine copy(Engine engine, Engine.Setup setup, Engine.Sink sink)
       throws IOException {
     var saved = new ByteArrayOutputStream();
-    engine.save(saved);
+    Engine.Saving saving = engine.beginSave();
+    while (!saving.write(saved, ROWS_A_SLICE)) {
+      if (saved.size() > MAX_COPIED_BYTES) {
+        saving.abandon();
+        throw new Runaway("its state is too large to be copied");
+      }
+    }
     return restore(setup, sink, new ByteArrayInputStream(saved.toByteArray()));
   }
 

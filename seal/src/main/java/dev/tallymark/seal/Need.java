@@ -80,6 +80,19 @@ public record Need(List<Part> parts, List<String> writtenOff) {
         : of(Stream.concat(parts.stream(), other.parts.stream()).toList());
   }
 
+  /** About how many bytes the names of its depots take. */
+  public long nameBytes() {
+    long bytes = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i).depots() instanceof Depots.Named(var names)) {
+        for (String name : names) {
+          bytes += 1 + name.length();
+        }
+      }
+    }
+    return bytes;
+  }
+
   public void write(Out out) {
     out.natural(parts.size() + (writtenOff.isEmpty() ? 0 : 1));
     if (!writtenOff.isEmpty()) {

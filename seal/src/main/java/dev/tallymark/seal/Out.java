@@ -8,6 +8,8 @@ import java.util.function.BiConsumer;
 
 /** Writes the compact binary form that {@link In} reads. */
 public final class Out {
+  private static final int KEPT_BYTES = 256 << 10;
+
   private byte[] bytes;
   private int size;
 
@@ -81,6 +83,16 @@ public final class Out {
 
   public int size() {
     return size;
+  }
+
+  /** What has been written. It then starts again, and lets go of a buffer that has grown large. */
+  public byte[] take() {
+    byte[] written = toBytes();
+    size = 0;
+    if (bytes.length > KEPT_BYTES) {
+      bytes = new byte[64];
+    }
+    return written;
   }
 
   public void clear() {

@@ -144,7 +144,11 @@ final class HeldAnswers {
   }
 
   private static boolean fits(List<Item.Derived> items) {
-    return items.stream().mapToLong(item -> BYTES_A_TUPLE + item.tuple().values().length).sum()
+    return items.stream()
+            .mapToLong(
+                item ->
+                    BYTES_A_TUPLE + item.tuple().values().length + item.tuple().need().nameBytes())
+            .sum()
         <= MAX_INPUT_BYTES;
   }
 }

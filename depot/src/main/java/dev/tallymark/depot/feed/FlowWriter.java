@@ -105,9 +105,8 @@ final class FlowWriter {
   private void compressLoose() {
     if (loose.size() > 0) {
       fuel.get().spendOnBytes(loose.size());
-      parts.add(Squeeze.pack(loose.toBytes()));
       bytesInParts += loose.size();
-      loose.clear();
+      parts.add(Squeeze.pack(loose.take()));
     }
   }
 

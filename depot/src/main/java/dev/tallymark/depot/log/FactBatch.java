@@ -63,6 +63,11 @@ public final class FactBatch extends AbstractList<byte[]> implements RandomAcces
       return size;
     }
 
+    /** Of the rows so far. */
+    public int bytes() {
+      return out.size();
+    }
+
     public FactBatch build() {
       return new FactBatch(out.toBytes(), bounds, size, Entries.UNSALTED);
     }

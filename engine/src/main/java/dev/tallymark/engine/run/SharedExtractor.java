@@ -8,7 +8,6 @@ import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Extractor;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Tuple;
-import dev.tallymark.engine.Values;
 import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.query.Query;
@@ -26,7 +25,6 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
-import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -61,7 +59,7 @@ public final class SharedExtractor implements Extractor {
   private final Machine machine = new Machine(Pages.HEAP, OVERDRAFT);
   private long lensBytes;
   private final Codec codec = new Codec(machine.symbols());
-  private final Out out = new Out();
+
   private final List<Slot> slots;
   private final Set<Flat> flats = new LinkedHashSet<>();
   private int stream;
@@ -283,17 +281,9 @@ public final class SharedExtractor implements Extractor {
       query.start(slot.row);
       Outcome outcome;
       while ((outcome = query.next()) == Outcome.FOUND) {
-        long[] results = query.results();
-        out.clear();
-        for (int column = 0; column < results.length; column++) {
-          if (symbolic[column]) {
-            machine.symbols().write(results[column], out);
-          } else {
-            Values.writeNumber(out, results[column]);
-          }
-        }
-        machine.spend(1 + out.size() / 16);
-        sink.accept(new Tuple(out.toBytes(), slot.words[slot.clock], Need.NOTHING));
+        byte[] values = codec.encode(query.results(), symbolic);
+        machine.spend(1 + values.length / 16);
+        sink.accept(new Tuple(values, slot.words[slot.clock], Need.NOTHING));
       }
       return outcome == Outcome.DONE;
     }

@@ -23,7 +23,8 @@ import java.util.zip.CRC32C;
 /**
  * The saved form of an engine: a version, then blocks that each have a length and a checksum. Rows
  * are saved as tuples, so the form does not depend on indexes or on the numbers of symbols. Each
- * names its holder, since one that is about to change is saved out of turn.
+ * names its holder, since one that is about to change is saved out of turn. The number after the
+ * last holder's marks one of the {@link SavedSymbols}.
  */
 final class Snapshot implements Engine.Saving {
   private static final int MAGIC = 0x544D4532;
@@ -47,12 +48,14 @@ final class Snapshot implements Engine.Saving {
     magic = pseudonyms ? MAGIC_WITH_PSEUDONYMS : MAGIC;
     blocks.add(layout(holders).toBytes());
     blocks.add(header.toBytes());
+    var encoder =
+        new SavedSymbols.Writer(codec.symbols(), text -> block.natural(holders.size()).bytes(text));
     for (int i = 0; i < holders.size(); i++) {
       int number = i;
       Store store = holders.get(i).store();
       Waiting waiting = holders.get(i).waiting();
       Bits gone = waiting == null ? new Bits() : waiting.cancelled();
-      stills.add(store.still(gone, row -> add(number, codec, store, row)));
+      stills.add(store.still(gone, row -> add(number, encoder, store, row)));
     }
   }
 
@@ -91,12 +94,11 @@ final class Snapshot implements Engine.Saving {
   }
 
   // This may be during a run, where a failing disk must not be taken for a failing program.
-  private void add(int holder, Codec codec, Store store, int row) {
-    block.natural(holder);
-    new Tuple(codec.encode(store, row), store.stamp(row), store.need(row)).write(block);
+  private void add(int holder, SavedSymbols.Writer encoder, Store store, int row) {
+    var tuple = new Tuple(encoder.encode(store, row), store.stamp(row), store.need(row));
+    tuple.write(block.natural(holder));
     if (block.size() >= BLOCK) {
-      blocks.add(block.toBytes());
-      block.clear();
+      blocks.add(block.take());
     }
   }
 
@@ -116,10 +118,16 @@ final class Snapshot implements Engine.Saving {
       throw new IOException("the saved engine ran another stage");
     }
     var header = new In(readBlock(in));
+    var decoder = new SavedSymbols.Reader(codec.symbols());
     List<RowReader> readers = holders.stream().map(RowReader::new).toList();
     for (var block = new In(readBlock(in)); block.hasMore(); block = new In(readBlock(in))) {
       while (block.hasMore()) {
-        readers.get(block.index()).restore(Tuple.read(block), codec);
+        int holder = block.index();
+        if (holder == holders.size()) {
+          decoder.add(block.bytes());
+        } else {
+          readers.get(holder).restore(Tuple.read(block), decoder);
+        }
       }
     }
     return header;
@@ -161,18 +169,18 @@ final class Snapshot implements Engine.Saving {
   private static final class RowReader {
     private final Holder holder;
     private final boolean[] symbolic;
-    private final boolean[] all;
+
     private final long[] words;
 
     RowReader(Holder holder) {
       this.holder = holder;
       symbolic = Codec.symbolic(holder.store().types());
-      all = Codec.all(symbolic.length);
+
       words = new long[symbolic.length];
     }
 
-    void restore(Tuple tuple, Codec codec) {
-      codec.decode(tuple.values(), symbolic, all, words);
+    void restore(Tuple tuple, SavedSymbols.Reader decoder) {
+      decoder.decode(tuple.values(), symbolic, words);
       holder.restore(words, tuple.stamp(), tuple.need());
     }
   }

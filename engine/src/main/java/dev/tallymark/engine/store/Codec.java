@@ -1,5 +1,6 @@
 package dev.tallymark.engine.store;
 
+import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.seal.In;
@@ -10,6 +11,12 @@ import java.util.function.Consumer;
 
 /** Turns the form of {@link Values} into words and back. */
 public final class Codec {
+  /** Half of what a message may have. A row is copied several times on its way out of a node. */
+  private static final long MAX_ROW_BYTES =
+      Math.min(20 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  private static final long MAX_NEED_BYTES = 1 << 20;
+
   private final Symbols symbols;
   private final Values.Reader reader = new Values.Reader();
   private final Out out = new Out();
@@ -51,12 +58,52 @@ public final class Codec {
     }
   }
 
+  /**
+   * A row that is to be sent.
+   *
+   * @throws Runaway if it is too long, before any of it is written
+   */
   public byte[] encode(Store store, int row) {
+    long bytes = 0;
+    for (int column = 0; column < store.types().size(); column++) {
+      if (store.types().get(column) == Type.SYMBOL) {
+        bytes += symbols.listedLength(store.rows().get(row, column));
+      }
+    }
+    requireSendable(bytes);
+    if (store.need(row).nameBytes() > MAX_NEED_BYTES) {
+      throw new Runaway("the names of the depots that one tuple waits for take more than 1 MiB");
+    }
     out.clear();
     for (int column = 0; column < store.types().size(); column++) {
       write(store, row, column);
     }
-    return out.toBytes();
+    return out.take();
+  }
+
+  /** The same, for the results of a query. */
+  public byte[] encode(long[] words, boolean[] symbolic) {
+    long bytes = 0;
+    for (int column = 0; column < words.length; column++) {
+      bytes += symbolic[column] ? symbols.listedLength(words[column]) : 0;
+    }
+    requireSendable(bytes);
+    out.clear();
+    for (int column = 0; column < words.length; column++) {
+      if (symbolic[column]) {
+        symbols.write(words[column], out);
+      } else {
+        Values.writeNumber(out, words[column]);
+      }
+    }
+    return out.take();
+  }
+
+  /** A symbol is one word in a row, however long it is and however many columns have it. */
+  private static void requireSendable(long bytes) {
+    if (bytes > MAX_ROW_BYTES) {
+      throw new Runaway("a tuple of more than " + (MAX_ROW_BYTES >> 20) + " MiB cannot be sent");
+    }
   }
 
   /** Encodes one column of each row. */
@@ -66,7 +113,7 @@ public final class Codec {
       if (!store.isGone(row)) {
         out.clear();
         write(store, row, column);
-        reader.accept(out.toBytes());
+        reader.accept(out.take());
       }
     }
   }

@@ -32,9 +32,7 @@ public final class Packer {
 
   public void flush() {
     if (body.size() > 0) {
-      byte[] bytes = body.toBytes();
-      body.clear();
-      full.accept(bytes);
+      full.accept(body.take());
     }
   }
 

@@ -6,8 +6,6 @@ import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.view.SiteTrouble;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -20,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class AnswerCalls {
   private static final int SEAL_RETRY_MILLIS = 50;
   private static final int SEAL_TRIES = 100;
+  private static final int BYTES_A_ROW = 256;
 
   /** What a depot that has never closed is said to have closed through. */
   private static final long NEVER_CLOSED = -1;
@@ -87,23 +86,24 @@ final class AnswerCalls {
             session.<Optional<Tally.Held>>await(
                 (machines, done) -> machines.role().held(program, exchange.bearer().name(), done),
                 held ->
-                    exchange.reply(
-                        "application/json",
-                        Future.succeededFuture(
-                            Buffer.buffer(
-                                text(
-                                    held.orElseThrow(
-                                        () ->
-                                            Problem.unavailable(
-                                                "a shard did not answer, or no depot did"))))))));
+                    reply(
+                        exchange,
+                        held.orElseThrow(
+                            () ->
+                                Problem.unavailable("a shard did not answer, or no depot did")))));
   }
 
-  /** With no seal, and {@code final} false, so that no row can be taken for an answer. */
-  private static String text(Tally.Held held) {
+  private static void reply(Exchange exchange, Tally.Held held) {
     if (held.capped().isPresent()) {
       throw new Problem(403, "This call is refused, because " + held.capped().get() + ".");
     }
-    var text = new JsonText();
+    exchange.holdForReply(
+        held.rows().stream().mapToLong(row -> BYTES_A_ROW + 3L * row.values().length).sum());
+    LongText.reply(exchange, text -> write(text, held));
+  }
+
+  /** With no seal, and {@code final} false, so that no row can be taken for an answer. */
+  private static void write(JsonText text, Tally.Held held) {
     JsonGenerator json = text.json().writeStartObject().writeArrayPropertyStart("held");
     for (Tally.HeldRow row : held.rows()) {
       json.writeStartObject()
@@ -120,7 +120,7 @@ final class AnswerCalls {
       json.writeBooleanProperty("incomplete", true);
     }
     json.writeEndObject();
-    return text.raw("\n").finish();
+    text.raw("\n");
   }
 
   void seal(Exchange exchange) {

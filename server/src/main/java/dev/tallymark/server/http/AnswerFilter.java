@@ -39,9 +39,10 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
 
     private int compare(Object value) {
       if (!(constant instanceof Term.Numeric(long bits, Type type))) {
+        int[] wanted = ((Term.Symbol) constant).value().codePoints().toArray();
+        // The rest of a long value cannot change the order.
         return Arrays.compare(
-            ((String) value).codePoints().toArray(),
-            ((Term.Symbol) constant).value().codePoints().toArray());
+            ((String) value).codePoints().limit(wanted.length + 1).toArray(), wanted);
       }
       return switch (type) {
         case FLOAT ->

@@ -5,7 +5,6 @@ import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
-import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +30,9 @@ final class AnswerPage {
   private final Tally.Subscription subscription;
   private final List<Tally.Answer> answers = new ArrayList<>();
   private final ObjectNode rest = Json.object();
+  private final long nameBytes;
   private long bytes;
+  private long heapBytes;
   private int polls;
 
   AnswerPage(Session<Tally> session, Schema schema, Deployment program) {
@@ -42,6 +43,7 @@ final class AnswerPage {
     limit = exchange.query("limit").map(AnswerPage::limit).orElse(USUAL_LIMIT);
     List<Relation> outputs = session.ask(machines -> machines.role().outputs(program));
     filter = AnswerFilter.of(exchange, outputs);
+    nameBytes = outputs.stream().mapToLong(JsonText::nameBytes).max().orElse(1);
     rest.put("origin", program.origin()).putObject("outputs");
     outputs.forEach(it -> rest.withObjectProperty("outputs").set(it.name(), AskJson.columns(it)));
     Optional<String> after = exchange.query("after");
@@ -54,10 +56,19 @@ final class AnswerPage {
 
   void read() {
     session.exchange().requireValidToken();
-    int wanted = Math.min(limit - answers.size(), Tally.Subscription.EVENTS_A_POLL);
+    int wanted =
+        Math.clamp(
+            MAX_BYTES / nameBytes,
+            1,
+            Math.min(limit - answers.size(), Tally.Subscription.EVENTS_A_POLL));
     session.ask(_ -> subscription.poll(wanted)).stream().filter(filter::passes).forEach(this::take);
+    session.exchange().holdForReply(heapBytes);
     boolean more = session.ask(_ -> subscription.unread()) > 0;
-    if (more && answers.size() < limit && bytes < MAX_BYTES && ++polls < MAX_POLLS) {
+    boolean full =
+        answers.size() >= limit
+            || bytes >= MAX_BYTES
+            || (!answers.isEmpty() && session.exchange().isReplyMemoryCrowded());
+    if (more && !full && ++polls < MAX_POLLS) {
       session.exchange().later(this::read);
       return;
     }
@@ -65,18 +76,15 @@ final class AnswerPage {
       throw new Problem(404, "The program has been removed.");
     }
     rest.put("more", more).put("next", session.<String>ask(_ -> subscription.cursor()));
-    session
-        .exchange()
-        .reply(
-            "application/json",
-            session.exchange().loop().vertx().executeBlocking(this::body, false));
+    LongText.reply(session.exchange(), this::write);
   }
 
   private void take(Tally.Event event) {
     switch (event) {
       case Tally.Answer answer -> {
         answers.add(answer);
-        bytes += answer.values().length;
+        bytes += answer.values().length + JsonText.nameBytes(answer.relation());
+        heapBytes += Events.heapBytes(answer);
       }
       case Tally.Progress progress -> rest.put("through", progress.through());
       case Tally.Expired expired -> rest.put("expired_through", expired.through());
@@ -84,10 +92,12 @@ final class AnswerPage {
     }
   }
 
-  /** No line of JSON has a line break in it. */
-  private Buffer body() {
-    String list = Events.lines(schema, since, answers).strip().replace('\n', ',');
-    return Buffer.buffer("{\"answers\":[" + list + "]," + rest.toString().substring(1) + "\n");
+  private void write(JsonText text) {
+    text.raw("{\"answers\":[");
+    for (int i = 0; i < answers.size(); i++) {
+      Events.object(text.raw(i == 0 ? "" : ","), schema, since, answers.get(i));
+    }
+    text.raw("],").raw(rest.toString().substring(1)).raw("\n");
   }
 
   private static int limit(String text) {

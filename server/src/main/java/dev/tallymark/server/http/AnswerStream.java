@@ -19,6 +19,9 @@ final class AnswerStream {
   /** A stream that spoke just after one look is silent for two periods, and 15 s is promised. */
   private static final int KEEP_ALIVE_MILLIS = 5_000;
 
+  /** A batch that may make more text than this is written in pieces, on another thread. */
+  private static final long MAX_BYTES_AT_ONCE = 2 << 20;
+
   private final Session<Tally> session;
   private final Exchange exchange;
   private final Supplier<Schema> schema;
@@ -27,6 +30,7 @@ final class AnswerStream {
   private long since;
   private boolean scheduled;
   private boolean spoke;
+  private boolean writingPieces;
 
   AnswerStream(Session<Tally> session, Supplier<Schema> schema) {
     this.session = session;
@@ -74,6 +78,9 @@ final class AnswerStream {
 
   private void pump() {
     scheduled = false;
+    if (writingPieces) {
+      return;
+    }
     exchange.requireValidToken();
     Tally.Subscription source = requireNonNull(subscription);
     if (session.ask(_ -> source.ended())) {
@@ -89,12 +96,33 @@ final class AnswerStream {
             .toList();
     if (!events.isEmpty()) {
       spoke = true;
-      exchange.response().write(Events.text(schema.get(), since, events));
+      write(schema.get(), events);
     }
   }
 
+  private void write(Schema known, List<Tally.Event> events) {
+    if (events.stream().mapToLong(Events::textBytes).sum() <= MAX_BYTES_AT_ONCE) {
+      var text = new JsonText();
+      Events.write(text, known, since, events);
+      exchange.response().write(text.finish());
+      return;
+    }
+    // With no room the stream is broken off, and its client resumes.
+    exchange.holdForReply(events.stream().mapToLong(Events::heapBytes).sum());
+    writingPieces = true;
+    LongText.append(
+        exchange,
+        text -> Events.write(text, known, since, events),
+        () -> {
+          writingPieces = false;
+          exchange.holdForReply(0);
+          exchange.response().drainHandler(_ -> wake());
+          wake();
+        });
+  }
+
   private void keepAlive() {
-    if (!spoke && !exchange.response().writeQueueFull()) {
+    if (!spoke && !writingPieces && !exchange.response().writeQueueFull()) {
       exchange.response().write(": keep-alive\n\n");
     }
     spoke = false;

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code POST /v1/ask}: a program's answers over history, one on each line. */
@@ -105,6 +107,10 @@ final class AskCall {
     if (!exchange.response().headWritten()) {
       throw problem;
     }
+    if (exchange.isMidLine()) {
+      // Broken off, the stream cannot pass for a whole one.
+      throw problem;
+    }
     exchange.response().write(Json.object().set("error", problem.body()) + "\n");
     exchange.end();
   }
@@ -119,7 +125,7 @@ final class AskCall {
         exchange.later(() -> exchange.remarks().set("guesses", Json.tree(ask.guesses())));
       }
       if (verbose) {
-        write(Json.object().set("question", AskJson.question(ask)) + "\n");
+        writeLine(Json.object().set("question", AskJson.question(ask)));
       }
       while (true) {
         Question.Batch batch = ask.next();
@@ -127,8 +133,13 @@ final class AskCall {
         long now = System.nanoTime();
         if (!batch.answers().isEmpty() || now - startedAt > HEAD_NANOS) {
           write(
-              Events.lines(
-                  steps.genesis().schema(), ask.covered().since().orElse(0), batch.answers()));
+              text ->
+                  Events.lines(
+                      text,
+                      steps.genesis().schema(),
+                      ask.covered().since().orElse(0),
+                      batch.answers()));
+          steps.releaseAnswers();
         }
         if (batch.state() instanceof Question.Complete complete) {
           finish(complete);
@@ -138,7 +149,7 @@ final class AskCall {
             && now - toldAt > PROGRESS_NANOS
             && batch.state() instanceof Question.Running(long through)) {
           ObjectNode progress = AskJson.progress(through, count, ask.usage());
-          write(Json.object().set("progress", progress) + "\n");
+          writeLine(Json.object().set("progress", progress));
           toldAt = System.nanoTime();
         }
       }
@@ -157,19 +168,13 @@ final class AskCall {
           });
     }
 
-    private void write(String text) {
-      steps.<Boolean>onLoop(
-          done -> {
-            begin();
-            if (!text.isEmpty()) {
-              exchange.response().write(text);
-            }
-            if (exchange.response().writeQueueFull()) {
-              exchange.response().drainHandler(_ -> done.accept(true));
-            } else {
-              done.accept(true);
-            }
-          });
+    private void writeLine(JsonNode line) {
+      write(text -> text.tree(line).raw("\n"));
+    }
+
+    private void write(Consumer<JsonText> text) {
+      steps.requirePresent();
+      new LongText(exchange, this::begin).writeAll(text);
     }
 
     private void begin() {

@@ -1,13 +1,13 @@
 package dev.tallymark.server.http;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.log.Entries;
 import dev.tallymark.engine.AddedColumns;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.server.Budget;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.host.Supervisor;
-import io.vertx.core.Future;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,7 +30,11 @@ final class DepotCalls {
 
   private static final double FACTS_SHARE_OF_HEAP = 0.7;
 
+  /** Rows are copied as they are forwarded, logged and replicated, and the peer's come as well. */
+  private static final double ROWS_SHARE_OF_HEAP = 1.0 / 16;
+
   private final Budget factMemory = Budget.ofHeap(FACTS_SHARE_OF_HEAP);
+  private final Budget rowMemory = Budget.ofHeap(ROWS_SHARE_OF_HEAP);
   private final String depot;
   private final Supplier<Schema> schemas;
   private final Supervisor<Depot> supervisor;
@@ -135,11 +139,14 @@ final class DepotCalls {
   /** Parses each piece of a body, and counts its facts until the exchange is finished. */
   private Consumer<byte[]> withinFactMemory(Exchange exchange, FactLines facts) {
     var taken = new AtomicLong();
+    var takenForRows = new AtomicLong();
     exchange.whenFinished(() -> factMemory.release(taken.get()));
+    exchange.whenFinished(() -> rowMemory.release(takenForRows.get()));
     return piece -> {
       facts.accept(piece);
       long needed = (long) HEAP_BYTES_PER_FACT * facts.count();
       factMemory.take(needed - taken.getAndSet(needed));
+      rowMemory.take(facts.bytes() - takenForRows.getAndSet(facts.bytes()));
       long most = factMemory.limit() / HEAP_BYTES_PER_FACT;
       if (facts.count() > most) {
         throw new Problem(
@@ -147,7 +154,7 @@ final class DepotCalls {
             "This node's heap has room for %d facts in one request. Nothing was stored. Send fewer at a time."
                 .formatted(most));
       }
-      if (!factMemory.hasRoomFor(0)) {
+      if (!factMemory.hasRoomFor(0) || !rowMemory.hasRoomFor(0)) {
         throw Problem.overloaded();
       }
     };
@@ -298,6 +305,7 @@ final class DepotCalls {
           if (page.isEmpty()) {
             throw Problem.unavailable("it cannot be sure that it has every acknowledged fact");
           }
+          session.exchange().holdForReply(Entries.weight(page.get().rows()));
           if (from.isEmpty()) {
             session.exchange().beginStream("application/x-ndjson");
           }
@@ -308,18 +316,21 @@ final class DepotCalls {
   // The next page is read only when the socket has taken this one.
   private void send(Session<Depot> session, int stream, Depot.Page page) {
     Exchange exchange = session.exchange();
-    var text = new JsonText();
     Schema schema = schemas.get();
     Relation relation = schema.streams().get(stream);
     var added = new AddedColumns(schema.layout(relation));
-    page.rows().forEach(row -> text.row(relation, added.whole(row)).raw("\n"));
-    Future<Void> written = exchange.response().write(text.finish());
     Optional<byte[]> next = page.next();
-    if (next.isEmpty()) {
-      exchange.end();
-    } else {
-      written.onSuccess(_ -> exchange.after(0, () -> page(session, stream, next)));
-    }
+    LongText.append(
+        exchange,
+        text -> page.rows().forEach(row -> text.row(relation, added.whole(row)).raw("\n")),
+        () -> {
+          exchange.holdForReply(0);
+          if (next.isEmpty()) {
+            exchange.end();
+          } else {
+            page(session, stream, next);
+          }
+        });
   }
 
   int stream(String name, int status) {

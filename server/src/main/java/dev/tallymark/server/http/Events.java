@@ -9,10 +9,28 @@ import tools.jackson.core.JsonGenerator;
 
 /** Answers and progress, as server-sent events. */
 final class Events {
+  private static final int BYTES_AN_EVENT = 256;
+
   private Events() {}
 
-  static String text(Schema schema, long since, List<Tally.Event> events) {
-    var text = new JsonText();
+  /** About what an event takes on the heap while it is written: its bytes, and their text. */
+  static long heapBytes(Tally.Event event) {
+    long bytes = BYTES_AN_EVENT + event.cursor().length();
+    return event instanceof Tally.Answer answer
+        ? bytes
+            + 3L * answer.values().length
+            + answer.seal().orElse("").length()
+            + answer.need().nameBytes()
+        : bytes;
+  }
+
+  /** About the most that its text may have. A control character takes six there. */
+  static long textBytes(Tally.Event event) {
+    return 2 * heapBytes(event)
+        + (event instanceof Tally.Answer answer ? JsonText.nameBytes(answer.relation()) : 0);
+  }
+
+  static void write(JsonText text, Schema schema, long since, List<Tally.Event> events) {
     for (Tally.Event event : events) {
       text.raw("event: ").raw(nameOf(event)).raw("\n");
       if (!event.cursor().isEmpty()) {
@@ -31,19 +49,20 @@ final class Events {
       json.writeEndObject();
       text.raw("\n\n");
     }
-    return text.finish();
   }
 
   /** Answers alone, each as one line of JSON. */
-  static String lines(Schema schema, long since, List<Tally.Answer> answers) {
-    var text = new JsonText();
+  static void lines(JsonText text, Schema schema, long since, List<Tally.Answer> answers) {
     for (Tally.Answer answer : answers) {
-      text.json().writeStartObject();
-      answer(text, schema, since, answer);
-      text.json().writeEndObject();
+      object(text, schema, since, answer);
       text.raw("\n");
     }
-    return text.finish();
+  }
+
+  static void object(JsonText text, Schema schema, long since, Tally.Answer answer) {
+    text.json().writeStartObject();
+    answer(text, schema, since, answer);
+    text.json().writeEndObject();
   }
 
   private static String nameOf(Tally.Event event) {

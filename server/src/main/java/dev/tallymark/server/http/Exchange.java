@@ -33,14 +33,20 @@ public final class Exchange {
 
   private final RoutingContext context;
   private final Loop loop;
+  private final ReplyMemory replyMemory;
   private final List<Runnable> cleanups = new ArrayList<>();
   private boolean awaitsContinue;
   private boolean finished;
+  private boolean midLine;
   private Identities.@Nullable Identity identity;
   private int holds;
   private @Nullable ObjectNode remarks;
 
-  Exchange(RoutingContext context, Loop loop) {
+  private ReplyMemory.@Nullable Hold hold;
+  private @Nullable Thread writer;
+
+  Exchange(RoutingContext context, Loop loop, ReplyMemory replyMemory) {
+    this.replyMemory = replyMemory;
     this.context = context;
     this.loop = loop;
     awaitsContinue = "100-continue".equalsIgnoreCase(context.request().getHeader("Expect"));
@@ -233,6 +239,76 @@ public final class Exchange {
         .writeHead();
   }
 
+  /**
+   * Says how much memory the reply now takes before it is written, until this is called again or
+   * the exchange is over. It throws if there is no room.
+   */
+  void holdForReply(long bytes) {
+    if (finished || (hold == null && bytes == 0)) {
+      return;
+    }
+    if (hold == null) {
+      ReplyMemory.Hold own = replyMemory.open(bearer().name(), () -> refuse(Problem.overloaded()));
+      whenFinished(() -> own.resize(0));
+      hold = own;
+    }
+    if (!hold.resize(bytes)) {
+      throw replyMemory.couldHold(bytes)
+          ? Problem.overloaded()
+          : new Problem(413, "The reply is too large for this node's heap. Ask for less.");
+    }
+  }
+
+  /** Whether a reply that may be cut short should be. */
+  boolean isReplyMemoryCrowded() {
+    return replyMemory.isCrowded();
+  }
+
+  /** The thread is interrupted when the exchange is over. */
+  void setWriter(Thread thread) {
+    writer = thread;
+    if (finished) {
+      thread.interrupt();
+    }
+  }
+
+  /** Runs at once, or when the client has read enough. This replaces any handler of drains. */
+  void whenWritable(Runnable then) {
+    if (!response().writeQueueFull()) {
+      then.run();
+      return;
+    }
+    setStalled(true);
+    response()
+        .drainHandler(
+            _ -> {
+              setStalled(false);
+              response().drainHandler(null);
+              then.run();
+            });
+  }
+
+  private void setStalled(boolean stalled) {
+    if (hold != null) {
+      hold.setStalled(stalled);
+    }
+  }
+
+  void writePiece(String text) {
+    midLine = !text.endsWith("\n");
+    response().write(text);
+  }
+
+  /** Whether the last piece has left a line unfinished. */
+  boolean isMidLine() {
+    return midLine;
+  }
+
+  void end(String last) {
+    response().end(last);
+    finish();
+  }
+
   void end() {
     response().end();
     finish();
@@ -264,6 +340,9 @@ public final class Exchange {
       finished = true;
       cleanups.forEach(Runnable::run);
       cleanups.clear();
+      if (writer != null) {
+        writer.interrupt();
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.language.core.ColumnLayout;
 import dev.tallymark.language.core.Relation;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class FactLines {
   /** Blanks around a fact do not count. */
   static final int MAX_LINE_BYTES = 1 << 20;
+
+  /**
+   * Of the facts as they are stored, with their defaults. The owner takes no more than one message
+   * can carry, and a small heap must have room for the copies that both members' calls make.
+   */
+  static final long MAX_ROWS_BYTES =
+      Math.min(Depot.MAX_APPEND_BYTES, Runtime.getRuntime().maxMemory() / 16);
 
   private PlainFactParser plain;
   private Relation stream;
@@ -65,6 +73,7 @@ final class FactLines {
       if (end != PlainFactParser.NOT_PLAIN && end < limit && piece[end] == '\n') {
         plain.addTo(rows, piece);
         lines.add(line++);
+        requireRoom();
       } else {
         end = endOfLine(piece, start);
         if (end == piece.length) {
@@ -112,6 +121,11 @@ final class FactLines {
   /** How many facts it holds so far. */
   int count() {
     return rows.size();
+  }
+
+  /** How many bytes those facts take. */
+  int bytes() {
+    return rows.bytes();
   }
 
   /** Keeps the start of a line that the next piece will go on with. */
@@ -198,6 +212,17 @@ final class FactLines {
       } else {
         refuse(problem);
       }
+    }
+    requireRoom();
+  }
+
+  /** After each line, since defaults may make a row thousands of times as long as its line. */
+  private void requireRoom() {
+    if (rows.bytes() > MAX_ROWS_BYTES) {
+      throw new Problem(
+          413,
+          "With their defaults, the facts of one request may take %d bytes here. Nothing was stored. Send fewer at a time."
+              .formatted(MAX_ROWS_BYTES));
     }
   }
 

@@ -4,18 +4,41 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.server.Json;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
 
 /** Gathers many JSON values, and the text between them, for one write. */
 final class JsonText {
+  private static final int BYTES_A_MEMBER = 4;
   private static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
 
-  private final StringWriter text = new StringWriter();
-  private final JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), text);
+  private final Writer text;
+  private final JsonGenerator json;
+
+  JsonText() {
+    this(new StringWriter());
+  }
+
+  JsonText(Writer text) {
+    this.text = text;
+    json = JSON.createGenerator(ObjectWriteContext.empty(), text);
+  }
+
+  /** What the names of a relation and its columns add to each of its rows. */
+  static long nameBytes(Relation relation) {
+    long bytes = relation.name().length();
+    for (Column column : relation.columns()) {
+      bytes += column.name().length() + BYTES_A_MEMBER;
+    }
+    return bytes;
+  }
 
   JsonGenerator json() {
     return json;
@@ -52,6 +75,22 @@ final class JsonText {
     }
   }
 
+  /** Writes a tree without making one string of it. */
+  JsonText tree(JsonNode tree) {
+    Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(flushed(), tree);
+    return this;
+  }
+
+  private Writer flushed() {
+    json.flush();
+    return text;
+  }
+
+  void close() {
+    json.close();
+  }
+
+  /** Only if it was made with no writer. */
   String finish() {
     json.close();
     return text.toString();

@@ -11,6 +11,7 @@ import dev.tallymark.server.CompilingExaminer;
 import dev.tallymark.server.QuestionCompiler;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.question.Caller;
+import dev.tallymark.tally.question.Question;
 import dev.tallymark.tally.question.QuestionFailed;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,9 @@ final class QuestionThreads {
 
   /** Analysts may share a token, so this is generous. It still leaves room for others. */
   private static final int MAX_OPEN_PER_AUTHOR = 192;
+
+  /** An ordinary batch of answers has less, and the number of questions is bounded. */
+  private static final long UNCOUNTED_BYTES = 1 << 20;
 
   private final Genesis genesis;
   private final QuestionCompiler compiler;
@@ -53,7 +57,7 @@ final class QuestionThreads {
     }
     open++;
     openByAuthor.merge(author, 1, Integer::sum);
-    var caller = new Steps(session, author);
+    var caller = new Steps(session, author, failed);
     Thread thread =
         Thread.ofVirtual().name("asking").start(() -> run(exchange, caller, steps, failed));
     exchange.whenFinished(
@@ -97,9 +101,13 @@ final class QuestionThreads {
   final class Steps implements Caller {
     private final Session<Tally> session;
     private final QuestionCompiler.Client client;
+    private final Consumer<Problem> failed;
     private volatile boolean gone;
 
-    private Steps(Session<Tally> session, String author) {
+    private long answerBytes;
+
+    private Steps(Session<Tally> session, String author, Consumer<Problem> failed) {
+      this.failed = failed;
       this.session = session;
       client = new QuestionCompiler.Client(author, () -> gone);
     }
@@ -122,8 +130,46 @@ final class QuestionThreads {
                   (machines, reply) ->
                       call.make(
                           new Node(machines.role(), machines.catalog(), session::whenFinished),
-                          reply),
+                          result -> {
+                            if (!(result instanceof Question.Batch batch) || holds(batch)) {
+                              reply.accept(result);
+                            }
+                          }),
                   done));
+    }
+
+    /**
+     * Counts answers as soon as they have been read, before the next question reads its own. If
+     * there is no room, the call fails.
+     */
+    private boolean holds(Question.Batch batch) {
+      Exchange exchange = session.exchange();
+      answerBytes += batch.answers().stream().mapToLong(Events::heapBytes).sum();
+      try {
+        exchange.holdForReply(Math.max(0, answerBytes - UNCOUNTED_BYTES));
+        return true;
+      } catch (Problem noRoom) {
+        exchange.later(() -> failed.accept(noRoom));
+        return false;
+      }
+    }
+
+    /** The answers so far are no longer kept. */
+    void releaseAnswers() {
+      session
+          .exchange()
+          .later(
+              () -> {
+                answerBytes = 0;
+                session.exchange().holdForReply(0);
+              });
+    }
+
+    /** Throws if the caller has gone. */
+    void requirePresent() {
+      if (gone) {
+        throw new CancellationException();
+      }
     }
 
     /** Runs a step of the handler, and waits until that calls back. */

@@ -27,6 +27,8 @@ public final class Routes {
   private final Loop loop;
   private final Router router;
   private final Traffic traffic = new Traffic();
+  private final ReplyMemory replyMemory =
+      new ReplyMemory(Runtime.getRuntime().maxMemory() / 8, () -> System.nanoTime() / 1_000_000);
   private final Map<String, SortedMap<String, Consumer<Exchange>>> paths = new LinkedHashMap<>();
 
   private @Nullable HttpServer server;
@@ -78,7 +80,7 @@ public final class Routes {
   }
 
   private void dispatch(RoutingContext context, SortedMap<String, Consumer<Exchange>> methods) {
-    var exchange = new Exchange(context, loop);
+    var exchange = new Exchange(context, loop, replyMemory);
     Consumer<Exchange> handler = methods.get(context.request().method().name());
     if (handler == null) {
       String allowed = String.join(", ", methods.keySet());

@@ -88,7 +88,10 @@ final class Trial {
 
   private void take(int send, Tuple tuple) {
     if (plan.stages().getFirst().sends().get(send) instanceof Send.Answer answer) {
-      answerBytes += tuple.values().length;
+      answerBytes +=
+          tuple.values().length
+              + tuple.need().nameBytes()
+              + JsonText.nameBytes(plan.outputs().get(answer.output()));
       if (answers.size() == MAX_ANSWERS || answerBytes > MAX_ANSWER_BYTES) {
         throw new Runaway(
             "it has more than " + MAX_ANSWERS + " answers, or more than 1 MiB of them");

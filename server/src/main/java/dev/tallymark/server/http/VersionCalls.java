@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls programs) {
   private static final int DIFF_CONTEXT_LINES = 3;
 
-  /** A comparison takes up to the square of this, on the node's own thread. */
+  /** A comparison takes up to the square of this. */
   private static final int MAX_DIFF_LINES = 400;
 
   static boolean asksToReplace(Exchange exchange) {
@@ -86,7 +86,10 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         session,
         program -> {
           Revisions revisions = session.ask(machines -> machines.catalog().current().revisions());
-          exchange.reply(200, json(program, revisions));
+          // The sources are the catalog's own, and a comparison has two of them at most.
+          exchange.holdForReply(
+              program.history().stream().mapToLong(one -> 4L * one.source().length()).sum());
+          LongText.reply(exchange, text -> text.tree(json(program, revisions)).raw("\n"));
         });
   }
 

@@ -62,7 +62,7 @@ final class WhyCall {
           exchange.later(
               () -> {
                 exchange.requireValidToken();
-                exchange.reply(200, reply);
+                LongText.reply(exchange, text -> text.tree(reply).raw("\n"));
               });
         },
         problem -> {

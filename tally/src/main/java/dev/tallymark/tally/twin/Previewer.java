@@ -181,8 +181,14 @@ final class Previewer {
       }
       List<String> awaits = isAnswer ? behind(tuple.need()) : List.of();
       bytes +=
-          BYTES_A_TUPLE + tuple.values().length + awaits.stream().mapToInt(String::length).sum();
-      tuples.add(new Preview.Sent(new Item.Derived(planned.id(), stage, send, tuple), awaits));
+          BYTES_A_TUPLE
+              + tuple.values().length
+              + tuple.need().nameBytes()
+              + awaits.stream().mapToInt(String::length).sum();
+      // One that passes the limit by far is left out, and the preview is then incomplete.
+      if (bytes <= 2 * MAX_SENT_BYTES) {
+        tuples.add(new Preview.Sent(new Item.Derived(planned.id(), stage, send, tuple), awaits));
+      }
     }
 
     private List<String> behind(Need need) {

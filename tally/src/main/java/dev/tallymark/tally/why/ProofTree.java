@@ -24,6 +24,10 @@ import java.util.Set;
 /** Grows the tree of an explanation. Each node whose children are still unknown has a task. */
 final class ProofTree {
   private static final int MAX_NODES = 600;
+
+  /** Of the names and symbols that the nodes show. Many may show the same one. */
+  private static final long MAX_CHARS = 16 << 20;
+
   private static final int AGGREGATE_SAMPLE = 25;
   private static final int WITNESS_SAMPLE = 10;
   private static final int MAX_TEXT_CHARS = 2_000;
@@ -47,6 +51,7 @@ final class ProofTree {
   private final TickArithmetic ticks;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private int nodes;
+  private long chars;
 
   ProofTree(Subject subject, TickArithmetic ticks) {
     this.subject = subject;
@@ -145,7 +150,7 @@ final class ProofTree {
 
   private void show(Reason parent, Search search, Found found) {
     for (Literal literal : search.shown()) {
-      if (nodes >= MAX_NODES) {
+      if (nodes >= MAX_NODES || chars >= MAX_CHARS) {
         parent.markIncomplete();
         return;
       }
@@ -231,7 +236,15 @@ final class ProofTree {
           case Relation.Derived _ -> Reason.Kind.RULE;
           default -> Reason.Kind.STATIC;
         };
-    return new Reason(kind, Optional.of(atom.relation()), rowOf(atom, values));
+    return new Reason(kind, Optional.of(atom.relation()), counted(rowOf(atom, values)));
+  }
+
+  private Map<String, Term> counted(Map<String, Term> row) {
+    row.forEach(
+        (name, value) ->
+            chars +=
+                name.length() + (value instanceof Term.Symbol(String text) ? text.length() : 0));
+    return row;
   }
 
   private Reason nodeOf(Reason.Kind kind, Literal.Point point, Map<Variable, Term> values) {
@@ -242,7 +255,7 @@ final class ProofTree {
         row.putIfAbsent(variable.name().replaceFirst("#.*", ""), value);
       }
     }
-    return new Reason(kind, Optional.empty(), row).withText(textOf(point));
+    return new Reason(kind, Optional.empty(), counted(row)).withText(textOf(point));
   }
 
   /** A private column is left out even if the rule has a constant there. */
