@@ -107,7 +107,7 @@ final class ReplyMemory {
         .filter(
             hold ->
                 hold.stalledSince <= now - STALL_MILLIS
-                    || (!hold.owner.equals(asking.owner) && heldBy(hold.owner) - hold.bytes >= own))
+                    || (!hold.owner.equals(asking.owner) && heldBy(hold.owner) > 2 * own))
         .min(
             Comparator.<Hold>comparingLong(hold -> -heldBy(hold.owner))
                 .thenComparingLong(hold -> hold.stalledSince));

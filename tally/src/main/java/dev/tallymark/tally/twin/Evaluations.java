@@ -355,6 +355,8 @@ final class Evaluations {
   private void wake(long program) {
     if (running.get(program) instanceof Evaluation evaluation) {
       rouse(evaluation);
+      // Its memory no longer counts, so it must be free before the others have had their turns.
+      evaluation.leash().stopped().ifPresent(reason -> suspend(program, reason));
       again.run();
     }
   }
