@@ -15,14 +15,17 @@ import org.junit.jupiter.api.Test;
 class LongSymbolsTest {
   @Test
   void aRowThatRepeatsALongSymbolIsNeverBuilt() {
-    String columns = IntStream.range(0, 400).mapToObj(i -> "c" + i + ": symbol").collect(joining(","));
+    String columns =
+        IntStream.range(0, 400).mapToObj(i -> "c" + i + ": symbol").collect(joining(","));
     var rig =
         new Rig(
             ".decl o(%s)\n.output o\no(%s) :- scan(p, _, _)."
                 .formatted(columns, String.join(",", Collections.nCopies(400, "p"))));
     rig.scan("x".repeat(100_000), "d0", 1);
 
-    assertThatThrownBy(() -> rig.finish(1000)).isInstanceOf(Runaway.class).hasMessageContaining("cannot be sent");
+    assertThatThrownBy(() -> rig.finish(1000))
+        .isInstanceOf(Runaway.class)
+        .hasMessageContaining("cannot be sent");
     assertThat(rig.sent).isEmpty();
   }
 
@@ -48,7 +51,8 @@ class LongSymbolsTest {
     rig.restore(saved.toByteArray());
     rig.close(5_000);
     rig.finish(1000);
-    assertThat(rig.answers()).containsExactlyInAnyOrder(List.of(first, 199L), List.of(second, 200L));
+    assertThat(rig.answers())
+        .containsExactlyInAnyOrder(List.of(first, 199L), List.of(second, 200L));
   }
 
   @Test
@@ -58,12 +62,13 @@ class LongSymbolsTest {
             """
             .decl o(at: time)
             .output o
-            o(t) :- scan(p, _, t), !{ scan(_, p, u), t < u, u <= t + 10 }.
-            """);
-    rig.scan("x".repeat(100_000), "d0", 1);
+            o(t) :- scan(_, _, t), !{ scan(_, "%s", u), t < u, u <= t + 10 }.
+            """.formatted("x".repeat(100_000))); rig.scan("p", "d0", 1);
     rig.close(100);
     rig.finish(1000);
 
-    assertThat(rig.sent).singleElement().satisfies(it -> assertThat(it.need().nameBytes()).isBetween(1L, 300L));
+    assertThat(rig.sent)
+        .singleElement()
+        .satisfies(it -> assertThat(it.need().nameBytes()).isBetween(1L, 300L));
   }
 }

@@ -50,7 +50,11 @@ class LargeMessagesTest {
             o(%s) :- scan{parcel: p, at: t}, n = count : { scan{parcel: p, at: u}, t < u, u <= t + 1h },
               a = cat(to_string(n), replace("%s", "x", "%s")).
             """
-                .formatted(String.join(",", names), String.join(",", Collections.nCopies(columns, "a")), "x".repeat(1000), "y".repeat(1000)));
+                .formatted(
+                    String.join(",", names),
+                    String.join(",", Collections.nCopies(columns, "a")),
+                    "x".repeat(1000),
+                    "y".repeat(1000)));
     fleet.scan("p", "d000", HOUR, "arrive");
     fleet.close(10 * HOUR, "d000");
     fleet.settle();

@@ -25,7 +25,19 @@ class LongRepliesIT {
 
   @BeforeAll
   static void up(@TempDir Path temp) throws Exception {
-    cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual", "--tally-heap", "256m", "--depot-heap", "64m");
+    cluster =
+        Cluster.up(
+            temp,
+            "--depots",
+            1,
+            "--tallies",
+            1,
+            "--clock",
+            "manual",
+            "--tally-heap",
+            "256m",
+            "--depot-heap",
+            "64m");
     tally = cluster.node("t0");
   }
 
@@ -41,28 +53,42 @@ class LongRepliesIT {
 
   @Test
   void aPageAndATrialCountTheNamesOfColumns() throws Exception {
-    String source = ".decl o(%s: number)\n.output o\no(n) :- n = range(0, 2000).".formatted("c".repeat(200_000));
+    String source =
+        ".decl o(%s: number)\n.output o\no(n) :- n = range(0, 2000)."
+            .formatted("c".repeat(200_000));
     deploy("names", source, 2_000);
 
     String page = tally.get("/v1/programs/names/rows?limit=10000").is(200).text();
     assertThat(page.length()).isBetween(200_000, 10 << 20);
     assertThat(page.contains("\"more\":true")).isTrue();
-    Reply trial = tally.insist("POST", "/v1/drafts/trial", Json.object().put("source", source).toString());
+    Reply trial =
+        tally.insist("POST", "/v1/drafts/trial", Json.object().put("source", source).toString());
     assertThat(trial.is(200).text().length()).isLessThan(2 << 20);
   }
 
   @Test
   void manyPagesAtOnceAreServedOrPutOff() throws Exception {
-    deploy("notes", ".decl o(n: number, s: symbol)\n.output o\no(n, \"%s\") :- n = range(0, 10000).".formatted("x".repeat(400)), 10_000);
+    deploy(
+        "notes",
+        ".decl o(n: number, s: symbol)\n.output o\no(n, \"%s\") :- n = range(0, 10000)."
+            .formatted("x".repeat(400)),
+        10_000);
 
     var request = tally.request("/v1/programs/notes/rows?limit=10000").build();
-    var replies = IntStream.range(0, 150).mapToObj(_ -> tally.http().sendAsync(request, BodyHandlers.discarding())).toList();
-    assertThat(replies.stream().map(reply -> reply.join().statusCode())).contains(200).isSubsetOf(200, 429);
+    var replies =
+        IntStream.range(0, 150)
+            .mapToObj(_ -> tally.http().sendAsync(request, BodyHandlers.discarding()))
+            .toList();
+    assertThat(replies.stream().map(reply -> reply.join().statusCode()))
+        .contains(200)
+        .isSubsetOf(200, 429);
   }
 
   @Test
   void aLongAnswerComesWholeInEveryWayWhileOthersDoNotReadIt() throws Exception {
-    String source = ".decl o(s: symbol)\n.output o\no(replace(\"%s\", \"x\", \"%s\")).".formatted("x".repeat(1000), "\\a\\a📦".repeat(300));
+    String source =
+        ".decl o(s: symbol)\n.output o\no(replace(\"%s\", \"x\", \"%s\"))."
+            .formatted("x".repeat(1000), "\\a\\a📦".repeat(300));
     String value = "\007\007📦".repeat(300_000);
     deploy("long", source, 1);
     var idle = new ArrayList<Socket>();
@@ -70,12 +96,15 @@ class LongRepliesIT {
       URI url = URI.create(tally.url());
       for (int i = 0; i < 2; i++) {
         idle.add(new Socket(url.getHost(), url.getPort()));
-        String call = "GET /v1/programs/long/answers HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n";
+        String call =
+            "GET /v1/programs/long/answers HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n";
         idle.getLast().getOutputStream().write(call.formatted(tally.token()).getBytes(UTF_8));
       }
       var values = new ArrayList<String>();
-      values.add(tally.get("/v1/programs/long/rows").is(200).json().at("/answers/0/row/s").asString());
-      String line = tally.insist("POST", "/v1/ask", source).is(200).text().lines().findFirst().orElseThrow();
+      values.add(
+          tally.get("/v1/programs/long/rows").is(200).json().at("/answers/0/row/s").asString());
+      String line =
+          tally.insist("POST", "/v1/ask", source).is(200).text().lines().findFirst().orElseThrow();
       values.add(Json.MAPPER.readTree(line).at("/row/s").asString());
       try (Subscriber subscriber = tally.subscribe("long")) {
         Shell.eventually("the answer", () -> !subscriber.answers().isEmpty());
@@ -92,9 +121,15 @@ class LongRepliesIT {
   @Test
   void anExplanationThatRepeatsALongValueIsCutShort() throws Exception {
     String atoms = IntStream.range(0, 150).mapToObj(i -> "b(x, " + i + ")").collect(joining(", "));
-    deploy("repeats", ".decl b(x: symbol, n: number)\nb(replace(\"%s\", \"x\", \"%s\"), n) :- n = range(0, 150).\n.decl o(n: number)\n.output o\no(1) :- %s.".formatted("x".repeat(1000), "y".repeat(1000), atoms), 1);
+    deploy(
+        "repeats",
+        ".decl b(x: symbol, n: number)\nb(replace(\"%s\", \"x\", \"%s\"), n) :- n = range(0, 150).\n.decl o(n: number)\n.output o\no(1) :- %s."
+            .formatted("x".repeat(1000), "y".repeat(1000), atoms),
+        1);
 
-    Reply why = tally.insist("POST", "/v1/programs/repeats/why", "{\"relation\": \"o\", \"row\": {\"n\": 1}}");
+    Reply why =
+        tally.insist(
+            "POST", "/v1/programs/repeats/why", "{\"relation\": \"o\", \"row\": {\"n\": 1}}");
     assertThat(why.is(200).json().get("incomplete").asBoolean()).isTrue();
     assertThat(why.text().length()).isLessThan(20 << 20);
   }
@@ -102,7 +137,10 @@ class LongRepliesIT {
   @Test
   void aDepotRefusesFactsThatItsHeapHasNoRoomToCopy() throws Exception {
     for (String member : List.of("d000-a", "d000-b")) {
-      String body = IntStream.range(0, 200).mapToObj(i -> Cluster.scan("P".repeat(60_000), "d000", i)).collect(joining());
+      String body =
+          IntStream.range(0, 200)
+              .mapToObj(i -> Cluster.scan("P".repeat(60_000), "d000", i))
+              .collect(joining());
       cluster.node(member).call("POST", "/v1/facts/scan", body).is(413);
     }
   }
@@ -110,6 +148,7 @@ class LongRepliesIT {
   private static void deploy(String name, String source, int answers) throws Exception {
     String path = "/v1/programs/" + name;
     assertThat(tally.insist("PUT", path, source).status()).isIn(200, 201);
-    Shell.eventually("the answers", () -> tally.get(path).json().at("/meters/answers").asInt(0) == answers);
+    Shell.eventually(
+        "the answers", () -> tally.get(path).json().at("/meters/answers").asInt(0) == answers);
   }
 }

@@ -14,9 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongDefaultsTest {
   /** The second line has an escape, and so takes the other parser. */
   @ParameterizedTest
-  @ValueSource(strings = {"{\"depot\":\"d000\",\"at\":1}\n", "{\"dep\\u006ft\":\"d000\",\"at\":1}\n"})
+  @ValueSource(
+      strings = {"{\"depot\":\"d000\",\"at\":1}\n", "{\"dep\\u006ft\":\"d000\",\"at\":1}\n"})
   void aSmallBodyIsRefusedAsSoonAsItsDefaultsHaveMadeItTooLarge(String line) {
-    String text = ".stream ping(depot: symbol owner, at: time clock, terms: symbol = \"%s\")".formatted("x".repeat(60_000));
+    String text =
+        ".stream ping(depot: symbol owner, at: time clock, terms: symbol = \"%s\")"
+            .formatted("x".repeat(60_000));
     Schema schema = Language.schema(new Source("schema.dl", text)).orElseThrow();
     Relation ping = schema.streams().getFirst();
     var facts = new FactLines(ping, schema.layout(ping), "d000");

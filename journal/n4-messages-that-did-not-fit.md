@@ -1,0 +1,12 @@
+# N4: a message that did not fit a frame halted its sender
+
+**How it showed.** A legal upload that left out a column with a long default halted the owner at every start. One call of `held` halted both twins.
+
+**Cause.** Only a body's own bytes were counted. A preview tested its size before it added a row, and not after.
+
+**Fix.** `FactLines` counts the rows after each line, and `DepotNode` refuses what no message could carry before anything is logged or forwarded. A preview leaves out a row that is too long, and is then incomplete.
+Going through the other senders found one more: a tuple's need could name depots without bound. A name that is too long for any depot is now cut short, and a need with over 1 MiB of names suspends its program.
+
+**Test.** `LargeMessagesTest`, `LongDefaultsTest` and `LongSymbolsTest`.
+
+**Cost.** A request whose facts take over 24 MiB with their defaults gets 413. A held row of over 2 MiB is not shown. An entry that an earlier build logged, and that fits no message, is not mended.
