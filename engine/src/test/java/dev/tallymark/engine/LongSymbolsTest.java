@@ -63,7 +63,9 @@ class LongSymbolsTest {
             .decl o(at: time)
             .output o
             o(t) :- scan(_, _, t), !{ scan(_, "%s", u), t < u, u <= t + 10 }.
-            """.formatted("x".repeat(100_000))); rig.scan("p", "d0", 1);
+            """
+                .formatted("x".repeat(100_000)));
+    rig.scan("p", "d0", 1);
     rig.close(100);
     rig.finish(1000);
 
