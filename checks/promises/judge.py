@@ -1,0 +1,477 @@
+"""Holds a history against the promises, by their ids in docs/promises.md. It reads only the record."""
+import bisect
+from collections import Counter, defaultdict
+from math import inf
+
+import model
+from history import History, Timeline, time_or
+
+
+class Verdict:
+    def __init__(self):
+        self.exercised, self.findings = Counter(), defaultdict(list)
+
+    def expect(self, holds, promises, otherwise, *details):
+        """`otherwise` names the kind of finding. The details are printed only if there is one."""
+        self.exercised[promises] += 1
+        if not holds:
+            self.findings[promises, otherwise].append(" ".join(map(str, details)))
+        return holds
+
+    def also(self, promises):
+        """Notes that the checks of answers went through a situation of which these promises speak."""
+        self.exercised[promises] += 1
+
+
+def judge(entries):
+    verdict = Verdict()
+    harness = [entry["trace"] for entry in entries if entry["kind"] == "harness failed"]
+    ended = any(entry["kind"] == "ended" for entry in entries)
+    verdict.expect(ended and not harness, "harness", "the check itself failed, or did not reach its end", *harness[:1])
+    if ended:
+        Judge(History(entries), verdict).run()
+    return verdict
+
+
+def need_of(label):
+    return tuple((need["stream"], need["through"], need["depots"] if need["depots"] == model.ALL else frozenset(need["depots"]))
+                 for need in label["needs"])
+
+
+class Judge:
+    def __init__(self, history, verdict):
+        self.history, self.of, self.expect, self.also = history, history.of, verdict.expect, verdict.also
+        self.end, self.labels = self.of["ending"][0]["through"], {}
+        self.overrun = set()  # programs with a version that was served beyond its end, which explains other findings
+        self.connections = defaultdict(list)
+        for connection in history.connections.values():
+            self.connections[connection["program"]].append(connection)
+
+    def run(self):
+        for check in (self.replies_to_scanners, self.audits, self.replacements, self.tables, self.refusals, self.final_catalog,
+                      self.questions, self.explanations, self.silences, self.healing, self.privacy):
+            check()
+        for program in self.history.programs.values():
+            if program.timeline:
+                self.answers(program)
+                self.subscribers(program)
+                self.suspensions(program)
+        self.evidence()
+        self.situations()
+
+    def at(self, entry):
+        return f"[{(entry['t'] - self.history.setting['t']) / 1000:.1f} s]"
+
+    def faults_between(self, begun, ended):
+        return [fault for fault in self.of["fault"] if fault["begun"] <= ended and begun <= fault["t"]]
+
+    # Facts
+
+    def replies_to_scanners(self):
+        history, first_sent = self.history, {}
+        for call in self.of["facts"]:
+            sent = first_sent.setdefault((call["stream"], tuple(call["facts"][0])), call["sent"])
+            status, late, where = call["status"], call["reply"].get("late", []), (self.at(call), call["node"], call["status"], call["reply"])
+            if status in (0, 429, 503):
+                continue
+            if call["purpose"] == "late":
+                self.expect(status == 409 and late == [1], "F4", "a late fact was not refused as such", *where)
+            elif call["purpose"] == "repeat":
+                expired = status == 409 and call["facts"][0][2] <= call["reply"].get("expired_through", -inf)
+                self.expect(status == 200 and not late or expired, "F3", "the retry of a stored fact was not acknowledged", *where)
+                if expired:
+                    self.expect(self.may_expire(call["depot"], call["facts"][0][2], call["t"]), "R1 R4", "a fact expired too soon", *where)
+            else:
+                self.expect(status == 200 and call["reply"]["acked"] == len(call["facts"]), "F3 F5", "a good batch was refused", *where)
+                for line in late:
+                    closed = history.closed(call["depot"], call["stream"], call["facts"][line][2])
+                    self.expect(closed <= call["t"], "F4 F12", "a fact was called late before its close was due", *where)
+                alone = [fault for fault in self.of["fault"] if fault["what"] != "cut" and fault["begun"] < sent and call["t"] < fault["t"]
+                         and any(node.startswith(call["depot"]) for node in fault["targets"])]
+                if not history.setting["spares"]:
+                    self.expect(not alone, "B1 F2", "a fact was acknowledged while a member was down", *where)
+        for close in self.of["close"]:
+            if close["status"] not in (0, 429, 503):
+                self.expect(close["status"] == 200, "F7", "a good close was refused", self.at(close), close["reply"])
+
+    def may_expire(self, depot, clock, moment):
+        retain = self.history.setting["retain"]
+        return retain is not None and clock <= self.history.furthest_close(moment, [depot]) - retain
+
+    def audits(self):
+        history = self.history
+        for audit in self.of["audit"]:
+            stream, where = audit["stream"].removesuffix("_late"), (self.at(audit), audit["node"], audit["stream"])
+            held = Counter(model.FACT[stream](*values) for values in audit["facts"])
+            acked = history.stored[stream] if stream == audit["stream"] else {fact: 0 for kept, fact in history.kept_late if kept == stream}
+            lost = [fact for fact, when in acked.items() if fact.depot == audit["depot"] and when < audit["sent"] and fact not in held]
+            lost_too_soon = [fact for fact in sorted(lost, key=lambda fact: fact.at)[-1:] if not self.may_expire(fact.depot, fact.at, audit["t"])]
+            self.expect(not lost_too_soon, "B1 F1 F6" + " R1" * bool(history.setting["retain"]), "an acknowledged fact is gone", *where, lost_too_soon)
+            strangers = [fact for fact, count in held.items() if count > 1 or fact not in acked]
+            self.expect(not strangers, "F3 F4 F5 F6", "a depot holds a fact twice, or one that it refused", *where, strangers[:3])
+
+    # Answers
+
+    def answers(self, program):
+        first = {}
+        for connection in self.connections[program.name]:
+            for event in connection["events"]:
+                if event["kind"] == "answer":
+                    key = (program.row(event["row"]), event.get("version"), need_of(event["seal"]), event["seal"].get("id"),
+                           event["final"], event["seal"].get("since", 0))
+                    if key not in first or event["t"] < first[key]["t"]:
+                        first[key] = {**event, "node": connection["node"]}
+        for (row, number, *_), answer in first.items():
+            where = (self.at(answer), program.name, "at", answer["node"], row, "of version", number)
+            if found := self.derivations(program, row, number, answer["t"], where):
+                self.label(answer, found, program.since, where)
+
+    def derivations(self, program, row, number, moment, where):
+        """Those by which this version may give the row. If there is none, it says what is wrong."""
+        timeline, version = program.timeline, program.versions.get(number)
+        if not self.expect(version, "A7 V1", "an answer bears a version that is not listed", *where):
+            return []
+        found = timeline.derivations(row, version.after, version.through)
+        if not found and version.after == timeline.start:
+            found = timeline.before_start(row, version.shape, version.k)
+        own = [] if found else self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, [])
+        where += (f"which held for ({version.after}, {version.through}]; stamps:", [derivation.stamp for derivation in own])
+        mislabeled = not found and not own and timeline.derivations(row)
+        self.expect(not mislabeled, "A7 V1", "a true answer bears the wrong version", *where)
+        self.expect(found or own or mislabeled, "B2 L1 P9" + " A13" * (timeline.start > -inf or program.since > 0), "a false answer", *where)
+        if len(program.versions) > 1 or own:
+            static = any(derivation.stamp is model.STATIC for derivation in own)
+            stamp = None if static or not own else min(derivation.stamp for derivation in own)
+            late = stamp is not None and stamp > version.through
+            overtaken = late and moment < min((later["made_at"] for later in program.listed[number:] if time_or(later["from"], -inf) < stamp), default=inf)
+            if late or static:
+                self.overrun.add(program.name)
+            self.expect(not static, "B2 V2 V5", "an answer from static relations alone comes from a version that never held", *where)
+            self.expect(not overtaken, "B2 V1 V2", "a change was accepted at a time that a delivered answer had passed", *where)
+            self.expect(not late or overtaken, "B2 V1", "a version gave an answer beyond the end that it had been given", *where)
+            self.expect(not own or static or late, "B2 V1 V5", "an answer comes from a version that began after the answer's time", *where)
+        return found
+
+    def closes_in(self, needs):
+        return {(depot, stream): through for stream, through, depots in needs for depot in self.history.awaited(through, depots)}
+
+    def names_a_stranger(self, derivations):
+        """Only the closes of all others can show that a depot which has not joined has no facts."""
+        return any(depots != model.ALL and depots - self.history.awaited(through, depots) for found in derivations for _, through, depots in found.needs)
+
+    def label(self, answer, found, since, where):
+        seal, claimed = answer["seal"], self.closes_in(need_of(answer["seal"]))
+        wanted = [self.closes_in(derivation.needs) for derivation in found]
+        where += (seal,)
+        self.expect(answer["final"] is True and bool(seal.get("id")) == bool(seal["needs"]) and seal.get("since", 0) == max(since, 0),
+                    "B5 A7", "an answer is not labeled as it should be", *where)
+        if self.expect(any(all(claimed.get(key, -inf) >= through for key, through in need.items()) for need in wanted),
+                       "B5 A7", "a seal names less than the answer needs", *where):
+            self.expect(claimed in wanted or self.names_a_stranger(found), "B7 P9", "an answer waited for more than it needs", *where)
+        for need in [claimed] + wanted[:1] if len(wanted) == 1 else [claimed]:
+            early = [depot for (depot, stream), through in need.items() if self.history.heard(depot, stream, through) > answer["t"]]
+            if need:
+                self.expect(not early, "B4 B8 A6", "an answer came before a close that it needs", *where, "not heard:", early)
+        for joining in self.of["joining"]:
+            joined = self.history.joined_at.get(joining["depot"], inf)
+            if answer["t"] < joining["t"] and any(need["depots"] == model.ALL for need in seal["needs"]):
+                self.expect(all(need["through"] <= joined for need in seal["needs"]), "B4 G3", "a depot joined below an answer's need", *where)
+        if seal.get("id"):
+            self.labels[seal["id"]] = claimed
+
+    def subscribers(self, program):
+        subscribers, delivered = defaultdict(list), {}
+        for connection in self.connections[program.name]:
+            subscribers[connection["subscriber"]].append(connection)
+            delivered.update((program.row(event["row"]), event) for event in connection["events"] if event["kind"] == "answer")
+        lasting, last_looks = program.deleted_at == inf, 0
+        for connections in subscribers.values():
+            have, progress, expired = self.subscriber(program, connections)
+            if lasting and connections[0]["role"] != "visitor" and not self.cannot_be_resumed(program):
+                where = (program.name, connections[-1]["subscriber"], "at", connections[-1]["node"])
+                reached = self.expect(progress >= self.end, "B8 H2", "progress did not reach the last close", *where, progress, "<", self.end)
+                if reached and connections[0]["role"] == "last":
+                    self.nothing_withdrawn(program, delivered, have, expired, where)
+        for pages in self.of["pages"]:
+            if pages["program"] == program.name:
+                have, expired = set(map(program.row, pages["rows"])), time_or(pages["expired_through"], -inf)
+                lacking = [row for stamp, row in program.timeline.owed if expired < stamp <= time_or(pages["through"], -inf) and row not in have]
+                self.expect(not lacking, "A11", "the pages of /rows lack an answer", program.name, lacking[:3])
+
+    def nothing_withdrawn(self, program, delivered, have, expired, where):
+        gone, optional = [], []
+        for row in delivered.keys() - have:
+            version = program.versions.get(delivered[row].get("version"))
+            if version:
+                stamps = [found.stamp for found in self.history.evaluate(version.shape, version.k, version.tables, program.since).get(row, ())]
+                first = min((time_or(stamp, version.after + 1) for stamp in stamps), default=inf)
+                if expired < first <= self.end:
+                    (optional if first <= version.after else gone).append((row, "version", delivered[row]["version"], self.at(delivered[row])))
+        self.expect(not gone, "B3 B4 A5", "an answer that was delivered is not at a node in the end" + self.aftermath(program), *where, len(gone), gone[:3])
+        self.expect(not optional, "B2 A5", "an answer that also follows from facts before its version's start was delivered, and is not at a node in the end", *where, optional[:3])
+
+    def subscriber(self, program, connections):
+        """Follows one subscriber through its connections. Gives its rows, its progress and how far answers had expired."""
+        owed, checked, have, covered = program.timeline.owed, 0, set(), set()
+        furthest = expired = -inf
+        for connection in connections:
+            where = (program.name, connection["subscriber"], "at", connection["node"])
+            resumed = connection["cursor"] is not None
+            self.expect(connection["status"] in (200, 503), "A3 P2", "a subscription was refused", self.at(connection), *where, connection["status"])
+            here, progress = set(), -inf
+            for event in connection["events"]:
+                if event["kind"] == "answer":
+                    row = program.row(event["row"])
+                    self.expect(row not in here, "A2 V1", "an answer came twice on a connection", self.at(event), *where, row)
+                    if resumed:
+                        self.expect(row not in covered or not self.has_one_derivation(program, row, furthest), "A4",
+                                    "an answer that a progress had covered came again", self.at(event), *where, row, "progress", furthest)
+                    here.add(row)
+                    have.add(row)
+                elif event["kind"] == "expired":
+                    expired, kept = max(expired, event["through"]), self.history.setting["retain_answers"]
+                    self.expect(kept and event["through"] <= self.history.furthest_close(event["t"]) - kept, "R3",
+                                "answers expired too soon", self.at(event), *where, event["through"])
+                elif event["kind"] == "progress":
+                    self.expect(event["through"] >= progress, "A2", "progress went back on a connection", self.at(event), *where)
+                    progress = event["through"]
+                    due = bisect.bisect_left(owed, (progress + 1,))
+                    lacking = [(stamp, row) for stamp, row in owed[checked:due] if row not in have and not (expired > -inf and stamp <= expired)]
+                    self.expect(not lacking, "B2 A1" + " A3" * resumed, "progress came without an answer that it covers" + self.aftermath(program),
+                                self.at(event), *where, "through", progress, len(lacking), lacking[:3])
+                    if progress > furthest:
+                        covered = set(have) if len(have) > len(covered) else covered
+                    checked, furthest = max(checked, due), max(furthest, progress)
+                elif event["kind"] == "hangup" and self.is_calm(event["t"]):
+                    self.expect(False, "V3 P6", "a node hung up on a subscriber while nothing was wrong", self.at(event), *where)
+        return have, furthest, expired
+
+    def has_one_derivation(self, program, row, progress):
+        found = program.timeline.derivations(row)
+        return len(found) == 1 and found[0].stamp is not model.STATIC and found[0].stamp <= progress
+
+    def is_calm(self, moment):
+        before = [entry for entry in self.of["episode"] + self.of["healed"] if entry["t"] <= moment]
+        latest = max(before, key=lambda entry: entry["t"], default=None)
+        return latest is not None and latest["kind"] == "healed" and not latest["unwell"]
+
+    def cannot_be_resumed(self, program):
+        resumes = [call for call in self.of["resume"] if call["program"] == program.name]
+        return self.history.setting["retain"] and resumes and resumes[-1]["status"] == 422
+
+    def suspensions(self, program):
+        stopped = min((call["sent"] for call in self.of["suspend"] if call["program"] == program.name), default=inf)
+        emptied = min((fault["begun"] for fault in self.of["fault"] if fault["what"] == "empty" and len(fault["targets"]) > 1), default=inf)
+        for connection in self.connections[program.name]:
+            reasons = [(event["t"], event["reason"]) for event in connection["events"] if event["kind"] == "suspended"]
+            uncalled = [reason for moment, reason in reasons if not (moment > stopped and (" 0 steps" in reason or "steps more" in reason or "cap" in reason))
+                        and not (moment > emptied and "state is lost" in reason)]
+            self.expect(not uncalled, "P8", "an ordinary program was suspended", self.at(connection), program.name, uncalled[:1])
+            for moment, reason in reasons:
+                if " 0 steps" in reason and self.is_calm(moment):
+                    self.expect(not self.has_its_quotas_back(program, moment), "P1 P7", "a resume was confirmed, and did not give the quotas back", self.at(connection), program.name)
+        for meters in self.of["meters"]:
+            if meters["program"] == program.name and not self.cannot_be_resumed(program):
+                crowded = [twin for twin in meters["reply"].get("stopped_twins", ()) if "memory" in twin["reason"]]
+                self.expect(not crowded, "P8", "a twin has stopped an ordinary program for memory", program.name, crowded[:1])
+                self.expect("suspended" not in meters["reply"], "P7 H5", "a program is still suspended in the end", program.name, meters["reply"].get("suspended"))
+
+    def has_its_quotas_back(self, program, moment):
+        taken = [call for call in self.of["suspend"] if call["program"] == program.name and call["sent"] < moment]
+        return all(call["status"] in (200, 422) for call in taken) and any(
+            call["program"] == program.name and call["status"] == 200 and call["t"] < moment - 8000 and all(other["t"] < call["sent"] for other in taken)
+            for call in self.of["resume"])
+
+    def evidence(self):
+        history = self.history
+        for call in self.of["seal"]:
+            where = (self.at(call), call["program"], call["node"], call["seal"], call["status"])
+            if call["status"] == 200:
+                marks = {(mark["depot"], mark["stream"]): mark for mark in call["reply"]["marks"]}
+                short = [key for key, through in self.labels.get(call["seal"], {}).items() if key not in marks or marks[key]["through"] < through]
+                self.expect(not short, "B5 A8", "evidence does not cover the need", *where, short)
+                for key, mark in marks.items():
+                    true = bisect.bisect_right(history.clocks[key], mark["through"])
+                    made = mark["through"] <= history.joined_at.get(key[0], inf) or history.closed(*key, mark["through"]) <= call["t"]
+                    self.expect(mark["count"] == true and made, "B8 A8 F7", "a mark is not a close with its exact count", *where, mark, "held:", true)
+            elif call["t"] < history.programs[call["program"]].deleted_at:
+                needed = max(self.labels.get(call["seal"], {}).values(), default=-inf)
+                kept = history.setting["retain_answers"]
+                expired = call["status"] == 410 and kept and needed <= history.furthest_close(call["t"]) - kept
+                self.expect(expired or call["status"] in (0, 503) and not call["last"], "B5 A8", "a seal's id does not work", *where, call["reply"].get("detail"))
+
+    # Changes
+
+    def may_have_acted(self, call):
+        return call["status"] in (0, 200) or call["status"] == 503 and " may " in call["reply"].get("detail", "")
+
+    def replacements(self):
+        for call in self.of["restore"]:
+            program = self.history.programs[call["program"]]
+            if call["status"] == 200 and call["sent"] <= program.listed[call["reply"]["version"] - 1]["made_at"]:
+                self.not_passed(program, call["reply"]["start"], call)
+        for call in self.of["replace"]:
+            program, where = self.history.programs[call["program"]], (self.at(call), call["program"], call["status"], call["reply"].get("detail", ""))
+            listed = [version for version in program.listed if version["source"] == call["source"] and version["cause"] == "replaced"]
+            if call["status"] == 200:
+                start = call["reply"]["start"]
+                self.expect(call["start"] in (None, start) and [version["from"] for version in listed] == [start], "P1 V4",
+                            "a confirmed replacement is not listed once, at its time", *where, start, [version["from"] for version in listed])
+                self.not_passed(program, start, call)
+            elif not any(self.may_have_acted(other) for other in self.of["replace"] if other["source"] == call["source"]):
+                self.expect(not listed, "F5 V4", "a replacement that was refused took effect", *where)
+
+    def tables(self):
+        for call in self.of["table"]:
+            relation, where = call["relation"], (self.at(call), call["relation"], call["status"], call["reply"].get("detail", ""))
+            listed = [table.after for table in self.history.tables[relation][1:] if len(table.rows) == len(call["rows"])]
+            if call["status"] == 200:
+                start = call["reply"]["from"]
+                self.expect(call["start"] in (None, start) and listed == [time_or(start, -inf)], "P1 V5", "a confirmed table is not listed once, at its time", *where, listed)
+                for program in self.history.programs.values():
+                    if relation in model.SHAPES[program.shape].tables and program.deleted_at > call["t"]:
+                        self.not_passed(program, start, call)
+            elif not self.may_have_acted(call):
+                self.expect(not listed, "F5 V5", "a table that was refused took effect", *where)
+
+    def not_passed(self, program, start, call):
+        told = max((event["through"] for connection in self.connections[program.name] for event in connection["events"]
+                    if event["kind"] == "progress" and event["t"] < call["sent"]), default=-inf)
+        if not self.expect(told <= max(time_or(start, -inf), program.timeline.start if program.timeline else inf), "V2",
+                           "a change was accepted at a time that progress had passed", self.at(call), call["kind"], program.name, start, "<", told):
+            self.overrun.add(program.name)
+
+    def aftermath(self, program):
+        return ", where a version had been served beyond its end" * (program.name in self.overrun)
+
+    def refusals(self):
+        for kind in ("deploy", "replace", "restore", "table", "priority", "resume", "suspend", "uncap", "schema", "delete"):
+            for call in self.of[kind]:
+                status, detail = call["status"], call["reply"].get("detail", "")
+                where = (self.at(call), kind, call.get("program") or call.get("relation", ""), status, detail[:300])
+                if status == 422 and "expired" in detail:
+                    self.expect(self.history.setting["retain"] and not self.is_stored(call), "R2", "a call was refused for facts that are stored", *where)
+                else:
+                    too_late = status == 409 and kind in ("replace", "restore", "table")
+                    repeated = status == 404 and kind == "delete"
+                    self.expect(status in (0, 200, 201, 204, 429, 503) or too_late or repeated, "F5 P2", "a good call was refused for good", *where)
+
+    def is_stored(self, call):
+        """Whether the look-back of a refused deploy or replacement is surely above `expired_through`."""
+        if "source" not in call or "expired_through" not in call["reply"]:
+            return False
+        name, k, _ = model.identify(call["source"])
+        query, windows = call.get("query", call), model.SHAPES[name].look_back
+        reads_from = query.get("since") or -inf
+        if query.get("start") is not None and windows is not None:
+            reads_from = query["start"] - (windows * k if windows else 0)
+        return reads_from > call["reply"]["expired_through"]
+
+    def final_catalog(self):
+        lasting = {name for name, program in self.history.programs.items() if program.deleted_at == inf}
+        unsure = {call["program"].split("#")[0] for call in self.of["deploy"] if call["status"] == 0}
+        for listing in self.of["programs"]:
+            if listing["status"] != 200:
+                continue
+            listed = {program["name"]: program for program in listing["reply"]["programs"]}
+            self.expect(lasting <= set(listed) <= lasting | unsure, "P1 P2 P3 P4 Q2", "a node lists other programs than were confirmed", listing["node"], lasting ^ set(listed))
+            for name in lasting & set(listed):
+                possible, delayed = {self.history.programs[name].deploy["reply"]["priority"]}, set()
+                for call in self.of["priority"]:
+                    if call["program"] == name and call["status"] == 200:
+                        possible = {call["priority"]}
+                    elif call["program"] == name and call["status"] in (0, 503):
+                        delayed.add(call["priority"])
+                self.expect(listed[name]["priority"] in possible | delayed, "P1 P5 P6", "a program does not have the priority that was last confirmed", listing["node"], name, listed[name]["priority"], possible)
+
+    # Questions
+
+    def questions(self):
+        for ask in self.of["ask"]:
+            question = ask["lines"][0].get("question")
+            if not question:
+                continue
+            start, through, since = time_or(question["start"], -inf), time_or(question["through"], -inf), question["since"] or 0
+            where = (self.at(ask), "ask", ask["shape"], ask["k"], ask["query"], f"({start}, {through}] at", ask["node"])
+            timelines = [Timeline(self.history, [(start, ask["shape"], ask["k"])], since, as_of) for as_of in (inf, ask["t"], ask["sent"])]
+            answers = {tuple(line["row"][column] for column in model.column_names(ask["shape"])): line for line in ask["lines"] if "row" in line}
+            for row, answer in answers.items():
+                found = [timeline.derivations(row, through=max(through, start + 1)) or timeline.before_start(row, ask["shape"], ask["k"]) for timeline in timelines]
+                if self.expect(any(found), "B2 Q1", "a question got a false answer, or one beyond its time", *where, row):
+                    self.label(answer, next(filter(None, found)), since, where + (row,))
+                    self.expect(found[0], "B2 V2 V5", "a table was put in force at the time of a question's final answer", *where, row)
+            if ask["lines"][-1].get("done"):
+                lacking = min(([row for stamp, row in timeline.owed if stamp <= through and row not in answers] for timeline in timelines), key=len)
+                self.expect(not lacking, "Q1", "a question said done without an answer", *where, len(lacking), lacking[:3])
+
+    def explanations(self):
+        history, alert = self.history, self.history.programs["alert"]
+        rows, k = alert.timeline.rows(alert.timeline.pieces[0]), alert.timeline.pieces[0].k
+        scans = {fact[:5] for fact in history.stored["scan"]}
+        for call in self.of["why"]:
+            scan, reply = model.FACT["scan"](*call["scan"]), call["reply"]
+            where = (self.at(call), call["node"], scan[:5], call["status"], reply.get("verdict") or reply.get("detail"), reply.get("awaits"))
+            if call["status"] != 200:
+                self.expect(call["status"] in (0, 429, 503) or call["status"] == 422 and history.setting["retain"], "Q3", "why was refused", *where)
+                continue
+            needed, is_answer = history.awaited(scan.at + k, model.ALL), scan[:3] in rows
+            candidate = any(fact[:3] == scan[:3] and fact[4] != "delivered" for fact in scans)
+            confirmed = not history.wall and all(any(through >= scan.at + k and when < call["sent"] for through, when in history.closes_confirmed[depot, "scan"]) for depot in needed)
+            right = {"derived": is_answer and all(history.closed(depot, "scan", scan.at + k) <= call["t"] for depot in needed),
+                     "refuted": candidate and not is_answer,
+                     "no candidate": not candidate,
+                     "waiting": reply.get("unreachable") or candidate and not confirmed}
+            self.expect(right[reply["verdict"]], "Q3", "why gave a wrong verdict", *where)
+            shown = [tuple(fact.get(column) for column in model.COLUMNS["scan"][:5]) for fact in reply["facts"]]
+            self.expect(scans.issuperset(shown), "Q3", "why showed a fact that is not stored", *where)
+            self.expect(not any("signer" in fact for fact in reply["facts"]), "S1", "why showed a private column", *where)
+
+    # The fleet
+
+    def silences(self):
+        for silence in self.of["silence"]:
+            for name, promises in (("stream", "B3 B7"), ("local", "B7")):
+                came = any(event["kind"] == "answer" and event["t"] <= silence["t"] and event["row"]["depot"] == silence["other"] and event["row"]["at"] > silence["after"]
+                           for connection in self.connections[name] for event in connection["events"])
+                self.expect(came, promises, "a silent site held up answers that do not need it", self.at(silence), name, "load", silence["load"])
+        for call in self.of["waiting"]:
+            if call["status"] == 200:
+                self.expect(call["silent"] in [entry["depot"] for entry in call["reply"]["depots"]], "A9", "waiting does not name the silent depot", self.at(call), call["reply"])
+
+    def healing(self):
+        for healed in self.of["healed"]:
+            self.expect(not healed["unwell"], "H1 H3 H5", "the fleet did not heal", self.at(healed), healed["unwell"], "load", healed["load"])
+        for stuck in self.of["stuck"]:
+            self.expect(False, "H1", "a call never succeeded", self.at(stuck), stuck["what"])
+        self.expect(not self.of["died"], "H6", "a node ended by itself", *[(self.at(died), died["node"], died["log"][-700:]) for died in self.of["died"][:1]])
+        for searched in self.of["searched"]:
+            self.expect(not searched["halts"], "H6", "a node halted", searched["path"], *searched["halts"][:1])
+        if any(move["status"] == 202 for move in self.of["move"]):
+            shards = self.of["shards"][-1]["reply"].get("shards", ())
+            self.expect(not any(shard["leaving"] for shard in shards), "H3 G4", "a move did not end", shards)
+
+    def privacy(self):
+        for searched in self.of["searched"]:
+            self.expect(not searched["found"]["SECRET"], "B6 S1", "a private value left its site", searched["path"])
+            self.expect(not searched["found"]["GHOST"] or self.ghost_was_asked_about(), "B6 S2", "a blinded value left its site for no answer", searched["path"])
+        counted = Counter()
+        for ledger in self.of["ledger"]:
+            counted.update({name: account["values"] for name, account in ledger["reply"].get("programs", {}).items()})
+        for name, program in self.history.programs.items():
+            if program.deleted_at == inf and "parcel" in program.columns:
+                shown = {event["row"]["parcel"] for connection in self.connections[name] for event in connection["events"] if event["kind"] == "answer"}
+                self.expect(counted[name] >= len(shown), "S3", "the ledgers count fewer values than were shown", name, counted[name], "<", len(shown))
+
+    def ghost_was_asked_about(self):
+        return any(call["scan"][0].startswith("GHOST") for call in self.of["why"])
+
+    def situations(self):
+        """These promises say that answers and facts stay right through something, so they count as exercised once it has happened."""
+        for kind, promises in (("replace", "V1 V3"), ("table", "V5"), ("priority", "P6"), ("resume", "P7"), ("schema", "G1")):
+            for call in self.of[kind]:
+                if call["status"] == 200:
+                    self.also(promises)
+        if "heavy_but_whole" in self.history.programs:
+            self.also("G2")
+        if self.history.wall:
+            self.also("F12")
