@@ -184,3 +184,4 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)

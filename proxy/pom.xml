@@ -17,5 +17,11 @@
       <artifactId>tallymark-server</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tallymark</groupId>
+      <artifactId>tallymark-fakes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

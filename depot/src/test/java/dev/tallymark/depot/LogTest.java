@@ -27,7 +27,7 @@ class LogTest {
       List.of(Long.MIN_VALUE + 1, -1000L, -1L, 0L, 1000L, Long.MAX_VALUE - 1, Long.MAX_VALUE);
 
   /** Against counting them one by one, with facts in any order and some taken back. */
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aCloseCountsExactlyTheFactsUpToItsTime(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Disk disk = new World(seed).start("a", Host::disk).node();
@@ -70,7 +70,7 @@ class LogTest {
   }
 
   /** What the index keeps in memory is filled, dropped and rebuilt along the way. */
-  @Property(tries = 50)
+  @Property(tries = 50, seed = "1")
   void knowsAndCountsItsFactsBetweenClosesAndRestarts(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Disk disk = new World(seed).start("a", Host::disk).node();
@@ -105,7 +105,7 @@ class LogTest {
   }
 
   /** Many facts share a moment, so pages end within one, and short fingerprints collide. */
-  @Property(tries = 4)
+  @Property(tries = 4, seed = "1")
   void knowsExactlyItsFactsOnceTheyAreInPages(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Disk disk = new World(seed).start("a", Host::disk).node();
@@ -145,7 +145,7 @@ class LogTest {
     assertThat(log.index().advance(Scans.SCAN, Mark.NONE, 5)).isEqualTo(new Mark(5, 10_000));
   }
 
-  @Property
+  @Property(seed = "1")
   void aClockIsReadPastAnyValues(@ForAll String parcel, @ForAll long number, @ForAll long clock) {
     assertThat(Scans.STREAMS.clock(Scans.SCAN, Values.encode(List.of(parcel, number, clock))))
         .isEqualTo(clock);

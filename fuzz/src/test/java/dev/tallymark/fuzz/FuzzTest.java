@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs Jazzer on each target: briefly, or for {@code -Dfuzz.runs} inputs as {@code bin/fuzz} does.
+ * On one commit, a seed always gives the same inputs.
  */
 class FuzzTest {
   private static final long RUNS = Long.getLong("fuzz.runs", 100_000);
@@ -41,9 +42,12 @@ class FuzzTest {
         inputs.add(Base64.getDecoder().decode(line.split(" +", -1)[1]));
       }
     }
+    // They are listed, since the order of a directory depends on the file system.
+    var files = new ArrayList<String>();
     for (int i = 0; i < inputs.size(); i++) {
-      Files.write(corpus.resolve("seed" + i), inputs.get(i));
+      files.add(Files.write(corpus.resolve("seed" + i), inputs.get(i)).toString());
     }
+    Path list = Files.writeString(corpus.resolve("list"), String.join(",", files));
     Path work = Files.createDirectories(HOME.resolve("fuzz/target").resolve(name));
     Process jazzer =
         new ProcessBuilder(
@@ -60,6 +64,8 @@ class FuzzTest {
                 "com.code_intelligence.jazzer.Jazzer",
                 "--target_class=" + target.getName(),
                 "--instrumentation_includes=" + guidedBy,
+                // Jazzer draws on the numbers that code compares, and these differ in each run.
+                "--instrumentation_excludes=" + Bounded.class.getName(),
                 // This one of Jazzer's detectors fails on Netty.
                 "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.UnsafeSanitizer",
                 "--keep_going=" + Integer.getInteger("fuzz.findings", 1),
@@ -68,7 +74,8 @@ class FuzzTest {
                 "-max_len=4096",
                 "-timeout=60",
                 "-rss_limit_mb=4096",
-                corpus.toString())
+                // Given a directory, it would also read that again once a second.
+                "-seed_inputs=@" + list)
             .directory(work.toFile())
             .redirectErrorStream(true)
             .redirectOutput(work.resolve("log").toFile())

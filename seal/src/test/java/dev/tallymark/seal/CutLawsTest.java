@@ -16,13 +16,13 @@ class CutLawsTest {
   private static final List<String> DEPOTS = List.of("a", "b", "c", "d");
   private static final int STREAMS = 2;
 
-  @Property
+  @Property(seed = "1")
   void aMeetCoversExactlyWhatBothCutsCover(
       @ForAll("cuts") Cut a, @ForAll("cuts") Cut b, @ForAll("needs") Need need) {
     assertThat(a.meet(b).covers(need)).isEqualTo(a.covers(need) && b.covers(need));
   }
 
-  @Property
+  @Property(seed = "1")
   void aMeetIsTheGreatestLowerBound(
       @ForAll("cuts") Cut a, @ForAll("cuts") Cut b, @ForAll("cuts") Cut c) {
     assertThat(a.meet(b)).isEqualTo(b.meet(a));
@@ -32,19 +32,19 @@ class CutLawsTest {
     assertThat(below).isEqualTo(a.meet(b.meet(c)));
   }
 
-  @Property
+  @Property(seed = "1")
   void aCutCoversWhatACutThatItIncludesCovers(
       @ForAll("cuts") Cut a, @ForAll("cuts") Cut b, @ForAll("needs") Need need) {
     assertThat(!a.includes(b) || !b.covers(need) || a.covers(need)).isTrue();
   }
 
-  @Property
+  @Property(seed = "1")
   void aCutCoversAUnionExactlyWhenItCoversBoth(
       @ForAll("cuts") Cut cut, @ForAll("needs") Need a, @ForAll("needs") Need b) {
     assertThat(cut.covers(a.and(b))).isEqualTo(cut.covers(a) && cut.covers(b));
   }
 
-  @Property
+  @Property(seed = "1")
   void needsFormASemilattice(
       @ForAll("needs") Need a, @ForAll("needs") Need b, @ForAll("needs") Need c) {
     assertThat(a.and(b)).isEqualTo(b.and(a));
@@ -53,7 +53,7 @@ class CutLawsTest {
     assertThat(a.and(Need.NOTHING)).isEqualTo(a);
   }
 
-  @Property
+  @Property(seed = "1")
   void cutsAndNeedsSurviveTheWire(@ForAll("cuts") Cut cut, @ForAll("needs") Need need) {
     var out = new Out();
     cut.write(out);

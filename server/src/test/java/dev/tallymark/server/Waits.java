@@ -2,11 +2,9 @@ package dev.tallymark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.TestPorts;
 import dev.tallymark.server.wire.Address;
 import dev.tallymark.server.wire.Loop;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,9 +28,7 @@ public final class Waits {
     return CompletableFuture.supplyAsync(task, loop).join();
   }
 
-  public static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address(Address.LOOPBACK, socket.getLocalPort());
-    }
+  public static Address freeAddress() {
+    return new Address(Address.LOOPBACK, TestPorts.claim());
   }
 }

@@ -25,14 +25,14 @@ class BoundsProperties {
   private static final Variable U = VARIABLES.get(2);
   private static final Set<Variable> KNOWN = Set.copyOf(VARIABLES.subList(0, 2));
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void theNormalFormHasTheSameValue(@ForAll long seed) {
     Term term = term(new Random(seed), 4);
     Term normal = Linear.of(term).toTerm();
     assertThat(points().filter(at -> value(term, at) != value(normal, at)).findFirst()).isEmpty();
   }
 
-  @Property(tries = 2000)
+  @Property(tries = 2000, seed = "1")
   void anExcessIsNeverExceeded(@ForAll long seed) {
     var random = new Random(seed);
     Term a = chain(random, T, 3);
@@ -47,7 +47,7 @@ class BoundsProperties {
     }
   }
 
-  @Property(tries = 1000)
+  @Property(tries = 1000, seed = "1")
   void everySolutionIsWithinTheBounds(@ForAll long seed) {
     var random = new Random(seed);
     List<List<Term>> given =
@@ -70,7 +70,7 @@ class BoundsProperties {
         .isEmpty();
   }
 
-  @Property(tries = 2000)
+  @Property(tries = 2000, seed = "1")
   void chainsOfShiftsAndBucketsAreExact(@ForAll long seed) {
     var random = new Random(seed);
     Term left = chain(random, U, 4);

@@ -154,16 +154,13 @@ class AccessIT {
     admin.call("PUT", "/v1/programs/watched", program("missing")).is(201);
     JsonNode revoked = issue("leaver", "\"analyst\"");
     Node leaver = admin.as(revoked.get("token").asString());
-    long soon = System.currentTimeMillis() + 4_000;
-    Node brief =
-        admin.as(issue("visitor", "\"analyst\", \"expires\": " + soon).get("token").asString());
     try (Subscriber kept = admin.subscribe("watched");
         Subscriber first = leaver.subscribe("watched");
-        Subscriber second = brief.subscribe("watched")) {
+        Visit second = subscribeWithABriefToken("watched")) {
       admin.call("DELETE", "/v1/tokens/" + revoked.get("id").asString(), "").is(204);
       leaver.get("/v1/programs").is(401);
-      Shell.eventually("both streams to end", () -> first.ended() && second.ended());
-      assertThat(brief.get("/v1/programs").is(401).text()).contains("expired");
+      Shell.eventually("both streams to end", () -> first.ended() && second.stream().ended());
+      assertThat(second.node().get("/v1/programs").is(401).text()).contains("expired");
       assertThat(kept.ended()).isFalse();
     }
     String audit = Files.readString(cluster.dir().resolve("logs/t0.audit.jsonl"));
@@ -172,6 +169,29 @@ class AccessIT {
         .filteredOn(act -> act.at("/token/name").asString("").equals("leaver"))
         .map(act -> act.get("who").asString() + " " + act.get("status"))
         .containsExactly("admin 201", "admin 204");
+  }
+
+  private record Visit(Node node, Subscriber stream) implements AutoCloseable {
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+
+  /** If the machine stalls for the whole life of the token, it takes another. */
+  private Visit subscribeWithABriefToken(String program) throws Exception {
+    for (int tries = 1; ; tries++) {
+      long soon = System.currentTimeMillis() + 4_000;
+      try {
+        JsonNode issued = issue("visitor", "\"analyst\", \"expires\": " + soon);
+        Node brief = admin.as(issued.get("token").asString());
+        return new Visit(brief, brief.subscribe(program));
+      } catch (AssertionError refused) {
+        if (System.currentTimeMillis() < soon || tries == 3) {
+          throw refused;
+        }
+      }
+    }
   }
 
   @Test

@@ -56,8 +56,7 @@ class SilentSiteIT {
       tally.awaitServing();
       cluster.node("t1").awaitServing();
 
-      long at = System.currentTimeMillis() + 3_000;
-      open.insist("POST", "/v1/facts/scan", scan("Lost", "d000", at)).is(200);
+      long at = scanInTime(open);
       try (Subscriber missing = tally.subscribe("missing")) {
         assertThat(missing.through(at + 2_000).column("parcel")).containsExactly("Lost");
       }
@@ -65,6 +64,19 @@ class SilentSiteIT {
       succeed(status);
       assertThat(status.output()).contains("closed ahead, through");
       assertThat(tally.get("/v1/fleet").json().at("/depots/0/behind_ms").asLong()).isZero();
+    }
+  }
+
+  /** Gives the scan's clock. If the machine stalls until that is closed, it sends a later one. */
+  private static long scanInTime(Node depot) throws Exception {
+    for (int tries = 1; ; tries++) {
+      long at = System.currentTimeMillis() + 3_000;
+      Reply reply = depot.insist("POST", "/v1/facts/scan", scan("Lost", "d000", at));
+      boolean rightlyLate = reply.status() == 409 && System.currentTimeMillis() >= at + 1_000;
+      if (!rightlyLate || tries == 3) {
+        reply.is(200);
+        return at;
+      }
     }
   }
 

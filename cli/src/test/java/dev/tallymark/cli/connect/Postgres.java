@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.tallymark.cli.cluster.Shell;
+import dev.tallymark.fakes.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.stream.Stream;
 /** A real PostgreSQL server of a test's own. It commits without waiting for its disk. */
 final class Postgres implements AutoCloseable {
   private static final Path INSTALLED = Path.of("/usr/lib/postgresql");
-  private static final int STARTS = 5;
 
   private final Path programs = programs();
 
@@ -25,25 +23,14 @@ final class Postgres implements AutoCloseable {
   private final Path home = Files.createTempDirectory(Path.of("/tmp"), "postgres");
 
   private final Path data = home.resolve("data");
-  private int port;
+  private final int port = TestPorts.claim();
 
   Postgres() throws Exception {
     if (isRoot()) {
       Shell.succeed(Shell.run("chown", "postgres", home));
     }
     Shell.succeed(run("initdb", "--no-sync", "--auth=trust", "-U", "test", "-E", "UTF8", data));
-    // Another process may take a free port first.
-    for (int tries = 1; ; tries++) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        port = socket.getLocalPort();
-      }
-      if (tries == STARTS) {
-        Shell.succeed(start());
-        return;
-      } else if (start().status() == 0) {
-        return;
-      }
-    }
+    Shell.succeed(start());
   }
 
   String url() {

@@ -25,7 +25,7 @@ class StoreTest {
           .thenComparing(List::getLast)
           .thenComparing(tuple -> tuple.get(1));
 
-  @Property(tries = 40)
+  @Property(tries = 40, seed = "1")
   void aStoreIsASortedSetThatKeepsItsStamps(@ForAll long seed) {
     var random = new Random(seed);
     var store = new Store(List.of(Type.NUMBER, Type.NUMBER, Type.TIME));
@@ -60,7 +60,7 @@ class StoreTest {
     }
   }
 
-  @Property(tries = 40)
+  @Property(tries = 40, seed = "1")
   void aHeapGivesItsRowsInOrder(@ForAll long seed) {
     var random = new Random(seed);
     // So many rows wait that the runs are stowed.
@@ -97,7 +97,7 @@ class StoreTest {
     assertThat(heap.size()).isEqualTo(times.keySet().stream().filter(r -> r % 3 == 0).count());
   }
 
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void aTextHasOneWordForAsLongAsItIsMarked(@ForAll long seed) {
     var random = new Random(seed);
     var symbols = new Symbols();

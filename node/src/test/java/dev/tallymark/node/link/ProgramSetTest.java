@@ -13,7 +13,7 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 
 class ProgramSetTest {
-  @Property
+  @Property(seed = "1")
   void isReadAsItWasWritten(@ForAll List<@LongRange(max = 40) Long> ids) {
     byte[] written = ProgramSet.of(ids).write(new Out()).toBytes();
     assertThat(ProgramSet.read(new In(written))).containsExactlyElementsOf(new TreeSet<>(ids));

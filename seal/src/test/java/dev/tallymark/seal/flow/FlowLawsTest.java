@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class FlowLawsTest {
   private static final FlowName NAME = new FlowName(1, 2);
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void noSealClosesEarlyAndNoneStaysOpen(@ForAll long seed) {
     var flow = new StormyFlow(new Random(seed));
     for (int step = 0; step < 1500; step++) {

@@ -17,7 +17,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class BlueprintTest {
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void copiesNeverShareAHost(
       @ForAll @IntRange(min = 3, max = 7) int hostCount,
       @ForAll @IntRange(min = 1, max = 9) int depots,

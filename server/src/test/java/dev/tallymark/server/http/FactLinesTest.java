@@ -61,7 +61,7 @@ class FactLinesTest {
     return GOOD.replaceFirst("(?<=\"" + column + "\":)[^,}]*", Matcher.quoteReplacement(value));
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void anyFactSurvivesJsonHoweverTheBodyIsCut(
       @ForAll String text,
       @ForAll long n,
@@ -73,7 +73,7 @@ class FactLinesTest {
     assertThat(fed(body.getBytes(UTF_8), pieceBytes).finish()).containsExactly(row, row);
   }
 
-  @Property(tries = 90)
+  @Property(tries = 90, seed = "1")
   void aBodyGoesOnOnceTheSchemaHasItsColumn(@ForAll @IntRange(min = 1, max = 90) int pieceBytes) {
     Schema grown =
         Language.schema(

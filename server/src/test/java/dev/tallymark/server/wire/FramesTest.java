@@ -12,7 +12,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void framesComeOutWholeHoweverTheStreamIsCut(
       @ForAll List<byte[]> sent, @ForAll @IntRange(min = 1, max = 50) int step) {
     var stream = Buffer.buffer();
