@@ -184,3 +184,5 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [D2: Damage in a write-ahead log passed for a torn end](d2-damage-passed-for-a-torn-end.md)
+- [D1: One passing I/O error condemned an intact store](d1-one-io-error-condemned-a-store.md)

@@ -14,7 +14,9 @@ public interface Disk {
   final class Failure extends RuntimeException {
     public enum Kind {
       FULL,
-      CORRUPT
+      CORRUPT,
+      /** The device failed a call, which says nothing yet about the data. */
+      IO_ERROR
     }
 
     private final Kind kind;

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import java.nio.file.StandardCopyOption;
 import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,28 @@ final class RecordHeaders {
 
   private static final Set<Integer> RECYCLED_TYPES = Set.of(5, 6, 7, 8, 11, 131);
 
+  /** Ends the name of a write-ahead log as it was before it was cut. RocksDB ignores the file. */
+  static final String UNCUT = ".uncut";
+
   private RecordHeaders() {}
+
+  /** Once the store has proved whole without what was cut off. */
+  static void dropUncut(Path store) throws IOException {
+    for (String name : RocksPlace.namesIn(store)) {
+      if (name.endsWith(UNCUT)) {
+        Files.delete(store.resolve(name));
+      }
+    }
+  }
+
+  private static void keepUncut(Path store, String name) throws IOException {
+    if (!Files.exists(store.resolve(name + UNCUT))) {
+      Path draft = store.resolve("draft" + UNCUT);
+      RocksPlace.sync(Files.copy(store.resolve(name), draft, StandardCopyOption.REPLACE_EXISTING));
+      Files.move(draft, store.resolve(name + UNCUT));
+      RocksPlace.sync(store);
+    }
+  }
 
   /** A write-ahead log ends at such a record, as at any other that is torn. A manifest is lost. */
   static void screen(Path store) throws IOException {
@@ -36,6 +58,7 @@ final class RecordHeaders {
         }
         OptionalLong end = name.endsWith(".log") ? firstRecycled(file) : OptionalLong.empty();
         if (end.isPresent()) {
+          keepUncut(store, name);
           try (var log = FileChannel.open(file, StandardOpenOption.WRITE)) {
             log.truncate(end.getAsLong());
           }

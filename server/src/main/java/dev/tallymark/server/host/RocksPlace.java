@@ -1,5 +1,9 @@
 package dev.tallymark.server.host;
 
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.Options;
+import java.util.OptionalLong;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Disk;
@@ -40,18 +44,99 @@ public record RocksPlace(
       createDurably(store);
       keepPrivate(store);
       keepPrivate(data);
-      RecordHeaders.screen(store);
+      requireWhole(store, false);
+      RecordHeaders.dropUncut(store);
     } catch (IOException e) {
-      throw new Failure(Failure.Kind.FULL, e.toString());
+      throw RocksStore.failure(e);
     }
     RocksStore opened = RocksStore.open(store, settings);
     try {
       opened.requireNoHole();
+      opened.markSyncs(store);
       opened.requireFormat(store, objection);
       return opened;
     } catch (Failure | Store.Foreign refusal) {
       opened.close();
       throw refusal;
+    }
+  }
+
+  /**
+   * Comes before RocksDB opens the store for writing, since that deletes the write-ahead logs and
+   * every table file that the manifest does not name, whatever they hold.
+   */
+  private void requireWhole(Path store, boolean everyBlock) throws IOException {
+    OptionalLong synced = SyncMark.read(store);
+    List<String> names = namesIn(store);
+    if (!names.contains("CURRENT")) {
+      if (synced.orElse(0) > 0 || names.stream().anyMatch(name -> name.endsWith(".sst"))) {
+        throw new Failure(Failure.Kind.CORRUPT, "the store lacks its file CURRENT");
+      }
+      return;
+    }
+    RecordHeaders.screen(store);
+    Options options = settings.options();
+    if (synced.isEmpty()) {
+      // With no mark to go by, only a record that the end of its file cuts short counts as torn.
+      options.setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
+    }
+    try (RocksStore read = RocksStore.openToRead(store, settings, options)) {
+      read.requireNoHole();
+      if (read.lastWrite() < synced.orElse(0)) {
+        throw new Failure(
+            Failure.Kind.CORRUPT,
+            "the store ends at write %d, although %d had been synced"
+                .formatted(read.lastWrite(), synced.orElse(0)));
+      }
+      if (everyBlock) {
+        read.verify();
+      }
+    }
+  }
+
+  /** Throws unless every block can be read, and nothing that was synced is missing. */
+  public void verify() {
+    RocksDB.loadLibrary();
+    try {
+      requireWhole(data.toAbsolutePath().resolve("store"), true);
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+  }
+
+  @Override
+  public Store.Condition examine() {
+    try {
+      verify();
+      return Store.Condition.SOUND;
+    } catch (Failure failure) {
+      if (failure.kind() == Failure.Kind.FULL) {
+        throw failure;
+      }
+      requireWritable();
+      return failure.kind() == Failure.Kind.CORRUPT
+          ? Store.Condition.DAMAGED
+          : Store.Condition.UNREADABLE;
+    }
+  }
+
+  /** While the whole disk is away, nothing that it says counts against the store. */
+  private void requireWritable() {
+    Path trial = data.resolve("write-test");
+    try {
+      Files.write(trial, new byte[1]);
+      sync(trial);
+      Files.delete(trial);
+    } catch (IOException e) {
+      throw RocksStore.failure(e);
+    }
+  }
+
+  static List<String> namesIn(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> String.valueOf(file.getFileName())).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e);
     }
   }
 
@@ -124,8 +209,8 @@ public record RocksPlace(
     }
   }
 
-  private static void sync(Path directory) throws IOException {
-    try (var channel = FileChannel.open(directory)) {
+  static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }

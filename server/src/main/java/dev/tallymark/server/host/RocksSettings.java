@@ -79,7 +79,7 @@ public record RocksSettings(
               .setMaxOpenFiles(512)
               .setMaxFileOpeningThreads(1)
               .setAllowFAllocate(false)
-              // A torn tail is an ordinary power cut, and must not condemn the whole store.
+              // A torn tail is an ordinary power cut. The SyncMark tells it from damage.
               .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
               // What a killed process wrote but never synced is made durable before it is read
               // back.

@@ -1,5 +1,6 @@
 package dev.tallymark.server.host;
 
+import org.rocksdb.FlushOptions;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
@@ -35,6 +36,7 @@ final class RocksStore implements Store {
   static final byte[] FORMAT = {-1, -1};
 
   private static final long BUSY_BYTES = 256 << 10;
+  private static final String DEVICE_ERROR = "Input/output error";
 
   private final Options options;
   private final RocksDB db;
@@ -48,6 +50,9 @@ final class RocksStore implements Store {
   private final Litter litter = new Litter();
   private final AtomicLong written = new AtomicLong();
   private long writtenWhenTidied;
+
+  /** Null in a store that is only read. */
+  private @Nullable SyncMark syncMark;
 
   private RocksStore(Options options, RocksDB db, RocksSettings settings, Path directory) {
     this.settings = settings;
@@ -70,7 +75,11 @@ final class RocksStore implements Store {
   }
 
   static RocksStore openToRead(Path directory, RocksSettings settings) {
-    Options options = settings.options();
+    return openToRead(directory, settings, settings.options());
+  }
+
+  /** It takes the options over. */
+  static RocksStore openToRead(Path directory, RocksSettings settings, Options options) {
     try {
       return new RocksStore(
           options, RocksDB.openReadOnly(options, directory.toString()), settings, directory);
@@ -84,6 +93,20 @@ final class RocksStore implements Store {
   void requireNoHole() {
     counter.resumeFrom(
         scan(WriteCounter.FROM, WriteCounter.TO, Integer.MAX_VALUE, Integer.MAX_VALUE));
+  }
+
+  /** The number of its last write, once {@link #requireNoHole} has passed. */
+  long lastWrite() {
+    return counter.last();
+  }
+
+  /** From now on each sync leaves a mark. All that the store has so far must be durable. */
+  void markSyncs(Path directory) {
+    try {
+      syncMark = SyncMark.open(directory, counter.last());
+    } catch (IOException e) {
+      throw failure(e);
+    }
   }
 
   /**
@@ -187,15 +210,25 @@ final class RocksStore implements Store {
   @Override
   public void sync() {
     try {
+      long last = counter.last();
       db.syncWal();
+      if (syncMark != null) {
+        syncMark.raiseTo(last);
+      }
     } catch (RocksDBException e) {
+      throw failure(e);
+    } catch (IOException e) {
       throw failure(e);
     }
   }
 
   @Override
   public void verify() {
-    try {
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      // Nothing checks a write-ahead log, so what only that holds is moved into a table file.
+      if (syncMark != null) {
+        db.flush(waiting);
+      }
       db.verifyChecksum();
     } catch (RocksDBException e) {
       throw failure(e);
@@ -257,21 +290,34 @@ final class RocksStore implements Store {
   public void close() {
     scratch.close();
     db.close();
+    if (syncMark != null) {
+      syncMark.close();
+    }
     unsynced.close();
     options.close();
   }
 
   /**
-   * Only clear damage condemns a store. All else (no space, no permission, no file handles, a lock)
-   * may pass, and the data may be the last copy.
+   * Only a failed check or a missing file speaks of damage. All else (no space, no permission, no
+   * file handles, a lock, an error of the device) may pass, and the data may be the last copy.
    */
-  private static Failure failure(RocksDBException e) {
+  static Failure failure(RocksDBException e) {
     String message = String.valueOf(e.getMessage());
     Status status = e.getStatus();
+    if (message.contains(DEVICE_ERROR)) {
+      return new Failure(Failure.Kind.IO_ERROR, message);
+    }
+    // While it opens a store, RocksDB reports any file that it cannot open as a corruption.
     boolean damaged =
-        (status != null && status.getCode() == Status.Code.Corruption)
-            || message.contains("No such file or directory")
-            || message.contains("Input/output error");
+        message.contains("No such file or directory")
+            || (status != null
+                && status.getCode() == Status.Code.Corruption
+                && !message.contains("IO error"));
     return new Failure(damaged ? Failure.Kind.CORRUPT : Failure.Kind.FULL, message);
+  }
+
+  static Failure failure(IOException e) {
+    boolean ofDevice = e.toString().contains(DEVICE_ERROR);
+    return new Failure(ofDevice ? Failure.Kind.IO_ERROR : Failure.Kind.FULL, e.toString());
   }
 }

@@ -19,10 +19,26 @@ public interface Store extends AutoCloseable {
     }
   }
 
+  /** What reading a whole store shows. */
+  enum Condition {
+    SOUND,
+    DAMAGED,
+    /** The device fails a read, although it takes writes. */
+    UNREADABLE
+  }
+
   /** Where a node's store is kept. */
   interface Place {
     /** Makes an empty store if there is none. All that is in an opened store is durable. */
     Store open();
+
+    /**
+     * Reads the whole of a closed store, which has been reported as failing. A place that cannot
+     * look again believes the report.
+     */
+    default Condition examine() {
+      return Condition.DAMAGED;
+    }
 
     /** Keeps a damaged store for the operator, so that the next one opened is empty. */
     void setAside();

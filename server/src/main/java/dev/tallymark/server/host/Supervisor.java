@@ -63,6 +63,9 @@ public final class Supervisor<R> {
   private final long scrubMillis;
   private final Executor diskThread;
   private final CatalogWatch catalog;
+
+  /** Touched on the disk's thread only. */
+  private final Condemnation condemnation;
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
   private @Nullable Snapshots snapshots;
@@ -94,6 +97,7 @@ public final class Supervisor<R> {
     this.loop = loop;
     this.sender = sender;
     this.place = place;
+    condemnation = new Condemnation(place, () -> System.nanoTime() / 1_000_000);
     this.make = make;
     this.halt = halt;
     catalog = new CatalogWatch(name, loop);
@@ -107,7 +111,7 @@ public final class Supervisor<R> {
   }
 
   public void start() {
-    open(false);
+    open(Optional.empty());
   }
 
   public Optional<Running<R>> running() {
@@ -139,11 +143,11 @@ public final class Supervisor<R> {
     }
   }
 
-  private void open(boolean damaged) {
+  private void open(Optional<Failure> suspicion) {
     diskThread.execute(
         () -> {
           try {
-            if (damaged) {
+            if (suspicion.filter(condemnation::isDeserved).isPresent()) {
               place.setAside();
             }
             Store store = place.open();
@@ -245,20 +249,30 @@ public final class Supervisor<R> {
         () -> {
           sides.forEach(SideThread::end);
           diskThread.execute(store::close);
+          // Not sooner, or a quick retry could look at a store that is still open.
+          loop.execute(() -> retry(failure));
         });
-    retry(failure);
+    whyNot = describe(failure);
+  }
+
+  private static String describe(Failure failure) {
+    boolean damaged = failure.kind() == Failure.Kind.CORRUPT;
+    return (damaged ? "its store is damaged: " : "its disk is full or failing: ")
+        + failure.getMessage();
   }
 
   private void retry(Failure failure) {
-    boolean damaged = failure.kind() == Failure.Kind.CORRUPT;
-    whyNot =
-        (damaged ? "its store is damaged: " : "its disk is full or failing: ")
-            + failure.getMessage();
+    // A device's first error is simply tried again, since every start checks the store anyway.
+    boolean suspect =
+        failure.kind() == Failure.Kind.CORRUPT
+            || (failure.kind() == Failure.Kind.IO_ERROR && !checked);
+    checked = false;
+    whyNot = describe(failure);
     long now = System.nanoTime();
     long wait = now - failedAtNanos > SETTLED_NANOS ? FIRST_RETRY_MILLIS : retryMillis;
     failedAtNanos = now;
     retryMillis = Math.min(2 * wait, LAST_RETRY_MILLIS);
     LOG.error("{} starts again in {} ms, because {}", name, wait, whyNot);
-    loop.after(wait, () -> open(damaged));
+    loop.after(wait, () -> open(Optional.of(failure).filter(_ -> suspect)));
   }
 }

@@ -41,6 +41,11 @@ final class WriteCounter {
     last = numbers.isEmpty() ? 0 : numbers.getLast();
   }
 
+  /** The number of the last write. */
+  synchronized long last() {
+    return last;
+  }
+
   /** Writes go one at a time, so that they are numbered in the order of the write-ahead log. */
   synchronized void write(WriteOptions options, WriteBatch edits) throws RocksDBException {
     edits.put(marker(last + 1), new byte[0]);

@@ -1,0 +1,14 @@
+# D2: Damage in a write-ahead log passed for a torn end
+
+**How it showed.** With one wrong bit in each member's write-ahead log, a site came back with 600 of 2,000 acknowledged facts, said nothing, and deleted both logs.
+
+**Cause.** RocksDB stops at the first bad record, and the log cannot say whether that record had ever been synced. Good records after it prove nothing, since a disk may write pages in any order.
+
+**Fix.** After each sync, and before anybody is told of it, the number of the last durable write goes into the file `SYNCED`, which is synced too.
+A start first opens the store for reading only. If it ends before that number it is damaged, and no file has been deleted. Anything after that number may be torn in any way.
+A store with no such file, as an earlier build left it, may be cut short but may not fail a checksum. A scrub now flushes first, so nothing lies unchecked in the log for more than an hour.
+
+**Test.** `TornOrDamagedTest`.
+
+**Cost.** Each commit makes two syncs, one after the other, of which the second overwrites 16 bytes in place. A start replays the write-ahead log twice.
+A copy of the files of a running node may now count as damaged, so use `tallymark backup`.

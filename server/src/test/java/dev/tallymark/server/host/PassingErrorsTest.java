@@ -1,0 +1,101 @@
+package dev.tallymark.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** An error that passes costs a retry, and never a store. */
+class PassingErrorsTest {
+  private static final Failure DEVICE = new Failure(Failure.Kind.IO_ERROR, "a read failed");
+  private static final Failure CHECKSUM = new Failure(Failure.Kind.CORRUPT, "a checksum failed");
+
+  private final AtomicLong now = new AtomicLong();
+  private Store.Condition condition = Store.Condition.UNREADABLE;
+
+  @TempDir Path data;
+
+  @Test
+  void whatTheOperatingSystemRefusesIsNoDamageWhateverRocksDbCallsIt() {
+    assertThat(kindOf(Status.Code.IOError, "While fdatasync: 000004.log: Input/output error"))
+        .isEqualTo(Failure.Kind.IO_ERROR);
+    assertThat(kindOf(Status.Code.Corruption, "IO error: While pread: Input/output error"))
+        .isEqualTo(Failure.Kind.IO_ERROR);
+    assertThat(kindOf(Status.Code.Corruption, "IO error: While open a file: Too many open files"))
+        .isEqualTo(Failure.Kind.FULL);
+    assertThat(kindOf(Status.Code.Corruption, "block checksum mismatch"))
+        .isEqualTo(Failure.Kind.CORRUPT);
+  }
+
+  @Test
+  void aStoreIsCondemnedOnlyIfASecondLookFindsDamage() throws IOException {
+    var place = new RocksPlace(data, RocksSettings.DEPOT);
+    try (Store store = place.open()) {
+      store.write(new Batch().put(new byte[1], new byte[1]));
+      store.sync();
+    }
+    var condemnation = new Condemnation(place, now::get);
+    for (int time = 0; time < 5; time++) {
+      assertThat(condemnation.isDeserved(DEVICE)).isFalse();
+    }
+    assertThat(condemnation.isDeserved(CHECKSUM)).isFalse();
+    Files.delete(data.resolve("store/CURRENT"));
+    assertThat(condemnation.isDeserved(DEVICE)).isTrue();
+  }
+
+  @Test
+  void damageThatPassesEveryChecksumCondemnsByComingBack() {
+    condition = Store.Condition.SOUND;
+    Condemnation condemnation = scripted();
+    assertThat(condemnation.isDeserved(CHECKSUM)).isFalse();
+    assertThat(condemnation.isDeserved(CHECKSUM)).isFalse();
+    assertThat(condemnation.isDeserved(CHECKSUM)).isTrue();
+  }
+
+  @Test
+  void aReadMustFailForLongAndWithoutABreak() {
+    Condemnation condemnation = scripted();
+    assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+    condition = Store.Condition.SOUND;
+    assertThat(condemnation.isDeserved(DEVICE)).isFalse();
+    condition = Store.Condition.UNREADABLE;
+    assertThatThrownBy(() -> condemnation.isDeserved(DEVICE)).isInstanceOf(Failure.class);
+    now.addAndGet(Condemnation.UNREADABLE_MILLIS);
+    assertThat(condemnation.isDeserved(DEVICE)).isTrue();
+  }
+
+  private Condemnation scripted() {
+    return new Condemnation(
+        new Store.Place() {
+          @Override
+          public Store open() {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public Store.Condition examine() {
+            return condition;
+          }
+
+          @Override
+          public void setAside() {}
+        },
+        now::get);
+  }
+
+  private static Failure.Kind kindOf(Status.Code code, String message) {
+    return RocksStore.failure(
+            new RocksDBException(message, new Status(code, Status.SubCode.None, message)))
+        .kind();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tallymark.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A write-ahead log may lose anything that was not synced, and nothing that was. */
+class TornOrDamagedTest {
+  private static final int SYNCED_WRITES = 100;
+
+  enum Harm {
+    WRONG_BIT,
+    ZEROS,
+    CUT;
+
+    byte[] at(int place, byte[] whole) {
+      byte[] harmed = Arrays.copyOf(whole, this == CUT ? place : whole.length);
+      if (this == WRONG_BIT) {
+        harmed[place] ^= 0x10;
+      } else if (this == ZEROS) {
+        Arrays.fill(harmed, place, Math.min(place + 4096, whole.length), (byte) 0);
+      }
+      return harmed;
+    }
+  }
+
+  @TempDir Path data;
+  private RocksPlace place;
+  private Path log;
+  private int syncedBytes;
+  private byte[] whole;
+
+  @BeforeEach
+  void write() throws IOException {
+    place = new RocksPlace(data, RocksSettings.DEPOT);
+    try (Store store = place.open()) {
+      Path directory = data.resolve("store");
+      log =
+          directory.resolve(
+              RocksPlace.namesIn(directory).stream()
+                  .filter(name -> name.endsWith(".log"))
+                  .findFirst()
+                  .orElseThrow());
+      for (int number = 1; number <= SYNCED_WRITES + 20; number++) {
+        store.write(new Batch().put(new byte[] {(byte) number}, value(number)));
+        if (number == SYNCED_WRITES) {
+          store.sync();
+          syncedBytes = (int) Files.size(log);
+        }
+      }
+    }
+    whole = Files.readAllBytes(log);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void harmToWhatWasSyncedIsDamageAndTheLogIsKept(Harm harm) throws IOException {
+    for (int at : new int[] {0, syncedBytes / 2, syncedBytes - 100}) {
+      byte[] harmed = harm.at(at, whole);
+      Files.write(log, harmed);
+      assertDamaged();
+      assertThat(place.examine()).isEqualTo(Store.Condition.DAMAGED);
+      assertThat(log).hasBinaryContent(harmed);
+    }
+  }
+
+  /** A disk may write the later pages of a file and lose power before the earlier ones. */
+  @ParameterizedTest
+  @EnumSource
+  void harmToWhatWasNotSyncedIsATornEndEvenIfGoodRecordsFollow(Harm harm) throws IOException {
+    Files.write(log, harm.at(syncedBytes + 10, whole));
+    try (Store store = place.open()) {
+      assertThat(store.get(new byte[] {SYNCED_WRITES})).isEqualTo(value(SYNCED_WRITES));
+      assertThat(store.get(new byte[] {SYNCED_WRITES + 20})).isNull();
+    }
+  }
+
+  @Test
+  void aLogThatMustBeCutForRocksDbIsKeptWhole() throws IOException {
+    whole[6] = 5;
+    Files.write(log, whole);
+    assertDamaged();
+    assertThat(Path.of(log + RecordHeaders.UNCUT)).hasBinaryContent(whole);
+  }
+
+  @Test
+  void theStoreOfAnEarlierBuildMayBeCutShortButHaveNoWrongBit() throws IOException {
+    Files.delete(data.resolve("store").resolve(SyncMark.FILE));
+    Files.write(log, Harm.WRONG_BIT.at(syncedBytes / 2, whole));
+    assertDamaged();
+    Files.write(log, Harm.CUT.at(syncedBytes + 10, whole));
+    place.open().close();
+  }
+
+  @Test
+  void aScrubLeavesNothingThatOnlyTheLogHolds() throws IOException {
+    try (Store store = place.open()) {
+      store.write(new Batch().put(new byte[1], value(0)));
+      long before = store.bytes();
+      store.verify();
+      assertThat(store.bytes()).isGreaterThan(before);
+    }
+  }
+
+  private void assertDamaged() {
+    assertThatThrownBy(() -> place.open().close())
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.CORRUPT));
+  }
+
+  private static byte[] value(int number) {
+    byte[] value = new byte[1_000];
+    new SplittableRandom(number).nextBytes(value);
+    return value;
+  }
+}
