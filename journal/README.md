@@ -184,5 +184,9 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [D11: `salvage` reported success for output that it could not write](d11-salvage-hid-a-full-disk.md)
+- [M1: A power cut erased lines of the audit log](m1-a-power-cut-erased-the-audit-log.md)
+- [N10: After a power cut soon after `up`, no node started](n10-a-power-cut-after-up-emptied-the-runtime.md)
+- [N9: A disk that hung stopped its depot beside an idle spare](n9-a-hung-disk-looked-healthy.md)
 - [D2: Damage in a write-ahead log passed for a torn end](d2-damage-passed-for-a-torn-end.md)
 - [D1: One passing I/O error condemned an intact store](d1-one-io-error-condemned-a-store.md)

@@ -69,7 +69,7 @@ record Image(Path directory) {
       for (Path file : Folders.list(shared)) {
         linkOrCopy(file, draft.resolve(name(file)));
       }
-      Files.move(draft, own);
+      publish(draft, own);
     }
     return new Image(own);
   }
@@ -126,7 +126,18 @@ record Image(Path directory) {
       }
     }
     new Image(draft).rehearse(tls);
+    publish(draft, directory);
+  }
+
+  /** An image is known by its name alone, so it gets that only once its files are durable. */
+  static void publish(Path draft, Path directory) throws IOException {
+    for (Path file : Folders.list(draft)) {
+      Folders.sync(file);
+    }
+    Folders.sync(draft);
     Files.move(draft, directory);
+    Folders.sync(directory.resolve(".."));
+    Folders.sync(directory.resolve("../.."));
   }
 
   /**

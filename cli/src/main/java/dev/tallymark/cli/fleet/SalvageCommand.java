@@ -1,5 +1,6 @@
 package dev.tallymark.cli.fleet;
 
+import dev.tallymark.node.Disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.depot.log.Streams;
@@ -57,7 +58,12 @@ public final class SalvageCommand extends FleetCommand {
       var out = new OutputStreamWriter(System.out, UTF_8);
       long facts = saved.write(number, successor, out);
       out.flush();
+      if (System.out.checkError()) {
+        throw new IOException("the output could not be written, so it lacks facts");
+      }
       System.err.println(facts + " facts");
+    } catch (Disk.Failure failure) {
+      throw new BadConfig("The backup could not be read to its end: " + failure.getMessage());
     }
   }
 }

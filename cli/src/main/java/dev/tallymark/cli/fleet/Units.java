@@ -75,6 +75,11 @@ final class Units {
     }
     Files.writeString(
         directory.resolve("tallymark.target"), TARGET.formatted(String.join(" ", names)));
+    for (String name : names) {
+      Folders.sync(directory.resolve(name));
+    }
+    Folders.sync(directory.resolve("tallymark.target"));
+    Folders.sync(directory);
   }
 
   private static String quote(String word) {

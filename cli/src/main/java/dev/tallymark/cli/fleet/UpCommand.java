@@ -123,7 +123,7 @@ public final class UpCommand extends FleetCommand {
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       FleetConfig config = configure(dir);
       if (acceptStateLoss) {
-        Files.write(dir.stateLossAcceptedFile(), new byte[0]);
+        FleetDir.write(dir.stateLossAcceptedFile(), new byte[0]);
       }
       Share share = askedShare().remember(dir, config);
       List<Endpoint> processes = config.processes().stream().filter(share::has).toList();

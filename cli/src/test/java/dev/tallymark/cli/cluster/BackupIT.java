@@ -52,6 +52,15 @@ class BackupIT {
               tallymark("salvage", "--dir", cluster.dir(), "scan", "--from", backup, "--as", "d002")
                   .output())
           .contains(scan("Kept", "d002", 1));
+      Shell.Outcome onAFullDisk =
+          Shell.run(
+              "sh",
+              "-c",
+              "\"$0\" salvage --dir \"$1\" scan --from \"$2\" --as d002 > /dev/full",
+              Shell.HOME.resolve("bin/tallymark"),
+              cluster.dir(),
+              backup);
+      assertThat(onAFullDisk.status()).as(onAFullDisk.output()).isEqualTo(1);
 
       Files.writeString(backup.resolve("store/CURRENT"), "damage", StandardOpenOption.APPEND);
       expectRefusal(

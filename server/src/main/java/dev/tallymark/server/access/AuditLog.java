@@ -1,5 +1,13 @@
 package dev.tallymark.server.access;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.ArrayList;
+import java.nio.channels.FileChannel;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,8 +27,47 @@ public final class AuditLog {
 
   private final Path file;
 
+  /** Its thread exists only while there is something to sync. */
+  private final Executor syncer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("audit").daemon().factory());
+
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+
   public AuditLog(Path file) {
     this.file = file;
+  }
+
+  /**
+   * Calls back, on another thread, once all that has been noted would outlast a power cut, or once
+   * that has failed. All who ask during one sync share the next.
+   */
+  public void sync(Runnable done) {
+    waiting.add(done);
+    syncer.execute(this::syncForAllWaiting);
+  }
+
+  private void syncForAllWaiting() {
+    var group = new ArrayList<Runnable>();
+    for (Runnable next = waiting.poll(); next != null; next = waiting.poll()) {
+      group.add(next);
+    }
+    if (group.isEmpty()) {
+      return;
+    }
+    try (var lines = FileChannel.open(file);
+        var names = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
+      lines.force(false);
+      names.force(true);
+    } catch (IOException e) {
+      LOG.error("the audit log could not be synced: {}", e.toString());
+    }
+    group.forEach(Runnable::run);
   }
 
   /** The file is opened each time, so it may be rotated by moving it. */

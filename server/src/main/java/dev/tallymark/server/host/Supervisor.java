@@ -48,6 +48,9 @@ public final class Supervisor<R> {
    */
   static final long CHECKED_AT_ONCE_BYTES = 128 << 20;
 
+  /** A disk that takes longer over one sync counts as failing. */
+  private static final long SYNC_PATIENCE_MILLIS = 10_000;
+
   private static final long TIDY_MILLIS = 5_000;
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final long FIRST_RETRY_MILLIS = 100;
@@ -62,6 +65,7 @@ public final class Supervisor<R> {
   private final Consumer<Throwable> halt;
   private final long scrubMillis;
   private final Executor diskThread;
+  private final SyncWatch syncs;
   private final CatalogWatch catalog;
 
   /** Touched on the disk's thread only. */
@@ -92,6 +96,18 @@ public final class Supervisor<R> {
       Function<Host, Machines<R>> make,
       Consumer<Throwable> halt,
       long scrubMillis) {
+    this(name, loop, sender, place, make, halt, scrubMillis, SYNC_PATIENCE_MILLIS);
+  }
+
+  Supervisor(
+      String name,
+      Loop loop,
+      Sender sender,
+      Store.Place place,
+      Function<Host, Machines<R>> make,
+      Consumer<Throwable> halt,
+      long scrubMillis,
+      long syncPatienceMillis) {
     this.scrubMillis = scrubMillis;
     this.name = name;
     this.loop = loop;
@@ -108,6 +124,7 @@ public final class Supervisor<R> {
                 .daemon()
                 .uncaughtExceptionHandler((_, thrown) -> halt.accept(thrown))
                 .factory());
+    syncs = new SyncWatch(diskThread, syncPatienceMillis);
   }
 
   public void start() {
@@ -197,9 +214,10 @@ public final class Supervisor<R> {
     var life = new Life(failure -> drop(store, sides, failure), halt);
     var disk =
         new GroupCommitDisk(
-            store, diskThread, task -> loop.execute(() -> life.enter(task)), this::isChecked);
+            store, syncs, task -> loop.execute(() -> life.enter(task)), this::isChecked);
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
+    syncs.watch(clock);
     Network network = mailbox;
     sides.add(new SideThread("snapshot", Lane.NORMAL, clock, network));
     snapshots = new Snapshots(place, store, sides.getLast());
@@ -225,7 +243,7 @@ public final class Supervisor<R> {
               side,
               freshRandom(),
               side,
-              new GroupCommitDisk(store, diskThread, side),
+              new GroupCommitDisk(store, syncs, side),
               SideThread::refuse);
         };
     var host = new Host(name, clock, freshRandom(), network, disk, threads);
@@ -253,6 +271,7 @@ public final class Supervisor<R> {
           loop.execute(() -> retry(failure));
         });
     whyNot = describe(failure);
+    LOG.warn("{} stops serving, because {}", name, whyNot);
   }
 
   private static String describe(Failure failure) {

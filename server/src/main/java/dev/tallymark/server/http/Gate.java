@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Json;
@@ -11,6 +12,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Decides who may make a call, by the hashes of tokens that the catalog holds, or by sign-in. */
 final class Gate {
+  private static final long AUDIT_PATIENCE_MILLIS = 5_000;
+
   private final Identities identities;
   private final Access access;
 
@@ -55,7 +58,8 @@ final class Gate {
               identity.requireValid();
               exchange.admit(identity);
               Bearer bearer = identity.bearer();
-              if (isAdministrative(exchange, bearer)) {
+              boolean audited = isAdministrative(exchange, bearer);
+              if (audited) {
                 audit(exchange, bearer);
               }
               if (!bearer.isAdmin() && !allowed.test(bearer.grant())) {
@@ -63,8 +67,27 @@ final class Gate {
                     403, "This token may not make this call, which takes " + wanted + ".");
               }
               QueryParameters.requireKnown(exchange);
-              handler.accept(exchange);
+              if (audited) {
+                whenNoteIsDurable(exchange, handler);
+              } else {
+                handler.accept(exchange);
+              }
             });
+  }
+
+  /** With a disk that hangs the operator must still be able to revoke a token, so it gives up. */
+  private void whenNoteIsDurable(Exchange exchange, Consumer<Exchange> handler) {
+    exchange.<Boolean>hold(
+        done -> {
+          var first = new CompletableFuture<Boolean>();
+          var _ = first.thenAccept(done);
+          access.audit().sync(() -> first.complete(true));
+          exchange.deadline(AUDIT_PATIENCE_MILLIS, () -> first.complete(false));
+        },
+        _ -> {
+          exchange.requireValidToken();
+          handler.accept(exchange);
+        });
   }
 
   /** All that changes the fleet, and reading facts; but not a depot's daily work, nor a trial. */
@@ -93,6 +116,7 @@ final class Gate {
             act.putNull("status");
           }
           access.audit().note(act.setAll(exchange.remarks()));
+          access.audit().sync(() -> {});
         });
   }
 }

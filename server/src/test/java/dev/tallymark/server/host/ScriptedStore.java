@@ -25,6 +25,9 @@ public final class ScriptedStore implements Store, Store.Place {
   /** Whoever holds this makes {@link #verify} wait. */
   public final Semaphore verifying = new Semaphore(1);
 
+  /** Whoever holds this makes {@link #sync} wait. */
+  public final Semaphore syncing = new Semaphore(1);
+
   @Override
   public Store open() {
     perhapsFail("open");
@@ -54,6 +57,8 @@ public final class ScriptedStore implements Store, Store.Place {
 
   @Override
   public void sync() {
+    syncing.acquireUninterruptibly();
+    syncing.release();
     perhapsFail("sync");
   }
 

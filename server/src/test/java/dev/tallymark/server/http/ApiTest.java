@@ -1,5 +1,6 @@
 package dev.tallymark.server.http;
 
+import dev.tallymark.server.Syncs;
 import static dev.tallymark.server.Waits.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -248,6 +249,13 @@ class ApiTest {
     loop.listen(address, () -> api.apply(supervisor).listen(address, Optional.empty()));
     supervisor.start();
     until(() -> !lives.isEmpty());
+  }
+
+  @Test
+  void anActIsDurableInTheAuditLogBeforeItIsAnswered() throws Exception {
+    serveTally();
+    assertThat(Syncs.during(() -> call("DELETE /v1/programs/unknown", "").readLine()))
+        .contains(temp.resolve("audit.jsonl").toString());
   }
 
   private Access access() {

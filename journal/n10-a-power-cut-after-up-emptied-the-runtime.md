@@ -1,0 +1,11 @@
+# N10: After a power cut soon after `up`, no node started
+
+**How it showed.** The power went 6 s after `up`. Every file in `runtime/` was empty, and `up` took the directory for whole.
+
+**Cause.** `Image` renamed its draft into place without syncing it.
+
+**Fix.** The files and the draft are synced before the rename, and the directories above after it. So are systemd's units and the mark of `--accept-state-loss`.
+
+**Test.** `ImageTest`.
+
+**Cost.** The first `up` of a build waits for its files to reach the disk.
