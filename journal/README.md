@@ -190,3 +190,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N9: A disk that hung stopped its depot beside an idle spare](n9-a-hung-disk-looked-healthy.md)
 - [D2: Damage in a write-ahead log passed for a torn end](d2-damage-passed-for-a-torn-end.md)
 - [D1: One passing I/O error condemned an intact store](d1-one-io-error-condemned-a-store.md)
+- [W18: a full watch missed the later rows of some keys](w18-a-full-watch-missed-later-rows.md): one Bloom filter was asked, and two had to agree.
+- [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
+- [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
+- [N3: a table with an added column suspended the relation's older readers](n3-a-wider-table-suspended-its-readers.md): rows were cut to size only for plans of a later schema.
