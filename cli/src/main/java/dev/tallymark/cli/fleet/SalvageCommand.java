@@ -1,9 +1,9 @@
 package dev.tallymark.cli.fleet;
 
-import dev.tallymark.node.Disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.depot.log.Streams;
+import dev.tallymark.node.Disk;
 import dev.tallymark.server.config.BadConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.config.Inputs;

@@ -1,12 +1,12 @@
 package dev.tallymark.server.host;
 
-import java.nio.file.StandardCopyOption;
 import dev.tallymark.node.Disk.Failure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -1,9 +1,5 @@
 package dev.tallymark.server.host;
 
-import org.rocksdb.WALRecoveryMode;
-import org.rocksdb.Options;
-import java.util.OptionalLong;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.Disk;
@@ -15,10 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.WALRecoveryMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -70,6 +70,7 @@ public final class Supervisor<R> {
 
   /** Touched on the disk's thread only. */
   private final Condemnation condemnation;
+
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
   private @Nullable Snapshots snapshots;

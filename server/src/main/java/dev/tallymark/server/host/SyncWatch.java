@@ -56,8 +56,7 @@ final class SyncWatch implements Executor {
       long waited = patienceMillis;
       patienceMillis *= 2;
       lastAlarmMillis = clock.steadyMillis();
-      throw new Failure(
-          Failure.Kind.FULL, "a sync has not returned for %d ms".formatted(waited));
+      throw new Failure(Failure.Kind.FULL, "a sync has not returned for %d ms".formatted(waited));
     }
     if (stuck == 0 && clock.steadyMillis() - lastAlarmMillis > 10 * patienceMillis) {
       patienceMillis = usualPatienceMillis;

@@ -1,11 +1,11 @@
 package dev.tallymark.server.http;
 
-import java.util.concurrent.CompletableFuture;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Grant;
 import dev.tallymark.server.Json;
 import dev.tallymark.server.access.Access;
 import dev.tallymark.server.host.Supervisor;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,6 +1,5 @@
 package dev.tallymark.server.http;
 
-import dev.tallymark.server.Syncs;
 import static dev.tallymark.server.Waits.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +29,7 @@ import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
+import dev.tallymark.server.Syncs;
 import dev.tallymark.server.Waits;
 import dev.tallymark.server.access.Access;
 import dev.tallymark.server.access.AuditLog;
