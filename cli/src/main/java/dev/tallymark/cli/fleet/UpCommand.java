@@ -7,7 +7,6 @@ import dev.tallymark.server.config.FleetConfig;
 import dev.tallymark.server.config.FleetDir;
 import dev.tallymark.server.wire.Address;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -123,7 +122,7 @@ public final class UpCommand extends FleetCommand {
     try (var _ = Folders.lock(dir.run("commands.lock"))) {
       FleetConfig config = configure(dir);
       if (acceptStateLoss) {
-        Files.write(dir.stateLossAcceptedFile(), new byte[0]);
+        FleetDir.write(dir.stateLossAcceptedFile(), new byte[0]);
       }
       Share share = askedShare().remember(dir, config);
       List<Endpoint> processes = config.processes().stream().filter(share::has).toList();

@@ -29,6 +29,7 @@ import dev.tallymark.node.fleet.StoredPlan;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
+import dev.tallymark.server.Syncs;
 import dev.tallymark.server.Waits;
 import dev.tallymark.server.access.Access;
 import dev.tallymark.server.access.AuditLog;
@@ -248,6 +249,13 @@ class ApiTest {
     loop.listen(address, () -> api.apply(supervisor).listen(address, Optional.empty()));
     supervisor.start();
     until(() -> !lives.isEmpty());
+  }
+
+  @Test
+  void anActIsDurableInTheAuditLogBeforeItIsAnswered() throws Exception {
+    serveTally();
+    assertThat(Syncs.during(() -> call("DELETE /v1/programs/unknown", "").readLine()))
+        .contains(temp.resolve("audit.jsonl").toString());
   }
 
   private Access access() {
