@@ -48,6 +48,9 @@ public final class Supervisor<R> {
    */
   static final long CHECKED_AT_ONCE_BYTES = 128 << 20;
 
+  /** A disk that takes longer over one sync counts as failing. */
+  private static final long SYNC_PATIENCE_MILLIS = 10_000;
+
   private static final long TIDY_MILLIS = 5_000;
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final long FIRST_RETRY_MILLIS = 100;
@@ -62,7 +65,12 @@ public final class Supervisor<R> {
   private final Consumer<Throwable> halt;
   private final long scrubMillis;
   private final Executor diskThread;
+  private final SyncWatch syncs;
   private final CatalogWatch catalog;
+
+  /** Touched on the disk's thread only. */
+  private final Condemnation condemnation;
+
   private @Nullable Running<R> running;
   private @Nullable Mailbox mailbox;
   private @Nullable Snapshots snapshots;
@@ -89,11 +97,24 @@ public final class Supervisor<R> {
       Function<Host, Machines<R>> make,
       Consumer<Throwable> halt,
       long scrubMillis) {
+    this(name, loop, sender, place, make, halt, scrubMillis, SYNC_PATIENCE_MILLIS);
+  }
+
+  Supervisor(
+      String name,
+      Loop loop,
+      Sender sender,
+      Store.Place place,
+      Function<Host, Machines<R>> make,
+      Consumer<Throwable> halt,
+      long scrubMillis,
+      long syncPatienceMillis) {
     this.scrubMillis = scrubMillis;
     this.name = name;
     this.loop = loop;
     this.sender = sender;
     this.place = place;
+    condemnation = new Condemnation(place, () -> System.nanoTime() / 1_000_000);
     this.make = make;
     this.halt = halt;
     catalog = new CatalogWatch(name, loop);
@@ -104,10 +125,11 @@ public final class Supervisor<R> {
                 .daemon()
                 .uncaughtExceptionHandler((_, thrown) -> halt.accept(thrown))
                 .factory());
+    syncs = new SyncWatch(diskThread, syncPatienceMillis);
   }
 
   public void start() {
-    open(false);
+    open(Optional.empty());
   }
 
   public Optional<Running<R>> running() {
@@ -139,11 +161,11 @@ public final class Supervisor<R> {
     }
   }
 
-  private void open(boolean damaged) {
+  private void open(Optional<Failure> suspicion) {
     diskThread.execute(
         () -> {
           try {
-            if (damaged) {
+            if (suspicion.filter(condemnation::isDeserved).isPresent()) {
               place.setAside();
             }
             Store store = place.open();
@@ -193,9 +215,10 @@ public final class Supervisor<R> {
     var life = new Life(failure -> drop(store, sides, failure), halt);
     var disk =
         new GroupCommitDisk(
-            store, diskThread, task -> loop.execute(() -> life.enter(task)), this::isChecked);
+            store, syncs, task -> loop.execute(() -> life.enter(task)), this::isChecked);
     mailbox = new Mailbox(sender, life);
     var clock = new LoopClock(loop, life);
+    syncs.watch(clock);
     Network network = mailbox;
     sides.add(new SideThread("snapshot", Lane.NORMAL, clock, network));
     snapshots = new Snapshots(place, store, sides.getLast());
@@ -221,7 +244,7 @@ public final class Supervisor<R> {
               side,
               freshRandom(),
               side,
-              new GroupCommitDisk(store, diskThread, side),
+              new GroupCommitDisk(store, syncs, side),
               SideThread::refuse);
         };
     var host = new Host(name, clock, freshRandom(), network, disk, threads);
@@ -245,20 +268,31 @@ public final class Supervisor<R> {
         () -> {
           sides.forEach(SideThread::end);
           diskThread.execute(store::close);
+          // Not sooner, or a quick retry could look at a store that is still open.
+          loop.execute(() -> retry(failure));
         });
-    retry(failure);
+    whyNot = describe(failure);
+    LOG.warn("{} stops serving, because {}", name, whyNot);
+  }
+
+  private static String describe(Failure failure) {
+    boolean damaged = failure.kind() == Failure.Kind.CORRUPT;
+    return (damaged ? "its store is damaged: " : "its disk is full or failing: ")
+        + failure.getMessage();
   }
 
   private void retry(Failure failure) {
-    boolean damaged = failure.kind() == Failure.Kind.CORRUPT;
-    whyNot =
-        (damaged ? "its store is damaged: " : "its disk is full or failing: ")
-            + failure.getMessage();
+    // A device's first error is simply tried again, since every start checks the store anyway.
+    boolean suspect =
+        failure.kind() == Failure.Kind.CORRUPT
+            || (failure.kind() == Failure.Kind.IO_ERROR && !checked);
+    checked = false;
+    whyNot = describe(failure);
     long now = System.nanoTime();
     long wait = now - failedAtNanos > SETTLED_NANOS ? FIRST_RETRY_MILLIS : retryMillis;
     failedAtNanos = now;
     retryMillis = Math.min(2 * wait, LAST_RETRY_MILLIS);
     LOG.error("{} starts again in {} ms, because {}", name, wait, whyNot);
-    loop.after(wait, () -> open(damaged));
+    loop.after(wait, () -> open(Optional.of(failure).filter(_ -> suspect)));
   }
 }
