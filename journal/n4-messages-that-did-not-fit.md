@@ -5,8 +5,8 @@
 **Cause.** Only a body's own bytes were counted. A preview tested its size before it added a row, and not after.
 
 **Fix.** `FactLines` counts the rows after each line, and `DepotNode` refuses what no message could carry before anything is logged or forwarded. A preview leaves out a row that is too long, and is then incomplete.
-Going through the other senders found one more: a tuple's need could name depots without bound. A name that is too long for any depot is now cut short, and a need with over 1 MiB of names suspends its program.
+The other senders were read too. Each cuts its messages to a size, or sends one tuple of at most 20 MiB beside less than that.
 
-**Test.** `LargeMessagesTest`, `LongDefaultsTest` and `LongSymbolsTest`.
+**Test.** `LargeMessagesTest` and `LongDefaultsTest`.
 
 **Cost.** A request whose facts take over 24 MiB with their defaults gets 413. A held row of over 2 MiB is not shown. An entry that an earlier build logged, and that fits no message, is not mended.

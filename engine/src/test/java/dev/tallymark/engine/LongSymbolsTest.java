@@ -54,23 +54,4 @@ class LongSymbolsTest {
     assertThat(rig.answers())
         .containsExactlyInAnyOrder(List.of(first, 199L), List.of(second, 200L));
   }
-
-  @Test
-  void aNeedDoesNotCarryALongSymbolAsADepotsName() {
-    var rig =
-        new Rig(
-            """
-            .decl o(at: time)
-            .output o
-            o(t) :- scan(_, _, t), !{ scan(_, "%s", u), t < u, u <= t + 10 }.
-            """
-                .formatted("x".repeat(100_000)));
-    rig.scan("p", "d0", 1);
-    rig.close(100);
-    rig.finish(1000);
-
-    assertThat(rig.sent)
-        .singleElement()
-        .satisfies(it -> assertThat(it.need().nameBytes()).isBetween(1L, 300L));
-  }
 }

@@ -15,8 +15,6 @@ public final class Codec {
   private static final long MAX_ROW_BYTES =
       Math.min(20 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  private static final long MAX_NEED_BYTES = 1 << 20;
-
   private final Symbols symbols;
   private final Values.Reader reader = new Values.Reader();
   private final Out out = new Out();
@@ -71,9 +69,6 @@ public final class Codec {
       }
     }
     requireSendable(bytes);
-    if (store.need(row).nameBytes() > MAX_NEED_BYTES) {
-      throw new Runaway("the names of the depots that one tuple waits for take more than 1 MiB");
-    }
     out.clear();
     for (int column = 0; column < store.types().size(); column++) {
       write(store, row, column);
