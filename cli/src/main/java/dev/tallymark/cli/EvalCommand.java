@@ -50,7 +50,8 @@ final class EvalCommand implements Callable<Integer> {
       names = "--since",
       paramLabel = "T",
       converter = TimeConverter.class,
-      description = "Facts with an earlier clock are ignored, and ticks begin here. Default: every fact counts, and ticks begin at 0.")
+      description =
+          "Facts with an earlier clock are ignored, and ticks begin here. Default: every fact counts, and ticks begin at 0.")
   private long since = Time.NEVER;
 
   @Option(

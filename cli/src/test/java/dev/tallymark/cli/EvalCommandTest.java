@@ -47,7 +47,8 @@ class EvalCommandTest {
     write("packed.facts", "P1\tB1\td007\t-1000\n");
     String source = ".output packed\n.decl ticks(t: time)\n.output ticks\nticks(t) :- tick(1h, t).";
     String schema = NORTHGATE.resolve("schema.dl").toString();
-    assertThat(eval(write("old.dl", source).toString(), "--schema", schema, "--through", "5")).isZero();
+    assertThat(eval(write("old.dl", source).toString(), "--schema", schema, "--through", "5"))
+        .isZero();
     assertThat(answers("packed")).containsExactly("P1\tB1\td007\t-1000");
     assertThat(answers("ticks")).containsExactly("0");
   }

@@ -1,9 +1,9 @@
 package dev.tallymark.engine;
-import java.util.HexFormat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,15 +25,15 @@ class ConstantCycleTest {
             !{ scan{parcel: p, depot: d, at: u}, duty(d, 3), t < u, u <= t + 100 }.""";
 
   private static final String TWO_CANDIDATES_SAVED_BY_AN_OLDER_BUILD =
-"544d453200000065bd1c8d3407020653594d424f4c0454494d45030653594d424f4c0653594d424f4c04"
- + "54494d45010653594d424f4c030653594d424f4c0653594d424f4c0454494d45020653594d424f4c0454"
- + "494d45020653594d424f4c0454494d45020653594d424f4c0454494d4500000005457276350000000000"
- + "00000063a26b92be0109446c6f7374426430141400010a45666f756e64426430141400050442643002ff"
- + "ffffffffffffffff0100050442643004ffffffffffffffffff0100050442643106ffffffffffffffffff"
- + "01000606446c6f7374141400060745666f756e641414000000000000000000";
+      "544d453200000065bd1c8d3407020653594d424f4c0454494d45030653594d424f4c0653594d424f4c04"
+          + "54494d45010653594d424f4c030653594d424f4c0653594d424f4c0454494d45020653594d424f4c0454"
+          + "494d45020653594d424f4c0454494d45020653594d424f4c0454494d4500000005457276350000000000"
+          + "00000063a26b92be0109446c6f7374426430141400010a45666f756e64426430141400050442643002ff"
+          + "ffffffffffffffff0100050442643004ffffffffffffffffff0100050442643106ffffffffffffffffff"
+          + "01000606446c6f7374141400060745666f756e641414000000000000000000";
 
-@Test
-void aCandidateThatComesBeforeTheFirstCutWaitsForItsDepots() {
+  @Test
+  void aCandidateThatComesBeforeTheFirstCutWaitsForItsDepots() {
     var rig = new Rig(NOT_SEEN_ON_DUTY);
     rig.scan("lost", "d0", 10);
     rig.scan("found", "d0", 10);
