@@ -160,6 +160,9 @@ public interface Engine {
   /** Shows one column of each of them, in the form of {@link Values}. Not during a run. */
   void forEachValue(String relation, int column, Consumer<byte[]> reader);
 
+  /** About how many candidates wait for their needs. */
+  long pendingCandidates();
+
   /** About how much memory the state takes. */
   long stateBytes();
 

@@ -23,8 +23,12 @@ final class Debt {
     owed -= inputs * perInput;
   }
 
-  /** Idleness pays debts too. Savings are capped, or a long good life would buy a long bad one. */
-  void idle(long millis, long maxSavings) {
-    owed = Math.max(owed - millis * perMilli, -maxSavings);
+  /**
+   * Idleness pays debts too. Savings are capped, or a long good life would buy a long bad one. What
+   * was earned for inputs that still wait is kept beyond the cap, but idleness does not add to it.
+   */
+  void idle(long millis, long maxSavings, long waitingInputs) {
+    long kept = Math.max(owed, -maxSavings - waitingInputs * perInput);
+    owed = Math.min(kept, Math.max(owed - millis * perMilli, -maxSavings));
   }
 }

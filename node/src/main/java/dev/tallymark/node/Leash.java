@@ -72,6 +72,7 @@ public final class Leash {
   private long explainedBytes;
   private long stateBytes;
 
+  private long pendingCandidates;
   private long outputSinceRest;
   private boolean resting = true;
   private boolean swollen;
@@ -246,6 +247,11 @@ public final class Leash {
     return excusedBytes;
   }
 
+  /** So many of its candidates wait. Each keeps what one input earns, however long that takes. */
+  public void waitsWith(long candidates) {
+    pendingCandidates = candidates;
+  }
+
   /** The program has nothing left to do. */
   public void rest() {
     if (!resting) {
@@ -318,8 +324,8 @@ public final class Leash {
     if (resting) {
       resting = false;
       long now = clock.steadyMillis();
-      workDebt.idle(now - since, stateBytes * WORK_SAVED_PER_BYTE);
-      outputDebt.idle(now - since, stateBytes * OUTPUT_SAVED_PER_BYTE);
+      workDebt.idle(now - since, stateBytes * WORK_SAVED_PER_BYTE, pendingCandidates);
+      outputDebt.idle(now - since, stateBytes * OUTPUT_SAVED_PER_BYTE, pendingCandidates);
       since = now;
     }
   }

@@ -1,4 +1,5 @@
 package dev.tallymark.engine.arrange;
+import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +45,7 @@ public final class ArrangedEngine implements Engine {
     private final Map<String, ArrangedTable> tables = new LinkedHashMap<>();
     private final List<ArrangedRead> reads;
     private long start = Time.NEVER;
+    private Pages pages = Pages.HEAP;
 
     public Wiring(
         Setup plain, List<ArrangedRead> reads, Function<ArrangedRead, Arrangement> choice) {
@@ -77,6 +79,12 @@ public final class ArrangedEngine implements Engine {
     /** Answers that follow from the facts up to this time may be left out. */
     public Wiring startingAt(long time) {
       start = time;
+      return this;
+    }
+
+    /** Where the large filters of its inputs lie. The engine must be closed before those go. */
+    public Wiring keptIn(Pages own) {
+      pages = own;
       return this;
     }
 
@@ -171,7 +179,7 @@ public final class ArrangedEngine implements Engine {
     }
     return read.count().isPresent()
         ? new CountedInput(wiring.setup, read, table, batch.limits, !isCopy)
-        : new SiftedInput(schema, read, wiring.tables, engine, batch.limits, history, wallMillis);
+        : new SiftedInput(schema, read, wiring.tables, engine, isCopy ? Pages.HEAP : wiring.pages, batch.limits, history, wallMillis);
   }
 
   /** A copy that reads the same arrangements, and changes nothing in them. It must be closed. */
@@ -462,7 +470,16 @@ public final class ArrangedEngine implements Engine {
 
   @Override
   public long unpagedBytes() {
-    return engine.unpagedBytes() + inputBytes();
+    return engine.unpagedBytes() + inputBytes() - inputs.stream().mapToLong(ArrangedInput::pagedBytes).sum();
+  }
+
+  @Override
+  public long pendingCandidates() {
+    long pending = engine.pendingCandidates();
+    for (ArrangedInput input : inputs) {
+      pending += input.pendingTotals();
+    }
+    return pending;
   }
 
   private long inputBytes() {

@@ -105,6 +105,16 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
     return 0;
   }
 
+  /** The part of that which lies in pages. */
+  long pagedBytes() {
+    return 0;
+  }
+
+  /** How many counts it keeps from the engine until their windows are closed. */
+  long pendingTotals() {
+    return 0;
+  }
+
   /** How often a functor had no value in the steps that it runs itself. */
   long undefinedResults() {
     return 0;

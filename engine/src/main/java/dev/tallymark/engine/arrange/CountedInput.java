@@ -78,6 +78,11 @@ final class CountedInput extends ArrangedInput {
   }
 
   @Override
+  long pendingTotals() {
+    return counter.groups();
+  }
+
+  @Override
   long undefinedResults() {
     return counter.undefinedResults();
   }

@@ -1,4 +1,5 @@
 package dev.tallymark.engine.arrange;
+import dev.tallymark.engine.Pages;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead.KeySource;
 import dev.tallymark.engine.Engine;
@@ -34,6 +35,7 @@ final class JoinedKeys {
   private final Arrangement arrangement;
   private final List<KeySource> sources;
   private final Engine engine;
+  private final Pages pages;
   private final int mostKeys;
   private final Consumer<byte[]> onSearch = this::add;
   private final TriggerCursor cursor;
@@ -46,9 +48,8 @@ final class JoinedKeys {
       ArrangedTable table,
       List<KeySource> sources,
       TriggerCursor cursor,
-      Engine engine,
-      int mostKeys,
-      long from) {
+      Engine engine, Pages pages, int mostKeys, long from) {
+    this.pages = pages;
     this.cursor = cursor;
     this.table = table;
     this.sources = sources;
@@ -97,6 +98,10 @@ final class JoinedKeys {
       bytes += watch.bytes();
     }
     return bytes;
+  }
+
+  long pagedBytes() {
+    return watches.stream().mapToLong(KeyWatch::pagedBytes).sum();
   }
 
   void close() {
@@ -159,7 +164,7 @@ final class JoinedKeys {
   }
 
   private void watchUpTo(int keys) {
-    watches.add(arrangement.watches().open(keys, 1 + mostKeys / KEYS_PER_NOTED_ROW));
+    watches.add(arrangement.watches().open(keys, 1 + mostKeys / KEYS_PER_NOTED_ROW, pages));
   }
 
   private void stopWatching() {

@@ -1,4 +1,6 @@
 package dev.tallymark.engine.arrange;
+import dev.tallymark.engine.store.Words;
+import dev.tallymark.engine.Pages;
 
 /** A Bloom filter of the hashes of keys. All the arrangements of a twin hash a key alike. */
 public final class KeyFilter {
@@ -6,25 +8,38 @@ public final class KeyFilter {
   private static final int KEYS_PER_WORD = 4;
 
   private final int capacity;
-  private long[] words = {};
+  private final int length;
+  private final Words words;
   private int keys;
 
   /** It takes no memory until it has a key. */
   public KeyFilter(int capacity) {
+    this(capacity, Pages.HEAP);
+  }
+
+  /** It must be cleared, so that its pages are given back. */
+  KeyFilter(int capacity, Pages pages) {
     this.capacity = capacity;
+    length = 2 * Integer.highestOneBit(Math.max(1, (capacity - 1) / KEYS_PER_WORD));
+    words = new Words(pages);
   }
 
   void add(long hash) {
     if (keys == 0) {
-      words = new long[2 * Integer.highestOneBit(Math.max(1, (capacity - 1) / KEYS_PER_WORD))];
+      words.reserve(length);
     }
     keys += contains(hash) ? 0 : 1;
-    words[wordOf(hash)] |= bitsOf(hash);
+    words.set(wordOf(hash), words.get(wordOf(hash)) | bitsOf(hash));
   }
 
   boolean contains(long hash) {
     long bits = bitsOf(hash);
-    return keys > 0 && (words[wordOf(hash)] & bits) == bits;
+    return keys > 0 && (words.get(wordOf(hash)) & bits) == bits;
+  }
+
+  void clear() {
+    words.clear();
+    keys = 0;
   }
 
   boolean isEmpty() {
@@ -36,11 +51,16 @@ public final class KeyFilter {
   }
 
   long bytes() {
-    return (long) Long.BYTES * words.length;
+    return keys == 0 ? 0 : (long) Long.BYTES * length;
+  }
+
+  /** The part of that which may be on the disk. */
+  long pagedBytes() {
+    return length < Words.inAPage() ? 0 : bytes();
   }
 
   private int wordOf(long hash) {
-    return (int) (hash >>> Integer.SIZE) & (words.length - 1);
+    return (int) (hash >>> Integer.SIZE) & (length - 1);
   }
 
   /** A shift uses only the low six bits of its distance. */

@@ -16,11 +16,11 @@ final class KeyWatch {
   private boolean lostRows;
 
   /** It can note so many rows between two calls of {@link #takeRows}. */
-  KeyWatch(KeyWatches.Group group, int mostKeys, int mostRows) {
+  KeyWatch(KeyWatches.Group group, KeyFilter keys, int mostKeys, int mostRows) {
     this.group = group;
     this.mostKeys = mostKeys;
     this.mostRows = mostRows;
-    keys = new KeyFilter(mostKeys);
+    this.keys = keys;
   }
 
   KeyWatches.Group group() {
@@ -87,10 +87,16 @@ final class KeyWatch {
     lostRows = false;
   }
 
-  /** With its share of the group's filter. */
+  /** With the part of the group's filter that it has reserved. */
   long bytes() {
-    return keys.bytes()
-        + group.keys.bytes() / group.members.size()
-        + (long) Long.BYTES * positions.elements().length;
+    return keys.bytes() + group.bytesFor(mostKeys) + (long) Long.BYTES * positions.elements().length;
+  }
+
+  long pagedBytes() {
+    return keys.pagedBytes();
+  }
+
+  void close() {
+    keys.clear();
   }
 }

@@ -1,4 +1,5 @@
 package dev.tallymark.engine.arrange;
+import dev.tallymark.engine.Pages;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,17 +20,32 @@ final class KeyWatches {
 
   private static final int MOST_KEYS = 1 << 26;
 
+  /** A watch of this capacity is a group by itself, with its own filter, which can go to disk. */
+  private static final int LONE_KEYS = 1 << 16;
+
+  private static final int NO_CLASS = -1;
+
   /** Some watches, and a filter that has every key that any of them has. */
   static final class Group {
     final KeyFilter keys;
     final List<KeyWatch> members = new ArrayList<>();
     private final int sizeClass;
+    private final int capacity;
     private long room;
 
-    private Group(int sizeClass, int capacity) {
+    /** The capacity of its present members. */
+    private long reserved;
+
+    private Group(int sizeClass, int capacity, KeyFilter keys) {
       this.sizeClass = sizeClass;
-      keys = new KeyFilter(capacity);
+      this.capacity = capacity;
+      this.keys = keys;
       room = capacity;
+    }
+
+    /** What its filter takes for so many keys, unless that is its one member's own. */
+    long bytesFor(long some) {
+      return sizeClass == NO_CLASS ? 0 : keys.bytes() * some / capacity;
     }
   }
 
@@ -39,16 +55,36 @@ final class KeyWatches {
 
   /** A new watch for about so many keys, which can note so many rows. It must be closed. */
   KeyWatch open(int mostKeys, int mostRows) {
-    Group group = groupWithRoomFor(mostKeys);
+    return open(mostKeys, mostRows, Pages.HEAP);
+  }
+
+  KeyWatch open(int mostKeys, int mostRows, Pages pages) {
+    var keys = new KeyFilter(mostKeys, pages);
+    if (mostKeys >= LONE_KEYS) {
+      groups.add(new Group(NO_CLASS, mostKeys, keys));
+    }
+    Group group = mostKeys >= LONE_KEYS ? groups.getLast() : groupWithRoomFor(mostKeys);
     group.room -= mostKeys;
-    var watch = new KeyWatch(group, mostKeys, mostRows);
+    group.reserved += mostKeys;
+    var watch = new KeyWatch(group, keys, mostKeys, mostRows);
     group.members.add(watch);
     return watch;
   }
 
   void close(KeyWatch watch) {
     watch.group().members.remove(watch);
+    watch.group().reserved -= watch.capacity();
+    watch.close();
     groups.removeIf(group -> group.members.isEmpty());
+  }
+
+  /** What the groups' filters take for keys of no present member. No one program has caused it. */
+  long unreservedBytes() {
+    long bytes = 0;
+    for (Group group : groups) {
+      bytes += group.bytesFor(group.capacity - group.reserved);
+    }
+    return bytes;
   }
 
   /** A batch of rows has been appended at these positions, with these hashes of their keys. */
@@ -81,7 +117,8 @@ final class KeyWatches {
         watched += group.members.stream().mapToLong(KeyWatch::capacity).sum();
       }
     }
-    groups.add(new Group(sizeClass, (int) Math.max(keys, Math.min(GROWTH * watched, MOST_KEYS))));
+    int capacity = (int) Math.max(keys, Math.min(GROWTH * watched, MOST_KEYS));
+    groups.add(new Group(sizeClass, capacity, new KeyFilter(capacity)));
     return groups.getLast();
   }
 }

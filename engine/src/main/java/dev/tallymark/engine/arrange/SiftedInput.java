@@ -1,4 +1,5 @@
 package dev.tallymark.engine.arrange;
+import dev.tallymark.engine.Pages;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.ArrangedRead.Delay;
@@ -43,6 +44,7 @@ final class SiftedInput extends ArrangedInput {
   private final Map<String, ArrangedTable> tables;
   private final ArrangedTable table;
   private final Engine engine;
+  private final Pages pages;
   private final int watchedKeys;
   private final HistorySkip history;
   private final LongSupplier wallMillis;
@@ -62,12 +64,12 @@ final class SiftedInput extends ArrangedInput {
       Schema schema,
       ArrangedRead read,
       Map<String, ArrangedTable> tables,
-      Engine engine,
-      ArrangementLimits limits,
+      Engine engine, Pages pages, ArrangementLimits limits,
       HistorySkip history,
       LongSupplier wallMillis) {
     super(schema, read, Optional.ofNullable(tables.get(read.relation())).orElseThrow());
     this.engine = engine;
+    this.pages = pages;
     watchedKeys = limits.watchedKeys();
     this.history = history;
     this.schema = schema;
@@ -93,7 +95,12 @@ final class SiftedInput extends ArrangedInput {
   @Override
   long bytes() {
     return (joinedKeys == null ? 0 : joinedKeys.bytes())
-        + (cursor == null ? 0 : cursor.filter().bytes());
+        + (cursor == null ? 0 : cursor.bytes()) + (eagerCursor == null ? 0 : eagerCursor.bytes());
+  }
+
+  @Override
+  long pagedBytes() {
+    return joinedKeys == null ? 0 : joinedKeys.pagedBytes();
   }
 
   @Override
@@ -120,7 +127,7 @@ final class SiftedInput extends ArrangedInput {
       List<KeySource> sources =
           joined.stream().flatMap(one -> one.keySource().stream()).distinct().toList();
       joinedKeys =
-          new JoinedKeys(table, sources, eagerCursor, engine, watchedKeys, firstUnsifted());
+          new JoinedKeys(table, sources, eagerCursor, engine, pages, watchedKeys, firstUnsifted());
     }
   }
 

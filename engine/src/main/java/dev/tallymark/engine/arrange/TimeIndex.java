@@ -19,9 +19,10 @@ final class TimeIndex {
     }
   }
 
-  /** What one row costs, given that leaves are from half full to full. */
-  static final int BYTES_PER_ROW = 24;
+  /** A leaf takes this much however few its rows, with its entry in the tree. */
+  private static final int LEAF_BYTES = 1_150;
 
+  private static final int EMPTY_BYTES = 100;
   private static final int LEAF_ROWS = 64;
   private static final Entry LOWEST = new Entry(Long.MIN_VALUE, Long.MIN_VALUE);
 
@@ -52,6 +53,10 @@ final class TimeIndex {
   // Each leaf is filed under a lower bound of its entries. The first is filed under LOWEST.
   private final TreeMap<Entry, Leaf> leaves = new TreeMap<>(Map.of(LOWEST, new Leaf()));
   private long size;
+
+  long bytes() {
+    return EMPTY_BYTES + (long) LEAF_BYTES * leaves.size();
+  }
 
   long size() {
     return size;

@@ -45,6 +45,7 @@ final class TriggerCursor {
   /** Several times what a usual anti-join takes. With costlier operators a preview is shorter. */
   private static final long PREVIEW_VALUES_PER_ROW = 128;
 
+  private static final int RANGE_BYTES = 48;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final Arrangement arrangement;
@@ -88,6 +89,10 @@ final class TriggerCursor {
 
   TriggerFilter filter() {
     return filter;
+  }
+
+  long bytes() {
+    return filter.bytes() + (long) RANGE_BYTES * ranges.size();
   }
 
   boolean hasNewRows() {

@@ -172,6 +172,10 @@ final class WindowCounter {
     return position < end;
   }
 
+  long groups() {
+    return groups;
+  }
+
   /** Each reader's share. */
   long bytes() {
     long all = groups * BYTES_PER_GROUP + windowBytes + (filter == null ? 0 : filter.bytes());

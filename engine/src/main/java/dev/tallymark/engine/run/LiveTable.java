@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class LiveTable implements Agenda.Task, Holder {
   private static final int BATCH = 128;
 
+  /** A queue that has grown beyond this is given back once it is empty. */
+  private static final int IDLE_QUEUE_ROWS = 4_096;
+
   private final Table table;
   private final Machine machine;
   private final Agenda agenda;
@@ -124,7 +127,8 @@ final class LiveTable implements Agenda.Task, Holder {
     if (isIdle()) {
       agenda.wake(task);
     }
-    if (kept && store.rows().areMany()) {
+    // A batch cannot pause, so it is not for rows that each search for their depots.
+    if (kept && store.rows().areMany() && (expiry == null || !expiry.waiting().searchesForDepots())) {
       staged.add(store.append(tuple, stamp, need));
       if (staged.size() == BATCH) {
         enterStaged();
@@ -185,6 +189,12 @@ final class LiveTable implements Agenda.Task, Holder {
         store.remove(row);
       }
       row = NONE;
+    }
+    if (fresh.elements().length > IDLE_QUEUE_ROWS) {
+      fresh.clear();
+      fresh.trim();
+      taken = 0;
+      fetched = 0;
     }
     return true;
   }

@@ -491,6 +491,15 @@ public final class StageEngine implements Engine {
   }
 
   @Override
+  public long pendingCandidates() {
+    long pending = 0;
+    for (Decision decision : circuit.decisions) {
+      pending += decision.store().rows().size();
+    }
+    return pending;
+  }
+
+  @Override
   public long stateBytes() {
     return heldBytes() + machine.bytes() + queuedBytes();
   }

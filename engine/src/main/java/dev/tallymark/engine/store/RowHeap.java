@@ -1,4 +1,6 @@
 package dev.tallymark.engine.store;
+import java.util.List;
+import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 public final class RowHeap {
   private static final int SEARCH_LIMIT = 4096;
 
+  /** The times of one run lie within weeks, and rows with distant deadlines may come by turns. */
+  private static final int MOST_OPEN = 8;
+
   private final Cellar cellar;
 
-  // No run is empty. The newest takes new rows, and is in neither heap.
+  // No run is empty. The open ones take new rows, and are in neither heap.
   private Runs runs = new Runs();
   private @Nullable Runs unswept;
-  private @Nullable Run newest;
+  private final List<Run> open = new ArrayList<>(0);
   private int size;
 
   public RowHeap(Cellar cellar) {
@@ -39,7 +44,7 @@ public final class RowHeap {
   }
 
   public void add(long time, int row) {
-    newest = append(newest, time, row);
+    append(open, time, row);
     size++;
   }
 
@@ -72,15 +77,13 @@ public final class RowHeap {
       return 0;
     }
     if (unswept == null) {
-      if (newest != null) {
-        runs.push(newest);
-        newest = null;
-      }
+      open.forEach(runs::push);
+      open.clear();
       unswept = runs;
       runs = new Runs();
     }
     int seen = 0;
-    Run packed = null;
+    var packed = new ArrayList<Run>();
     while (seen < rows && unswept.size() > 0) {
       Run run = unswept.takeFirst();
       seen += run.size();
@@ -91,13 +94,12 @@ public final class RowHeap {
         push(run);
       } else {
         for (int place = 0; place < run.size(); place++) {
-          packed = append(packed, run.time(place), run.row(place));
+          append(packed, run.time(place), run.row(place));
         }
+        run.discard();
       }
     }
-    if (packed != null) {
-      push(packed);
-    }
+    packed.forEach(this::push);
     if (seen < rows) {
       unswept = null;
     }
@@ -110,9 +112,7 @@ public final class RowHeap {
    */
   public OptionalLong earliestAfter(long time, IntPredicate counts) {
     OptionalLong best = OptionalLong.empty();
-    if (newest != null) {
-      best = newest.earliestAfter(time, counts, best);
-    }
+    for (Run run : open) { best = run.earliestAfter(time, counts, best); }
     best = earliestAfter(runs, time, counts, best);
     return unswept == null ? best : earliestAfter(unswept, time, counts, best);
   }
@@ -120,33 +120,39 @@ public final class RowHeap {
   private OptionalLong earliestAfter(
       Runs heap, long time, IntPredicate counts, OptionalLong known) {
     OptionalLong best = known;
-    var open = IntArrayList.of(0);
-    for (int visited = 0; !open.isEmpty() && time < Long.MAX_VALUE; visited++) {
+    var places = IntArrayList.of(0);
+    for (int visited = 0; !places.isEmpty() && time < Long.MAX_VALUE; visited++) {
       if (visited == SEARCH_LIMIT) {
         return OptionalLong.of(Math.max(time + 1, earliest()));
       }
-      int place = open.popInt();
+      int place = places.popInt();
       if (place < heap.size() && (best.isEmpty() || heap.at(place).earliest() < best.getAsLong())) {
         best = heap.at(place).earliestAfter(time, counts, best);
         heap.at(place).stow();
-        open.add(2 * place + 1);
-        open.add(2 * place + 2);
+        places.add(2 * place + 1);
+        places.add(2 * place + 2);
       }
     }
     return best;
   }
 
-  /** Returns the run that has the row: this one, or else a new one. */
-  private Run append(@Nullable Run run, long time, int row) {
-    if (run != null && run.offer(time, row)) {
-      return run;
+  /** Gives the row to one of these runs, or to a new one that joins them. */
+  private void append(List<Run> some, long time, int row) {
+    int capacity = 2;
+    for (int i = some.size() - 1; i >= 0; i--) {
+      if (some.get(i).offer(time, row)) {
+        return;
+      }
+      if (some.get(i).isFull()) {
+        capacity = some.get(i).size() == Run.LONGEST ? Run.LONGEST : capacity;
+        push(some.remove(i));
+      }
     }
-    var next = new Run(cellar, time, run != null && run.size() == Run.LONGEST ? Run.LONGEST : 2);
-    next.offer(time, row);
-    if (run != null) {
-      push(run);
+    if (some.size() == MOST_OPEN) {
+      push(some.removeFirst());
     }
-    return next;
+    some.add(new Run(cellar, time, capacity));
+    some.getLast().offer(time, row);
   }
 
   private void push(Run run) {
@@ -155,7 +161,11 @@ public final class RowHeap {
   }
 
   private Run firstRun() {
-    return requireNonNull(earlier(unswept, earlier(runs, newest)));
+    Run first = null;
+    for (int i = 0; i < open.size(); i++) {
+      first = first == null || open.get(i).earliest() < first.earliest() ? open.get(i) : first;
+    }
+    return requireNonNull(earlier(unswept, earlier(runs, first)));
   }
 
   private static @Nullable Run earlier(@Nullable Runs heap, @Nullable Run run) {
@@ -168,8 +178,10 @@ public final class RowHeap {
 
   // After rows were taken from the first run.
   private void settle(Run run) {
-    if (run == newest) {
-      newest = run.size() == 0 ? null : run;
+    if (run.size() == 0) {
+      run.discard();
+    }
+    if (run.size() == 0 ? open.remove(run) : open.contains(run)) {
       return;
     }
     Runs heap = runs.startsWith(run) ? runs : requireNonNull(unswept);

@@ -27,6 +27,7 @@ final class Run {
     this.cellar = cellar;
     this.base = base;
     entries = new long[capacity];
+    cellar.weigh(1, capacity);
   }
 
   int size() {
@@ -44,7 +45,7 @@ final class Run {
       return false;
     }
     if (to == entries.length) {
-      entries = Arrays.copyOf(entries, Math.min(LONGEST, 4 * to));
+      replaceEntries(Arrays.copyOf(entries, Math.min(LONGEST, 4 * to)));
     }
     entries[to++] = distance << 32 | row;
     sorted = false;
@@ -96,7 +97,7 @@ final class Run {
   void stow() {
     if (rack == Rows.NONE && cellar.wants(size())) {
       rack = cellar.put(entries, from, to);
-      entries = STOWED;
+      replaceEntries(STOWED);
       to -= from;
       from = 0;
     }
@@ -105,7 +106,7 @@ final class Run {
   /** A few stragglers must not hold on to a whole run's memory. */
   void trim() {
     if (size() < entries.length / 4) {
-      entries = Arrays.copyOfRange(entries, from, to);
+      replaceEntries(Arrays.copyOfRange(entries, from, to));
       to -= from;
       from = 0;
     }
@@ -134,9 +135,24 @@ final class Run {
     return base + (entries[place] >> 32);
   }
 
+  /** Whether it would turn any row away. */
+  boolean isFull() {
+    return to == LONGEST;
+  }
+
+  /** It is not stowed, and is in no heap any more. */
+  void discard() {
+    cellar.weigh(-1, -entries.length);
+  }
+
+  private void replaceEntries(long[] other) {
+    cellar.weigh(0, other.length - entries.length);
+    entries = other;
+  }
+
   private void unstow() {
     if (rack != Rows.NONE) {
-      entries = cellar.take(rack, to);
+      replaceEntries(cellar.take(rack, to));
       rack = Rows.NONE;
     }
   }

@@ -49,6 +49,7 @@ public final class Waiting {
   private final Cellar cellar;
   private final Gates gates;
   private final Part[] parts;
+  private final boolean searchesForDepots;
   private final RowHeap ready;
 
   // Rows that have left the store's indexes, but not yet their heap.
@@ -76,6 +77,12 @@ public final class Waiting {
     }
 
     parts = waits.stream().map(wait -> new Part(wait, context, scope, gates)).toArray(Part[]::new);
+    searchesForDepots = waits.stream().anyMatch(wait -> wait instanceof Wait.Close close && close.owners() instanceof Wait.Group);
+  }
+
+  /** Whether to {@link #watch} a row may take as long as its group of depots is large. */
+  public boolean searchesForDepots() {
+    return searchesForDepots;
   }
 
   /**

@@ -127,7 +127,8 @@ public final class Arrangements {
     var wiring =
         new ArrangedEngine.Wiring(
                 setup, reads, read -> requireNonNull(chosen.get(read.relation())).rows)
-            .startingAt(planned.program().startPoint().start());
+            .startingAt(planned.program().startPoint().start())
+            .keptIn(owner.pages());
     return maker
         .make(wiring.setup())
         .map(

@@ -1,4 +1,5 @@
 package dev.tallymark.tally.arrange;
+import dev.tallymark.engine.Pages;
 
 import dev.tallymark.engine.arrange.ArrangedEngine;
 
@@ -11,6 +12,11 @@ public interface InputOwner extends ArrangedEngine.Listener {
   void wake();
 
   boolean isAtRest();
+
+  /** Where its large state lies. */
+  default Pages pages() {
+    return Pages.HEAP;
+  }
 
   /**
    * Calls {@link ArrangedEngine#poll} within the program's bounds, since that evaluates its rules.

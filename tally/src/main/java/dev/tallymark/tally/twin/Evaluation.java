@@ -1,4 +1,5 @@
 package dev.tallymark.tally.twin;
+import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
 
@@ -98,6 +99,7 @@ final class Evaluation implements InputOwner {
     }
     if (restoring) {
       leash.restored(ownBytes());
+      leash.waitsWith(pendingCandidates());
     }
   }
 
@@ -149,6 +151,11 @@ final class Evaluation implements InputOwner {
   @Override
   public void wake() {
     keeper.rouse(this);
+  }
+
+  @Override
+  public Pages pages() {
+    return leash.pages();
   }
 
   @Override
@@ -213,6 +220,7 @@ final class Evaluation implements InputOwner {
       weighAt = leash.work() + WORK_A_WEIGHING;
     }
     if (done) {
+      leash.waitsWith(pendingCandidates());
       leash.rest();
       workAtRest = leash.work();
       backlog = 0;
@@ -242,6 +250,14 @@ final class Evaluation implements InputOwner {
 
   long tuplesReceived() {
     return received;
+  }
+
+  private long pendingCandidates() {
+    long pending = 0;
+    for (TallyStage stage : stages.values()) {
+      pending += stage.engine().pendingCandidates();
+    }
+    return pending;
   }
 
   private long ownBytes() {

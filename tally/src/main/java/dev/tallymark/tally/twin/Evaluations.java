@@ -408,9 +408,9 @@ final class Evaluations {
     unfiled.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
     backlogged.remove(evaluation);
-    evaluation.leash().release();
     extracts.remove(evaluation.planned());
     arrangements.remove(program);
+    evaluation.leash().release();
     awake.remove(program);
     changed = true;
   }
