@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 import model
-from history import History, Timeline, time_or
+from history import LEAVES_A_NODE_WORKING, Timeline, time_or
 
 
 class Verdict:
@@ -21,16 +21,6 @@ class Verdict:
     def also(self, promises):
         """Notes that the checks of answers went through a situation of which these promises speak."""
         self.exercised[promises] += 1
-
-
-def judge(entries):
-    verdict = Verdict()
-    harness = [entry["trace"] for entry in entries if entry["kind"] == "harness failed"]
-    ended = any(entry["kind"] == "ended" for entry in entries)
-    verdict.expect(ended and not harness, "harness", "the check itself failed, or did not reach its end", *harness[:1])
-    if ended:
-        Judge(History(entries), verdict).run()
-    return verdict
 
 
 def need_of(label):
@@ -81,15 +71,21 @@ class Judge:
                 self.expect(status == 200 and not late or expired, "F3", "the retry of a stored fact was not acknowledged", *where)
                 if expired:
                     self.expect(self.may_expire(call["depot"], call["facts"][0][2], call["t"]), "R1 R4", "a fact expired too soon", *where)
+            elif call["purpose"] == "misdated":
+                is_absurd = call["facts"][0][2] > history.furthest_close(call["t"]) + 24 * 3_600_000
+                self.expect(status == 200 or status == 400 and is_absurd, "F3 F5", "a fact that is some hours ahead was refused", *where)
             else:
                 self.expect(status == 200 and call["reply"]["acked"] == len(call["facts"]), "F3 F5", "a good batch was refused", *where)
                 for line in late:
                     closed = history.closed(call["depot"], call["stream"], call["facts"][line][2])
                     self.expect(closed <= call["t"], "F4 F12", "a fact was called late before its close was due", *where)
-                alone = [fault for fault in self.of["fault"] if fault["what"] != "cut" and fault["begun"] < sent and call["t"] < fault["t"]
+                alone = [fault for fault in self.of["fault"] if fault["what"] not in ("cut", *LEAVES_A_NODE_WORKING) and fault["begun"] < sent and call["t"] < fault["t"]
                          and any(node.startswith(call["depot"]) for node in fault["targets"])]
                 if not history.setting["spares"]:
-                    self.expect(not alone, "B1 F2", "a fact was acknowledged while a member was down", *where)
+                    shut_out = [fault for fault in alone if fault["what"] == "revoked certificate"]
+                    self.expect(alone == shut_out, "B1 F2", "a fact was acknowledged while a member was down", *where)
+                    if any(command["words"][0] == "certify" for command in self.of["command"]):
+                        self.expect(not shut_out, "S7", "a fact was acknowledged by a member whose certificate was revoked", *where)
         for close in self.of["close"]:
             if close["status"] not in (0, 429, 503):
                 self.expect(close["status"] == 200, "F7", "a good close was refused", self.at(close), close["reply"])
@@ -106,9 +102,13 @@ class Judge:
             acked = history.stored[stream] if stream == audit["stream"] else {fact: 0 for kept, fact in history.kept_late if kept == stream}
             lost = [fact for fact, when in acked.items() if fact.depot == audit["depot"] and when < audit["sent"] and fact not in held]
             lost_too_soon = [fact for fact in sorted(lost, key=lambda fact: fact.at)[-1:] if not self.may_expire(fact.depot, fact.at, audit["t"])]
-            self.expect(not lost_too_soon, "B1 F1 F6" + " R1" * bool(history.setting["retain"]), "an acknowledged fact is gone", *where, lost_too_soon)
+            self.expect(not lost_too_soon, "B1 F1 F6" + " R1" * bool(history.setting["retain"]) + self.fed_by(audit["depot"]), "an acknowledged fact is gone", *where, lost_too_soon)
             strangers = [fact for fact, count in held.items() if count > 1 or fact not in acked]
-            self.expect(not strangers, "F3 F4 F5 F6", "a depot holds a fact twice, or one that it refused", *where, strangers[:3])
+            self.expect(not strangers, "F3 F4 F5 F6" + self.fed_by(audit["depot"]), "a depot holds a fact twice, or one that it refused", *where, strangers[:3])
+
+    def fed_by(self, depot):
+        """The promise of the connector or command that feeds the depot, if one does."""
+        return "".join(promise for kind, promise in (("produced", " C1"), ("ingested", " C5")) if any(call["facts"][0][1] == depot for call in self.of[kind][:1]))
 
     # Answers
 
@@ -118,13 +118,16 @@ class Judge:
             for event in connection["events"]:
                 if event["kind"] == "answer":
                     key = (program.row(event["row"]), event.get("version"), need_of(event["seal"]), event["seal"].get("id"),
-                           event["final"], event["seal"].get("since", 0))
+                           event["final"], event["seal"].get("since", 0), bool(event["seal"].get("written_off")))
                     if key not in first or event["t"] < first[key]["t"]:
                         first[key] = {**event, "node": connection["node"]}
         for (row, number, *_), answer in first.items():
-            where = (self.at(answer), program.name, "at", answer["node"], row, "of version", number)
-            if found := self.derivations(program, row, number, answer["t"], where):
-                self.label(answer, found, program.since, where)
+            self.answer(program, answer, (self.at(answer), program.name, "at", answer["node"], row, "of version", number))
+
+    def answer(self, program, answer, where):
+        self.expect(not answer["seal"].get("written_off"), "A6", "an answer left out a site that nobody wrote off", *where)
+        if found := self.derivations(program, program.row(answer["row"]), answer.get("version"), answer["t"], where):
+            self.label(answer, found, program.since, where)
 
     def derivations(self, program, row, number, moment, where):
         """Those by which this version may give the row. If there is none, it says what is wrong."""
@@ -184,7 +187,7 @@ class Judge:
         for connection in self.connections[program.name]:
             subscribers[connection["subscriber"]].append(connection)
             delivered.update((program.row(event["row"]), event) for event in connection["events"] if event["kind"] == "answer")
-        lasting, last_looks = program.deleted_at == inf, 0
+        lasting = program.deleted_at == inf
         for connections in subscribers.values():
             have, progress, expired = self.subscriber(program, connections)
             if lasting and connections[0]["role"] != "visitor" and not self.cannot_be_resumed(program):
@@ -194,9 +197,17 @@ class Judge:
                     self.nothing_withdrawn(program, delivered, have, expired, where)
         for pages in self.of["pages"]:
             if pages["program"] == program.name:
-                have, expired = set(map(program.row, pages["rows"])), time_or(pages["expired_through"], -inf)
-                lacking = [row for stamp, row in program.timeline.owed if expired < stamp <= time_or(pages["through"], -inf) and row not in have]
-                self.expect(not lacking, "A11", "the pages of /rows lack an answer", program.name, lacking[:3])
+                self.pages(program, pages)
+
+    def pages(self, program, pages):
+        have, expired = set(map(program.row, pages["rows"])), time_or(pages["expired_through"], -inf)
+        lacking = [row for stamp, row in program.timeline.owed
+                   if expired < stamp <= time_or(pages["through"], -inf) and row not in have and self.is_owed(program, row, pages)]
+        self.expect(not lacking, "A11", "the pages of /rows lack an answer", program.name, lacking[:3])
+
+    def is_owed(self, program, row, progress):
+        """Only a write-off can release the fleet from an answer."""
+        return True
 
     def nothing_withdrawn(self, program, delivered, have, expired, where):
         gone, optional = [], []
@@ -236,7 +247,8 @@ class Judge:
                     self.expect(event["through"] >= progress, "A2", "progress went back on a connection", self.at(event), *where)
                     progress = event["through"]
                     due = bisect.bisect_left(owed, (progress + 1,))
-                    lacking = [(stamp, row) for stamp, row in owed[checked:due] if row not in have and not (expired > -inf and stamp <= expired)]
+                    lacking = [(stamp, row) for stamp, row in owed[checked:due]
+                               if row not in have and not (expired > -inf and stamp <= expired) and self.is_owed(program, row, event)]
                     self.expect(not lacking, "B2 A1" + " A3" * resumed, "progress came without an answer that it covers" + self.aftermath(program),
                                 self.at(event), *where, "through", progress, len(lacking), lacking[:3])
                     if progress > furthest:
@@ -369,7 +381,7 @@ class Judge:
 
     def final_catalog(self):
         lasting = {name for name, program in self.history.programs.items() if program.deleted_at == inf}
-        unsure = {call["program"].split("#")[0] for call in self.of["deploy"] if call["status"] == 0}
+        unsure = {call["program"].split("#")[0] for call in self.of["deploy"] + self.of["attack's deploy"] if call["status"] == 0}
         for listing in self.of["programs"]:
             if listing["status"] != 200:
                 continue
@@ -431,7 +443,7 @@ class Judge:
     def silences(self):
         for silence in self.of["silence"]:
             for name, promises in (("stream", "B3 B7"), ("local", "B7")):
-                came = any(event["kind"] == "answer" and event["t"] <= silence["t"] and event["row"]["depot"] == silence["other"] and event["row"]["at"] > silence["after"]
+                came = any(event["kind"] == "answer" and event["t"] <= silence["t"] and event["row"]["depot"] == silence["other"] and 0 < event["row"]["at"] - silence["after"] < 60000
                            for connection in self.connections[name] for event in connection["events"])
                 self.expect(came, promises, "a silent site held up answers that do not need it", self.at(silence), name, "load", silence["load"])
         for call in self.of["waiting"]:
