@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ final class Copy {
   private final List<Consumer<Fleet>> watchers = new ArrayList<>();
   private Fleet fleet;
   private long refused;
+  private Optional<String> trouble = Optional.empty();
 
   Copy(Disk disk, Fleet genesis, int deltasKept) {
     this.disk = disk;
@@ -66,6 +68,11 @@ final class Copy {
 
   long version() {
     return fleet.version();
+  }
+
+  /** Why it refuses the newest news that it was sent, if it does. */
+  Optional<String> trouble() {
+    return trouble;
   }
 
   void watch(Consumer<Fleet> watcher) {
@@ -119,6 +126,9 @@ final class Copy {
     if (givesAnOldIdANewMeaning(next)) {
       return;
     }
+    if (next.version() >= refused) {
+      trouble = Optional.empty();
+    }
     save(delta);
     if (delta.isWhole()) {
       recent.clear();
@@ -146,9 +156,11 @@ final class Copy {
       if (program.runs().anyMatch(run -> run.id() <= version() && !isAmong(known, run))) {
         if (refused != next.version()) {
           refused = next.version();
-          LOG.error(
-              "the catalog has lost changes, and this node takes no news of it: remove the program {} and add it again",
-              program.name());
+          trouble =
+              Optional.of(
+                  "the catalog has lost changes, and this node takes no news of it: remove the program %s and add it again"
+                      .formatted(program.name()));
+          LOG.error("{}", trouble.get());
         }
         return true;
       }
@@ -156,9 +168,9 @@ final class Copy {
     return false;
   }
 
-  /** A run is the same if only its tenure has been shortened. */
+  /** No id is given twice in one reign. */
   private static boolean isAmong(List<Deployment> known, Deployment run) {
-    return known.stream().anyMatch(one -> one.withTenure(run.tenure()).equals(run));
+    return known.stream().anyMatch(one -> one.id() == run.id() && one.reign() == run.reign());
   }
 
   private void save(Delta delta) {

@@ -1,6 +1,7 @@
 package dev.tallymark.catalog;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Catalog;
@@ -25,6 +26,9 @@ final class Follower implements Catalog {
   private static final long CHANGE_MILLIS = 3_000;
   private static final long SYNC_MILLIS = 1_000;
   private static final int MAX_PENDING = 10_000;
+
+  /** A request must fit a message. The catalog has no room for a larger change anyway. */
+  private static final int MAX_CHANGE_BYTES = Network.MAX_BODY_BYTES - (64 << 10);
 
   private final Host host;
   private final Copy copy;
@@ -65,6 +69,10 @@ final class Follower implements Catalog {
 
   @Override
   public void propose(Change change, Consumer<Outcome> done) {
+    if (Forms.bytes(change, Forms::writeChange).length > MAX_CHANGE_BYTES) {
+      host.clock().after(0, () -> done.accept(Outcome.REFUSED));
+      return;
+    }
     long versionAtCall = copy.version();
     long calledAt = host.clock().steadyMillis();
     Runnable submit =
@@ -97,6 +105,11 @@ final class Follower implements Catalog {
   @Override
   public void refresh(Consumer<Boolean> done) {
     ask(Optional.empty(), READ_MILLIS, outcome -> done.accept(outcome != Outcome.UNKNOWN));
+  }
+
+  @Override
+  public Optional<String> trouble() {
+    return copy.trouble();
   }
 
   /** A depot's node has a copy too, but is not believed unasked. */

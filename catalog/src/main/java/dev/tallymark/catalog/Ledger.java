@@ -39,7 +39,7 @@ final class Ledger {
   Outcome apply(Proposal proposal) {
     Outcome outcome = outcomes.get(proposal.id());
     if (outcome == null) {
-      outcome = isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal.change());
+      outcome = isOvertaken(proposal) ? Outcome.UNKNOWN : change(proposal);
       outcomes.put(proposal.id(), outcome);
       if (outcomes.size() > KEPT) {
         outcomes.pollFirstEntry();
@@ -84,13 +84,17 @@ final class Ledger {
         .isPresent();
   }
 
-  private Outcome change(Change change) {
+  private Outcome change(Proposal proposal) {
+    Change change = proposal.change();
     Change inner = change instanceof Change.ByCaller asked ? asked.change() : change;
     if (inner instanceof Change.RemoveTally(String node) && voters.contains(node)) {
       return Outcome.REFUSED;
     }
     Fleet before = fleet;
-    Transition transition = Transition.of(before, change, reign);
+    Transition transition =
+        proposal.historyGivesWay()
+            ? Transition.of(before, change, reign)
+            : Transition.withHistoryCounted(before, change, reign);
     fleet = transition.fleet();
     if (transition.outcome() == Outcome.CHANGED) {
       switch (inner) {

@@ -9,8 +9,14 @@ import java.util.Optional;
  * One call's wish for a change, however often it is sent.
  *
  * @param basis a version that was committed when the call was made
+ * @param historyGivesWay false in the entries of older builds, which must have the same outcomes
+ *     when they are replayed
  */
-record Proposal(long id, long basis, Change change) {
+record Proposal(long id, long basis, Change change, boolean historyGivesWay) {
+  Proposal(long id, long basis, Change change) {
+    this(id, basis, change, true);
+  }
+
   /** What the change acts on, if a later change could undo it and so let it happen again. */
   static Optional<String> subject(Change change) {
     return switch (change) {
@@ -41,6 +47,7 @@ record Proposal(long id, long basis, Change change) {
           Change.LiftFence _,
           Change.ScheduleRuns _,
           Change.EndRuns _,
+          Change.ShrinkTables _,
           Change.CreateLog _,
           Change.ChangePair _,
           Change.AddSite _,
@@ -66,9 +73,10 @@ record Proposal(long id, long basis, Change change) {
 
   void write(Out out) {
     Forms.writeChange(change, out.fixed(id).natural(basis));
+    out.flag(historyGivesWay);
   }
 
   static Proposal read(In in) {
-    return new Proposal(in.fixed(), in.natural(), Forms.readChange(in));
+    return new Proposal(in.fixed(), in.natural(), Forms.readChange(in), in.hasMore() && in.flag());
   }
 }

@@ -109,8 +109,7 @@ final class Survey {
   }
 
   private Stream<String> otherTallies() {
-    return copy.genesis().tallies().stream()
-        .filter(node -> !node.equals(host.name()) && copy.isTally(node));
+    return copy.fleet().tallies().stream().filter(node -> !node.equals(host.name()));
   }
 
   private void pull(String node) {

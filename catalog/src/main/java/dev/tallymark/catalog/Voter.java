@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
 import io.microraft.Ordered;
@@ -56,9 +57,13 @@ final class Voter implements Transport {
 
   private @Nullable RaftNode raft;
 
+  /** The newest fleet that is committed and durable here. The copy may have refused it. */
+  private Fleet committed;
+
   Voter(Host host, Copy copy, Survey survey) {
     this.host = host;
     this.copy = copy;
+    committed = copy.genesis();
     turns = new Turns(host);
     store = new Store(host.disk(), turns);
     forms = new RaftForms(Catalogs.voters(copy.genesis()));
@@ -130,9 +135,22 @@ final class Voter implements Transport {
             });
   }
 
+  private void learn(Fleet fleet) {
+    committed = fleet;
+    copy.learn(fleet);
+  }
+
+  /** The origin believes the outcome only if it takes the news, so the news must be the newest. */
+  private Delta newsFor(Message.Request request) {
+    if (copy.version() >= committed.version()) {
+      return copy.since(request.version(), request.origin());
+    }
+    Delta whole = Delta.whole(copy.genesis(), committed);
+    return committed.tallies().contains(request.origin()) ? whole : whole.forDepots();
+  }
+
   private void reply(Message.Request request, Catalog.Outcome outcome) {
-    var reply =
-        new Message.Reply(request.id(), outcome, copy.since(request.version(), request.origin()));
+    var reply = new Message.Reply(request.id(), outcome, newsFor(request));
     host.network().send(request.origin(), Topic.CATALOG, reply.encode());
   }
 
@@ -154,7 +172,7 @@ final class Voter implements Transport {
             .setStore(store)
             .setStateMachine(
                 new LedgerMachine(
-                    copy, host.random(), fleet -> turns.whenDurable(() -> copy.learn(fleet))))
+                    copy, host.random(), fleet -> turns.whenDurable(() -> learn(fleet))))
             .build();
     raft = node;
     turns.take(node::start);

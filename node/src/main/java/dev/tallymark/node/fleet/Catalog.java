@@ -1,5 +1,6 @@
 package dev.tallymark.node.fleet;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The catalog, as any node sees it. Nothing on the data path waits for it. */
@@ -26,4 +27,9 @@ public interface Catalog {
    * call, or with false if no quorum could say so.
    */
   void refresh(Consumer<Boolean> done);
+
+  /** Why this node's copy cannot follow the catalog, in words for an operator. */
+  default Optional<String> trouble() {
+    return Optional.empty();
+  }
 }

@@ -112,6 +112,9 @@ public sealed interface Change {
   /** Two tally nodes have saved all the answers of these runs of earlier versions. */
   record EndRuns(List<Long> ids) implements Change {}
 
+  /** Stores these old tables in less room. Refused if a run reads one that would lose its rows. */
+  record ShrinkTables(List<StaticTable> smaller) implements Change {}
+
   /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
   record IssueToken(String hash, Bearer bearer, long now) implements Change {}
 

@@ -81,7 +81,15 @@ public record Deployment(
     return options.versions().tenure();
   }
 
-  /** The versions that are remembered, oldest first. */
+  /** All the versions that are remembered, oldest first, with those that {@link #history} skips. */
+  public List<ProgramVersion> fullHistory(Revisions revisions) {
+    return TableVersions.restore(history(), revisions);
+  }
+
+  /**
+   * The versions that are stored, oldest first. Some that ended long ago {@linkplain TableVersions
+   * are skipped}.
+   */
   public List<ProgramVersion> history() {
     return options.versions().stored().isEmpty()
         ? List.of(

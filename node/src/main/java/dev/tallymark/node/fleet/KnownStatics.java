@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.seal.Invariant;
 import java.util.AbstractMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KnownStatics extends AbstractMap<String, List<byte[]>> {
   private final Map<String, List<byte[]>> founding;
-  private final Map<String, StaticTable.Rows> later = new ConcurrentHashMap<>();
+  private final Map<String, Supplier<StaticTable.Rows>> later = new ConcurrentHashMap<>();
   private final Map<String, List<byte[]>> unpacked = new ConcurrentHashMap<>();
+
+  private Map<String, StaticTable> followed = Map.of();
+
+  /** They stay known until more are dropped, for a thread that is behind the catalog. */
+  private Set<String> droppedLast = Set.of();
 
   public KnownStatics(Map<String, List<byte[]>> founding) {
     this.founding = founding;
@@ -28,21 +34,43 @@ public final class KnownStatics extends AbstractMap<String, List<byte[]>> {
 
   /** Learns each table before the watchers that are added later hear of it. */
   public void follow(Catalog catalog) {
-    Consumer<Fleet> learnAll =
-        fleet -> fleet.revisions().tables().values().forEach(table -> learn(table.rows()));
-    learnAll.accept(catalog.current());
-    catalog.watch(learnAll);
+    learnAll(catalog.current());
+    catalog.watch(this::learnAll);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // most changes leave the very same map of tables
+  private void learnAll(Fleet fleet) {
+    Revisions revisions = fleet.revisions();
+    if (revisions.tables() == followed) {
+      return;
+    }
+    followed = revisions.tables();
+    var dropped = new HashSet<String>();
+    // In the order of their versions, so the newest of equal tables decides.
+    for (StaticTable table : followed.values()) {
+      if (table.rows().form() == StaticTable.Form.DROPPED) {
+        dropped.add(table.rows().name());
+      } else {
+        dropped.remove(table.rows().name());
+        later.put(table.rows().name(), () -> OldTables.wholeRows(table, revisions));
+      }
+    }
+    if (!droppedLast.containsAll(dropped)) {
+      droppedLast.stream().filter(dropped::contains).forEach(later::remove);
+    }
+    droppedLast = dropped;
+    unpacked.keySet().retainAll(OldTables.readByRuns(fleet));
   }
 
   public void learn(StaticTable.Rows rows) {
-    later.putIfAbsent(rows.name(), rows);
+    later.putIfAbsent(rows.name(), () -> rows);
   }
 
   /** An unknown table must never pass for an empty one. */
   public StaticTable.Rows later(String table) {
-    StaticTable.Rows rows = later.get(table);
+    Supplier<StaticTable.Rows> rows = later.get(table);
     Invariant.check(rows != null, "a table is known before a plan that reads it");
-    return requireNonNull(rows);
+    return requireNonNull(rows).get();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.share.Outline;
+import java.util.function.ToLongFunction;
 
 /**
  * How much of the catalog each author may fill. Sizes are in characters. The total is bounded so
@@ -15,6 +16,9 @@ public final class ProgramQuota {
   static final long SMALL_AUTHOR = 64 << 10;
   static final long TOTAL_FOR_ANALYSTS = 10 << 20;
   static final long TOTAL = 11 << 20;
+
+  /** A full catalog can still plan a program anew. */
+  private static final long TOTAL_FOR_RECOVERY = TOTAL + (256 << 10);
 
   /** This also keeps the number of programs below what a {@code ProgramSet} can name. */
   private static final int LEAST_SIZE = 256;
@@ -34,9 +38,26 @@ public final class ProgramQuota {
 
   /** A change that does not make the programs larger is always allowed. */
   static boolean allows(Change.Caller caller, Fleet before, Fleet after) {
-    Usage usage = usage(after, caller.name());
+    return allows(caller, before, after, ProgramQuota::runningSize);
+  }
+
+  /** The same, where versions that have ended count too. */
+  static boolean allowsWithHistory(Change.Caller caller, Fleet before, Fleet after) {
+    return allows(caller, before, after, ProgramQuota::size);
+  }
+
+  /** For a change that no caller asked for, such as running old versions again. */
+  static boolean allowsTheFleetItself(Fleet before, Fleet after) {
+    long total = usage(after, "", ProgramQuota::runningSize).total;
+    return total <= TOTAL_FOR_RECOVERY
+        || total <= usage(before, "", ProgramQuota::runningSize).total;
+  }
+
+  private static boolean allows(
+      Change.Caller caller, Fleet before, Fleet after, ToLongFunction<Deployment> measure) {
+    Usage usage = usage(after, caller.name(), measure);
     return usage.total <= limit(caller, usage.own)
-        || usage.total <= usage(before, caller.name()).total;
+        || usage.total <= usage(before, caller.name(), measure).total;
   }
 
   private static long limit(Change.Caller caller, long own) {
@@ -49,18 +70,22 @@ public final class ProgramQuota {
     return own > SMALL_AUTHOR ? TOTAL_FOR_LARGE_AUTHORS : TOTAL_FOR_ANALYSTS;
   }
 
-  private static Usage usage(Fleet fleet, String author) {
+  private static Usage usage(Fleet fleet, String author, ToLongFunction<Deployment> measure) {
     long own = 0;
     long total = 0;
     for (Deployment program : fleet.programs().values()) {
-      long size = size(program);
+      long size = measure.applyAsLong(program);
       total += size;
       own += program.author().equals(author) ? size : 0;
     }
     return new Usage(own, total);
   }
 
-  private static long size(Deployment program) {
+  private static long runningSize(Deployment program) {
+    return Math.max(LEAST_SIZE, size(program) - program.options().versions().endedSize());
+  }
+
+  static long size(Deployment program) {
     long text = program.name().length() + program.author().length() + program.source().length();
     long compiled =
         program

@@ -40,6 +40,23 @@ public record Revisions(
         .anyMatch(source::contains);
   }
 
+  /**
+   * Whether the rows of one of these tables, by {@linkplain StaticTable.Rows#name name}, are gone.
+   */
+  public boolean hasDroppedAny(Collection<String> names) {
+    for (String name : names) {
+      Optional<StaticTable.Rows> newest =
+          tablesOf(RunScope.relationOf(name)).reversed().stream()
+              .map(StaticTable::rows)
+              .filter(rows -> rows.name().equals(name))
+              .findFirst();
+      if (newest.isPresent() && newest.get().form() == StaticTable.Form.DROPPED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean hasRoomFor(StaticTable table) {
     return table.bytes() + tables.values().stream().mapToLong(StaticTable::bytes).sum()
         <= MAX_TABLE_BYTES;

@@ -3,9 +3,12 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.node.link.Squeeze;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Out;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +20,19 @@ import org.jspecify.annotations.Nullable;
  * @param madeAt the time of day, for people
  */
 public record StaticTable(int version, long from, String author, long madeAt, Rows rows) {
+  /** How the catalog holds a table's rows. Only {@link OldTables} makes any but the first. */
+  enum Form {
+    WHOLE,
+    /** The rows that are in just one of this table and the relation's next. */
+    DIFFERENCE,
+    DROPPED
+  }
+
   /** The rows, compressed. They are named by their digest, so equal names mean equal rows. */
   public static final class Rows {
+    /** No compressed form begins with this. */
+    private static final byte DIFFERENCE_MARK = 127;
+
     private final String name;
     private final int count;
     private final byte[] packed;
@@ -50,6 +64,32 @@ public record StaticTable(int version, long from, String author, long madeAt, Ro
     }
 
     public List<byte[]> unpack() {
+      Invariant.check(form() == Form.WHOLE, "only a whole table is read as one");
+      return decode(packed);
+    }
+
+    Form form() {
+      if (packed.length == 0) {
+        return Form.DROPPED;
+      }
+      return packed[0] == DIFFERENCE_MARK ? Form.DIFFERENCE : Form.WHOLE;
+    }
+
+    List<byte[]> difference() {
+      return decode(Arrays.copyOfRange(packed, 1, packed.length));
+    }
+
+    Rows asDifference(Collection<byte[]> differing) {
+      byte[] encoded = new Out().list(differing, (row, out) -> out.bytes(row)).toBytes();
+      return new Rows(
+          name, count, new Out().octet(DIFFERENCE_MARK).raw(Squeeze.pack(encoded)).toBytes());
+    }
+
+    Rows asDropped() {
+      return new Rows(name, count, new byte[0]);
+    }
+
+    private static List<byte[]> decode(byte[] packed) {
       return List.copyOf(new In(Squeeze.unpack(packed)).list(In::bytes));
     }
 
@@ -75,6 +115,27 @@ public record StaticTable(int version, long from, String author, long madeAt, Ro
     public String toString() {
       return name;
     }
+  }
+
+  StaticTable with(Rows stored) {
+    return new StaticTable(version, from, author, madeAt, stored);
+  }
+
+  /** The form counts, so that a table which has shrunk is news. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StaticTable table
+        && table.version == version
+        && table.from == from
+        && table.author.equals(author)
+        && table.madeAt == madeAt
+        && table.rows.equals(rows)
+        && table.rows.form() == rows.form();
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(version, from, rows);
   }
 
   public String relation() {

@@ -29,7 +29,29 @@ public record Transition(Fleet fleet, Outcome outcome) {
   }
 
   /** A program that gets an id is marked with the {@linkplain Deployment#reign reign}. */
+  @SuppressWarnings("ReferenceEquality") // most changes leave the very same map of programs
   public static Transition of(Fleet fleet, Change change, long reign) {
+    Transition next = withinOldLimits(fleet, change, reign);
+    if (next.fleet.programs() == fleet.programs()) {
+      return next;
+    }
+    boolean allowed =
+        change instanceof Change.ByCaller asked
+            ? ProgramQuota.allows(asked.caller(), fleet, next.fleet)
+            : ProgramQuota.allowsTheFleetItself(fleet, next.fleet);
+    return allowed ? changed(EndedVersions.makeRoom(next.fleet)) : unchanged(fleet, false);
+  }
+
+  /** As older builds had it: versions that had ended counted against their author's quota. */
+  public static Transition withHistoryCounted(Fleet fleet, Change change, long reign) {
+    Transition next = withinOldLimits(fleet, change, reign);
+    return change instanceof Change.ByCaller asked
+            && !ProgramQuota.allowsWithHistory(asked.caller(), fleet, next.fleet)
+        ? unchanged(fleet, false)
+        : next;
+  }
+
+  private static Transition withinOldLimits(Fleet fleet, Change change, long reign) {
     Transition next = apply(fleet, change, reign);
     boolean added = change instanceof Change.AddProgram && next.outcome == Outcome.CHANGED;
     return added && isOverfull(next.fleet) ? unchanged(fleet, false) : next;
@@ -48,6 +70,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.LiftFence(long token) -> VersionChanges.lift(fleet, token);
       case Change.ScheduleRuns schedule -> VersionChanges.schedule(fleet, schedule, reign);
       case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);
+      case Change.ShrinkTables(List<StaticTable> smaller) -> OldTables.shrink(fleet, smaller);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -82,8 +105,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
     if (!asked.caller().tokenHash().stream().allMatch(fleet.tokens()::containsKey)) {
       return unchanged(fleet, false);
     }
-    Transition next = apply(fleet, asked.change(), reign);
-    return ProgramQuota.allows(asked.caller(), fleet, next.fleet) ? next : unchanged(fleet, false);
+    return apply(fleet, asked.change(), reign);
   }
 
   private static boolean isOverfull(Fleet fleet) {

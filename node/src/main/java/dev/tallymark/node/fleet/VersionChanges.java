@@ -130,6 +130,11 @@ final class VersionChanges {
           run.id() == Deployment.NO_ID
               ? Optional.of(run)
                   .filter(_ -> fleet.retention().hasAllSince(run.since()))
+                  .filter(
+                      _ ->
+                          !fleet
+                              .revisions()
+                              .hasDroppedAny(run.startPoint().scope().tables().values()))
                   .map(_ -> run.withId(ids.incrementAndGet(), reign))
               : running.stream()
                   .filter(held -> held.id() == run.id())

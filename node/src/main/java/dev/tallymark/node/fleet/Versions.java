@@ -19,8 +19,8 @@ public record Versions(
     Tenure tenure, List<ProgramVersion> stored, List<PreviousRun> earlier, int tablesKnown) {
   public static final Versions NONE = ofRun(Tenure.FIRST);
 
-  /** Older ones are forgotten. */
-  private static final int MAX_KEPT = 64;
+  /** Stands for a source that really is empty. No program can be written like this. */
+  private static final String EMPTY_SOURCE = "\0";
 
   /** For a single run. */
   public static Versions ofRun(Tenure tenure) {
@@ -29,15 +29,14 @@ public record Versions(
 
   /** {@code runs} are in the order of their tenures, so the newest version's is last. */
   static Versions of(List<ProgramVersion> history, List<Deployment> runs, int tablesKnown) {
-    int oldestRunning = runs.stream().mapToInt(run -> run.tenure().version()).min().orElseThrow();
+
     var stored = new ArrayList<ProgramVersion>();
     for (int i = 0; i < history.size(); i++) {
       ProgramVersion version = history.get(i);
-      if (history.size() - i <= MAX_KEPT || version.number() >= oldestRunning) {
-        boolean same =
-            i + 1 == history.size() || history.get(i + 1).source().equals(version.source());
-        stored.add(same ? version.withSource("") : version);
-      }
+      boolean same =
+          i + 1 == history.size() || history.get(i + 1).source().equals(version.source());
+      String source = version.source().isEmpty() ? EMPTY_SOURCE : version.source();
+      stored.add(version.withSource(same ? "" : source));
     }
     List<PreviousRun> earlier =
         runs.subList(0, runs.size() - 1).stream().map(PreviousRun::of).toList();
@@ -49,7 +48,7 @@ public record Versions(
     var versions = new ArrayList<ProgramVersion>();
     String source = newestSource;
     for (ProgramVersion version : stored.reversed()) {
-      source = version.source().isEmpty() ? source : version.source();
+      source = version.source().isEmpty() ? source : textOf(version);
       versions.add(version.withSource(source));
     }
     return versions.reversed();
@@ -58,10 +57,33 @@ public record Versions(
   String sourceOf(int version, String newestSource) {
     for (ProgramVersion one : stored) {
       if (one.number() >= version && !one.source().isEmpty()) {
-        return one.source();
+        return textOf(one);
       }
     }
     return newestSource;
+  }
+
+  private static String textOf(ProgramVersion stored) {
+    return stored.source().equals(EMPTY_SOURCE) ? "" : stored.source();
+  }
+
+  /** The stored versions that are older than any which still runs. */
+  List<ProgramVersion> ended() {
+    int oldestRunning = tenure.version();
+    for (PreviousRun run : earlier) {
+      oldestRunning = Math.min(oldestRunning, run.options().versions().tenure().version());
+    }
+    int count = 0;
+    while (count < stored.size() && stored.get(count).number() < oldestRunning) {
+      count++;
+    }
+    return stored.subList(0, count);
+  }
+
+  /** Forgets that many of the versions that have ended. */
+  Versions withoutOldest(int count) {
+    return new Versions(
+        tenure, List.copyOf(stored.subList(count, stored.size())), earlier, tablesKnown);
   }
 
   Versions withEarlier(List<PreviousRun> runs) {
@@ -76,11 +98,16 @@ public record Versions(
 
   /** About how many characters of the catalog the list of versions takes. */
   long size() {
-    long size = 0;
-    for (ProgramVersion one : stored) {
-      size += one.source().length() + one.author().length() + 10L * (1 + one.tables().size());
-    }
-    return size;
+    return stored.stream().mapToLong(Versions::sizeOf).sum();
+  }
+
+  /** The part of that which versions take that have ended. */
+  long endedSize() {
+    return ended().stream().mapToLong(Versions::sizeOf).sum();
+  }
+
+  static long sizeOf(ProgramVersion stored) {
+    return stored.source().length() + stored.author().length() + 10L * (1 + stored.tables().size());
   }
 
   void write(Out out) {

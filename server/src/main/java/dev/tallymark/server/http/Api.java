@@ -266,6 +266,9 @@ public final class Api {
       Function<R, ObjectNode> details) {
     return exchange -> {
       var session = new Session<>(exchange, supervisor);
+      if (session.ask(it -> it.catalog().trouble()).orElse(null) instanceof String stuck) {
+        throw Problem.unavailable(stuck);
+      }
       session.requireServing(health);
       if (supervisor.catalog().fleet().isEmpty()) {
         throw Problem.unavailable("it has not heard from the catalog which tokens are valid");

@@ -3,6 +3,7 @@ package dev.tallymark.server.http;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -28,5 +29,10 @@ record CallerCatalog(Catalog catalog, Change.Caller caller) implements Catalog {
   @Override
   public void refresh(Consumer<Boolean> done) {
     catalog.refresh(done);
+  }
+
+  @Override
+  public Optional<String> trouble() {
+    return catalog.trouble();
   }
 }

@@ -53,7 +53,7 @@ final class PriorityCalls {
 
   /** If the program gets another id meanwhile, the change does nothing, and is made again. */
   private void move(Session<Tally> session, Lane lane) {
-    ProgramCalls.find(
+    ProgramCalls.findConfirmed(
         session,
         program -> {
           ProgramCalls.requireAuthor(session.exchange(), program);

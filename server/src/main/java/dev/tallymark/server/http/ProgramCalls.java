@@ -38,6 +38,7 @@ final class ProgramCalls {
   static final int MAX_SOURCE_BYTES = 256 << 10;
   // Enough to outlast an election.
   private static final int REFRESH_TRIES = 3;
+  private static final int CONFIRM_TRIES = 2;
 
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
 
@@ -83,17 +84,55 @@ final class ProgramCalls {
     find(session, REFRESH_TRIES, then);
   }
 
-  private static void find(Session<Tally> session, int tries, Consumer<Deployment> then) {
-    String name = session.exchange().path("name");
+  /**
+   * The same for a call that changes the program. An old copy could show that there is nothing to
+   * do, or that the request is wrong, so without a quorum the reply is 503.
+   */
+  static void findConfirmed(Session<Tally> session, Consumer<Deployment> then) {
+    confirmed(session, () -> then.accept(named(session).orElseThrow(() -> noSuchProgram(session))));
+  }
+
+  /** Goes on once this node has every change that any node had confirmed before. */
+  static void confirmed(Session<Tally> session, Runnable then) {
+    confirmed(session, CONFIRM_TRIES, then);
+  }
+
+  private static void confirmed(Session<Tally> session, int tries, Runnable then) {
     session.<Boolean>await(
         (machines, done) -> machines.catalog().refresh(done),
         fresh -> {
-          Deployment program = programs(session).get(name);
-          if (program != null && !QuestionName.isQuestion(name)) {
+          if (fresh) {
+            then.run();
+          } else if (tries > 1) {
+            confirmed(session, tries - 1, then);
+          } else {
+            throw Problem.noQuorum();
+          }
+        });
+  }
+
+  private static Optional<Deployment> named(Session<Tally> session) {
+    String name = session.exchange().path("name");
+    return Optional.ofNullable(programs(session).get(name))
+        .filter(_ -> !QuestionName.isQuestion(name));
+  }
+
+  private static Problem noSuchProgram(Session<Tally> session) {
+    return new Problem(
+        404,
+        "There is no program `"
+            + session.exchange().path("name")
+            + "`. GET /v1/programs lists them.");
+  }
+
+  private static void find(Session<Tally> session, int tries, Consumer<Deployment> then) {
+    session.<Boolean>await(
+        (machines, done) -> machines.catalog().refresh(done),
+        fresh -> {
+          if (named(session).orElse(null) instanceof Deployment program) {
             then.accept(program);
           } else if (fresh) {
-            throw new Problem(
-                404, "There is no program `" + name + "`. GET /v1/programs lists them.");
+            throw noSuchProgram(session);
           } else if (tries > 1) {
             find(session, tries - 1, then);
           } else {
@@ -118,7 +157,7 @@ final class ProgramCalls {
     withSourceAndStart(
         exchange,
         given,
-        (bytes, startPoint) -> {
+        (bytes, startPoint, fresh) -> {
           var change =
               new Change.AddProgram(
                   name, decode(bytes), Time.NEVER, given.isPresent(), exchange.bearer().name());
@@ -141,7 +180,7 @@ final class ProgramCalls {
                 }
                 add(exchange, change.with(accepted.compiled()), priority, accepted);
               },
-              ProgramCalls::refuse);
+              refused -> refuseIfSure(refused, fresh));
         });
   }
 
@@ -152,7 +191,7 @@ final class ProgramCalls {
     withSourceAndStart(
         exchange,
         given,
-        (bytes, startPoint) -> {
+        (bytes, startPoint, fresh) -> {
           FleetProfile fleet = profile(exchange, Lane.NORMAL);
           examine(
               exchange,
@@ -161,13 +200,17 @@ final class ProgramCalls {
               localWork,
               fleet,
               it -> exchange.reply(200, EstimateJson.of(it, fleet)),
-              ProgramCalls::refuse);
+              refused -> refuseIfSure(refused, fresh));
         });
   }
 
+  private interface WithSource {
+    /** {@code fresh} says whether the catalog has confirmed this node's copy. */
+    void accept(byte[] source, StartPoint startPoint, boolean fresh);
+  }
+
   /** The schema, and the depots' clocks that the default start goes by, may have just changed. */
-  private void withSourceAndStart(
-      Exchange exchange, Optional<StartPoint> given, BiConsumer<byte[], StartPoint> then) {
+  private void withSourceAndStart(Exchange exchange, Optional<StartPoint> given, WithSource then) {
     long now = System.currentTimeMillis();
     bodies.whole(
         exchange,
@@ -176,10 +219,11 @@ final class ProgramCalls {
           var session = new Session<>(exchange, supervisor);
           session.<Boolean>await(
               (machines, done) -> machines.catalog().refresh(done),
-              _ -> {
+              fresh -> {
                 Fleet fleet = session.ask(machines -> machines.catalog().current());
                 boolean wall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-                then.accept(bytes, given.orElse(wall ? StartPoint.at(now) : StartPoint.BEGINNING));
+                then.accept(
+                    bytes, given.orElse(wall ? StartPoint.at(now) : StartPoint.BEGINNING), fresh);
               });
         });
   }
@@ -205,6 +249,16 @@ final class ProgramCalls {
                     .filter(where -> where.word().equals(word))
                     .findFirst()
                     .orElseThrow(() -> new Problem(400, "`local_work` is `depots` or `shards`.")));
+  }
+
+  /** The schema may have grown meanwhile, and 422 would tell the caller not to try again. */
+  private static void refuseIfSure(Examiner.Refused refused, boolean fresh) {
+    if (!fresh) {
+      throw Problem.unavailable(
+          "it cannot reach the catalog, and its own schema may be old. By that schema: "
+              + refused.text());
+    }
+    refuse(refused);
   }
 
   static void refuse(Examiner.Refused refused) {
@@ -343,7 +397,7 @@ final class ProgramCalls {
 
   void delete(Exchange exchange) {
     Session<Tally> session = managing(exchange, supervisor);
-    find(
+    findConfirmed(
         session,
         program -> {
           requireAuthor(exchange, program);

@@ -35,10 +35,14 @@ final class ReplaceProblems {
             "Other changes to these programs kept coming between, or the catalog has no room."
                 + UNCHANGED
                 + " "
-                + ProgramQuota.RULES
-                + " Later tables may take %d bytes together, compressed."
-                    .formatted(Revisions.MAX_TABLE_BYTES));
+                + ProgramQuota.RULES);
       }
+      case ReplaceOutcome.NoRoomForTable _ ->
+          throw new Problem(
+              409,
+              "Later tables may take %d bytes together, compressed, and those that are still needed leave no room for this one. An old table goes once the facts of its time have expired."
+                      .formatted(Revisions.MAX_TABLE_BYTES)
+                  + UNCHANGED);
       case ReplaceOutcome.Silent(var nodes) ->
           throw Problem.unavailable(
               "every tally node must confirm that its subscribers have not passed the time, and no word came from %s. Nothing was changed"

@@ -9,12 +9,12 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.server.host.Supervisor;
 import dev.tallymark.tally.Tally;
-import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.stream.Collectors;
 
 /** Evaluating a program afresh under a new id: to resume it, or to move it to another lane. */
 record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
@@ -24,39 +24,51 @@ record RestartCalls(Supervisor<Tally> supervisor, ProgramCalls programs) {
   void resume(Exchange exchange) {
     Optional<Integer> quotas = exchange.query("quotas").map(RestartCalls::multiple);
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-    ProgramCalls.findWithUsage(
+    ProgramCalls.findConfirmed(
         session,
-        (program, usage) -> {
+        program -> {
           ProgramCalls.requireAuthor(exchange, program);
-          int multiple = quotas.orElse(program.quotas());
-          ObjectNode body = ProgramCalls.summary(session, program);
-          if (usage.stops().isEmpty() && !body.has("suspended") && multiple == program.quotas()) {
-            exchange.reply(200, body);
-          } else {
-            restart(
-                session,
-                program,
-                later -> new Change.ResumeProgram(program.id(), multiple, later),
-                "Add it again with a later `start`, or with a `since`, instead.",
-                () -> resumeEarlier(session, program, program.earlierRuns(), multiple));
-          }
+          session.<Tally.Usage>await(
+              (machines, done) -> machines.role().usage(program, done),
+              usage -> {
+                boolean stopped =
+                    !usage.stops().isEmpty()
+                        || ProgramCalls.summary(session, program).has("suspended");
+                Set<Long> stale =
+                    program.versionRuns().stream()
+                        .filter(_ -> stopped)
+                        .map(Deployment::id)
+                        .collect(Collectors.toSet());
+                resumeRuns(session, program, stale, quotas.orElse(program.quotas()));
+              });
         });
   }
 
-  /** Then the runs of earlier versions that still owe answers, one after another. */
-  private void resumeEarlier(
-      Session<Tally> session, Deployment program, List<Deployment> runs, int multiple) {
-    if (runs.isEmpty()) {
-      Deployment now = ProgramCalls.programs(session).getOrDefault(program.name(), program);
+  /**
+   * Restarts one run after another, newest first, until none has an id that was stopped and all
+   * have these quotas. A change does nothing if another has come between, so only the result
+   * counts.
+   */
+  private void resumeRuns(
+      Session<Tally> session, Deployment asked, Set<Long> stopped, int multiple) {
+    if (!(ProgramCalls.programs(session).get(asked.name()) instanceof Deployment now)
+        || now.origin() != asked.origin()) {
+      throw new Problem(404, "Somebody has just removed the program.");
+    }
+    Optional<Deployment> next =
+        now.versionRuns().reversed().stream()
+            .filter(run -> stopped.contains(run.id()) || run.quotas() != multiple)
+            .findFirst();
+    if (next.isEmpty()) {
       session.exchange().reply(200, ProgramCalls.summary(session, now).without("suspended"));
       return;
     }
     restart(
         session,
-        runs.getFirst(),
-        later -> new Change.ResumeProgram(runs.getFirst().id(), multiple, later),
+        next.get(),
+        later -> new Change.ResumeProgram(next.get().id(), multiple, later),
         "Add it again with a later `start`, or with a `since`, instead.",
-        () -> resumeEarlier(session, program, runs.subList(1, runs.size()), multiple));
+        () -> resumeRuns(session, asked, stopped, multiple));
   }
 
   /**

@@ -28,7 +28,13 @@ record StaticCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
     bodies.whole(
         exchange,
         MAX_TABLE_BYTES,
-        bytes -> find(exchange, (session, relation) -> put(session, rows(bytes, relation), from)));
+        bytes ->
+            ProgramCalls.confirmed(
+                ProgramCalls.managing(exchange, supervisor),
+                () ->
+                    find(
+                        exchange,
+                        (session, relation) -> put(session, rows(bytes, relation), from))));
   }
 
   void get(Exchange exchange) {

@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.seal.Time;
 import dev.tallymark.server.Json;
@@ -23,6 +24,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewSource;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Timeline;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -55,14 +57,14 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
         bytes -> {
           String source = ProgramCalls.decode(bytes);
           Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-          ProgramCalls.find(session, program -> examine(session, program, source));
+          ProgramCalls.findConfirmed(session, program -> examine(session, program, source));
         });
   }
 
   /** Going back makes a new version, with the old one's source and today's tables. */
   void restore(Exchange exchange) {
     Session<Tally> session = ProgramCalls.managing(exchange, supervisor);
-    ProgramCalls.find(
+    ProgramCalls.findConfirmed(
         session,
         program -> {
           String number = exchange.path("number");
@@ -165,7 +167,7 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
     ObjectNode body = Json.object();
     ArrayNode list = body.putArray("versions");
     Optional<ProgramVersion> before = Optional.empty();
-    for (ProgramVersion version : program.history()) {
+    for (ProgramVersion version : listed(program, running)) {
       long until =
           tenures.get(version.number()) instanceof Tenure own ? own.until() : version.from();
       ObjectNode json =
@@ -186,6 +188,12 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
       before = Optional.of(version);
     }
     return body;
+  }
+
+  private static List<ProgramVersion> listed(Deployment program, Set<Integer> running) {
+    int oldest =
+        Math.min(Collections.min(running), program.tenure().version() - TableVersions.LISTED + 1);
+    return program.history().stream().filter(version -> version.number() >= oldest).toList();
   }
 
   /** The same rows may have been put several times. */

@@ -45,6 +45,9 @@ public final class Ask {
 
   private record Identity(String relation, ByteBuffer values) {}
 
+  /** Enough to outlast an election. */
+  private static final int CONFIRM_TRIES = 3;
+
   private final Caller caller;
   private final Source source;
   private final Analysis analysis;
@@ -72,7 +75,10 @@ public final class Ask {
     this.caller = caller;
     this.source = source;
     // It may read a stream or a table that another node has just added.
-    caller.<Boolean>await((node, done) -> node.catalog().refresh(done));
+    if (!isConfirmed(caller, CONFIRM_TRIES)) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.UNAVAILABLE, "Most of the tally nodes are out of reach. Ask again.");
+    }
     analysis =
         caller.compute(
             source,
@@ -99,6 +105,12 @@ public final class Ask {
     covered = plan.plan().covered();
     outputs = plan.plan().compiled().plan().outputs();
     run = run(plan);
+  }
+
+  /** An old copy of the catalog could refuse a good question, or give it the wrong tables. */
+  private static boolean isConfirmed(Caller caller, int tries) {
+    return caller.<Boolean>await((node, done) -> node.catalog().refresh(done))
+        || (tries > 1 && isConfirmed(caller, tries - 1));
   }
 
   /** The {@code start} and {@code since} of its answers. */

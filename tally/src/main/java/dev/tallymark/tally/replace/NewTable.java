@@ -38,7 +38,7 @@ public record NewTable(
     }
     return table(0, fleet).filter(fleet.revisions()::hasRoomFor).isPresent()
         ? Optional.empty()
-        : Optional.of(new ReplaceOutcome.Refused());
+        : Optional.of(new ReplaceOutcome.NoRoomForTable());
   }
 
   @Override

@@ -23,6 +23,9 @@ public sealed interface ReplaceOutcome {
   /** The catalog has no room, or other changes kept coming between. */
   record Refused() implements ReplaceOutcome {}
 
+  /** The tables that are still needed leave no room for this one. */
+  record NoRoomForTable() implements ReplaceOutcome {}
+
   /** These tally nodes did not say how far their subscribers have come. */
   record Silent(List<String> nodes) implements ReplaceOutcome {}
 

@@ -7,6 +7,8 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.OldTables;
+import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.tally.answers.Answers;
 import dev.tallymark.tally.answers.LogMark;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class Replacements {
 
   /** For so many looks it waits for nodes that are behind, which would have to copy the answers. */
   private static final int LOOKS_FOR_LAGGARDS = 10;
+
+  /** So many ended versions run at once when their answers are derived again. */
+  private static final int VERSIONS_A_BATCH = 48;
 
   private final Cutover.Context context;
   private final Catalog catalog;
@@ -77,7 +82,27 @@ public final class Replacements {
 
   /** The same for all the programs that read a static relation. */
   public void replace(Catalog asCaller, NewTable request, Consumer<ReplaceOutcome> done) {
-    new Cutover(context, asCaller, request, done).start();
+    Fleet fleet = catalog.current();
+    StaticTable table = request.table(0, fleet).orElseThrow();
+    if (fleet.revisions().hasRoomFor(table)) {
+      new Cutover(context, asCaller, request, done).start();
+      return;
+    }
+    context
+        .workers()
+        .map(
+            List.of(fleet),
+            full -> OldTables.makingRoomFor(table, full),
+            found ->
+                asCaller.propose(
+                    new Change.ShrinkTables(found.getFirst()),
+                    outcome -> {
+                      if (outcome == Catalog.Outcome.UNKNOWN) {
+                        done.accept(new ReplaceOutcome.Unknown());
+                      } else {
+                        new Cutover(context, asCaller, request, done).start();
+                      }
+                    }));
   }
 
   /**
@@ -85,16 +110,20 @@ public final class Replacements {
    * back once.
    */
   public void goBack(Deployment program, long progress, Consumer<Catalog.Outcome> done) {
-    Fleet fleet = catalog.current();
-    List<Deployment> runs = program.versionRuns();
-    if (progress >= runs.getFirst().resumedFrom()) {
+    if (progress >= program.versionRuns().getFirst().resumedFrom()) {
       done.accept(Catalog.Outcome.UNKNOWN);
       return;
     }
+    goBack(program, progress, VERSIONS_A_BATCH, done);
+  }
+
+  private void goBack(
+      Deployment program, long progress, int batch, Consumer<Catalog.Outcome> done) {
+    Fleet fleet = catalog.current();
     RunPlanner.inBackground(
         context.workers(),
         context.genesis(),
-        planner -> planner.plan(program, new Timeline(program.history()), runs, progress, fleet),
+        planner -> planner.planLostVersions(program, progress, batch, fleet),
         draft -> {
           if (draft.versionRuns().getFirst().resumedFrom() > progress) {
             done.accept(Catalog.Outcome.REFUSED); // the versions of that time are forgotten
@@ -103,9 +132,16 @@ public final class Replacements {
           List<Change.Schedule> schedules = List.of(new Change.Schedule(program.id(), draft));
           catalog.propose(
               new Change.ScheduleRuns(Optional.empty(), Optional.empty(), schedules, List.of()),
-              outcome ->
-                  done.accept(
-                      outcome == Catalog.Outcome.REFUSED ? Catalog.Outcome.UNKNOWN : outcome));
+              outcome -> {
+                if (outcome != Catalog.Outcome.REFUSED) {
+                  done.accept(outcome);
+                } else if (batch > 1
+                    && program.equals(catalog.current().programs().get(program.name()))) {
+                  goBack(program, progress, 1, done); // the catalog has no room for so many plans
+                } else {
+                  done.accept(Catalog.Outcome.UNKNOWN);
+                }
+              });
         },
         _ -> done.accept(Catalog.Outcome.REFUSED));
   }

@@ -21,6 +21,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -115,15 +116,48 @@ final class RunPlanner {
   Verdict plan(
       Deployment program, Timeline timeline, List<Deployment> running, long covered, Fleet fleet) {
     long start = Math.max(covered, program.requestedStart().start());
-    List<Timeline.Period> owing =
-        timeline.periods().stream()
-            .filter(one -> one.tenure().until() == Time.FOR_EVER || start < one.tenure().until())
-            .toList();
+    List<Timeline.Period> owing = owing(timeline, start);
     if (owing.size() > MAX_RUNS) {
       return new Failure(
           "%d versions of it would run at once, and %d may. Give a later `start`"
               .formatted(owing.size(), MAX_RUNS));
     }
+    return planRuns(program, timeline, owing, running, start, fleet);
+  }
+
+  /**
+   * Plans the earliest few of the versions whose answers after a progress are lost, beside the runs
+   * that the program has. When they have ended, the answers have a gap again, and the next few
+   * follow.
+   */
+  Verdict planLostVersions(Deployment program, long progress, int batch, Fleet fleet) {
+    var timeline = new Timeline(program.fullHistory(fleet.revisions()));
+    List<Deployment> running = program.versionRuns();
+    Set<Integer> haveRuns =
+        running.stream().map(run -> run.tenure().version()).collect(Collectors.toSet());
+    long start = Math.max(progress, program.requestedStart().start());
+    var chosen = new ArrayList<Timeline.Period>();
+    for (Timeline.Period period : owing(timeline, start)) {
+      if (chosen.size() < batch || haveRuns.contains(period.version().number())) {
+        chosen.add(period);
+      }
+    }
+    return planRuns(program, timeline, chosen, running, start, fleet);
+  }
+
+  private static List<Timeline.Period> owing(Timeline timeline, long start) {
+    return timeline.periods().stream()
+        .filter(one -> one.tenure().until() == Time.FOR_EVER || start < one.tenure().until())
+        .toList();
+  }
+
+  private Verdict planRuns(
+      Deployment program,
+      Timeline timeline,
+      List<Timeline.Period> owing,
+      List<Deployment> running,
+      long start,
+      Fleet fleet) {
     var runs = new ArrayList<Deployment>();
     for (Timeline.Period period : owing) {
       long from = Math.min(Math.max(start, period.tenure().from()), LookBack.LAST_CLOCK);
@@ -138,7 +172,10 @@ final class RunPlanner {
       }
       runs.add(run);
     }
-    return new Draft(Deployment.of(runs, timeline.versions(), fleet.revisions().tables().size()));
+    int oldestRunning = runs.stream().mapToInt(run -> run.tenure().version()).min().orElseThrow();
+    List<ProgramVersion> history =
+        TableVersions.omit(timeline.versions(), oldestRunning, fleet.revisions());
+    return new Draft(Deployment.of(runs, history, fleet.revisions().tables().size()));
   }
 
   /**
@@ -174,6 +211,10 @@ final class RunPlanner {
                   .findFirst()
                   .map(it -> ": " + it.message())
                   .orElse(""));
+    }
+    if (fleet.revisions().hasDroppedAny(version.tables().values())) {
+      return new Failure(
+          subject + ", and a table of that time has expired with its facts. Give a later `start`");
     }
     long since = compiled.lookBack().earliest();
     if (!fleet.retention().hasAllSince(since)) {

@@ -89,7 +89,7 @@ public final class Why {
     if (answers.isEmpty()) {
       return probe(output, row, log);
     }
-    return deployment.history().stream()
+    return deployment.fullHistory(fleet.revisions()).stream()
         .filter(other -> other.number() == log.version())
         .findAny()
         .map(other -> other.equals(version) ? this : new Why(caller, deployment, other))
@@ -141,7 +141,7 @@ public final class Why {
   }
 
   private ProgramVersion versionAt(long stamp) {
-    return deployment.history().reversed().stream()
+    return deployment.fullHistory(fleet.revisions()).reversed().stream()
         .filter(other -> other.from() < stamp)
         .findFirst()
         .orElseThrow(

@@ -1,0 +1,148 @@
+package dev.tallymark.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Catalog.Outcome;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.CompiledProgram;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.tally.replace.NewTable;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import dev.tallymark.tally.replace.Replacements;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A fleet that gets a new table every day does not wear out. */
+class ManyTablesTest {
+  private static final long DAY = 24 * ScriptedFleet.HOUR;
+  private static final String LOCATED =
+      """
+      .decl located(at: time, region: symbol)
+      .output located
+      located(t, r) :- scan{at: t, depot: d}, region(d, r).
+      """;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 1);
+
+  @Test
+  void theAnswersOfManyVersionsAreDerivedAgainAndTheirListStaysShort() {
+    Deployment program = deploy("where", StartPoint.BEGINNING);
+    var expected = new ArrayList<List<Object>>();
+    for (int day = 1; day <= 120; day++) {
+      assertThat(put(day, List.of())).isInstanceOf(ReplaceOutcome.Done.class);
+      fleet.scan("P", "d000", day * DAY + 1, "arrive");
+      fleet.close((day + 1) * DAY, "d000", "d001");
+      expected.add(List.of(day * DAY + 1, "region " + day));
+    }
+    fleet.world.run(20_000);
+    assertThat(now("where").history()).hasSizeLessThan(70);
+
+    fleet.wipeAndStart("t0");
+    fleet.wipeAndStart("t1");
+    fleet.world.run(120_000);
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.answers(node, program)).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
+    }
+    assertThat(now("where").earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void similarTablesAreStoredAsDifferencesAndStillReadRightly() {
+    List<byte[]> filler = filler(1);
+    var expected = new ArrayList<List<Object>>();
+    for (int day = 1; day <= 12; day++) {
+      assertThat(put(day, filler)).isInstanceOf(ReplaceOutcome.Done.class);
+      fleet.scan("P", "d000", day * DAY + 1, "arrive");
+      expected.add(List.of(day * DAY + 1, "region " + day));
+    }
+    fleet.close(13 * DAY, "d000", "d001");
+    for (String node : List.of("t0", "t1")) {
+      fleet.tally(node).crash();
+      fleet.tally(node).start();
+    }
+    fleet.settle();
+
+    Deployment program = deploy("where", StartPoint.BEGINNING);
+    fleet.world.run(20_000);
+    assertThat(fleet.answers("t1", program)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aTableGoesOnlyWhenItsFactsHaveExpiredAndIsThenNeverRead() {
+    int day = 1;
+    ReplaceOutcome outcome = put(day, filler(day));
+    while (outcome instanceof ReplaceOutcome.Done) {
+      day++;
+      outcome = put(day, filler(day));
+    }
+    assertThat(outcome).isEqualTo(new ReplaceOutcome.NoRoomForTable());
+
+    fleet.catalog.apply(new Change.Retain(OptionalLong.of(DAY), OptionalLong.empty()));
+    fleet.catalog.apply(new Change.Expire(3 * DAY, DAY));
+    fleet.settle();
+    assertThat(put(day, filler(day))).isInstanceOf(ReplaceOutcome.Done.class);
+
+    String names = ".decl named(region: symbol)\n.output named\nnamed(r) :- region(\"d000\", r).\n";
+    assertThat(add("early", names, StartPoint.at(DAY)).failure())
+        .hasValueSatisfying(it -> assertThat(it).contains("has expired"));
+    assertThat(add("late", names, StartPoint.at(3 * DAY)).outcome()).isEqualTo(Outcome.CHANGED);
+  }
+
+  /** Half a mebibyte, even when it is compressed. */
+  private static List<byte[]> filler(long seed) {
+    var random = new SplittableRandom(seed);
+    var rows = new ArrayList<byte[]>();
+    for (int i = 0; i < 500; i++) {
+      byte[] noise = new byte[1_000];
+      random.nextBytes(noise);
+      rows.add(Values.encode(List.of("x" + i, HexFormat.of().formatHex(noise))));
+    }
+    return rows;
+  }
+
+  private ReplaceOutcome put(int day, List<byte[]> filler) {
+    var rows = new ArrayList<>(filler);
+    rows.add(Values.encode(List.of("d000", "region " + day)));
+    var request =
+        new NewTable(
+            StaticTable.Rows.of("region", rows), OptionalLong.of(day * DAY), "admin", day, false);
+    var outcomes = new ArrayList<ReplaceOutcome>();
+    fleet
+        .tally("t0")
+        .call(node -> node.replacements().replace(fleet.catalogOf("t0"), request, outcomes::add));
+    fleet.world.runUntil(() -> !outcomes.isEmpty(), 20_000);
+    fleet.world.run(2_000);
+    return outcomes.getFirst();
+  }
+
+  private Deployment deploy(String name, StartPoint start) {
+    assertThat(add(name, LOCATED, start).outcome()).isEqualTo(Outcome.CHANGED);
+    return now(name);
+  }
+
+  private Replacements.Added add(String name, String source, StartPoint start) {
+    Change.AddProgram change =
+        new Change.AddProgram(name, source, 0, true)
+            .with(
+                CompiledProgram.compile(ScriptedFleet.SCHEMA, 1, new Source(name, source), start)
+                    .orElseThrow());
+    var added = new ArrayList<Replacements.Added>();
+    fleet.tally("t0").call(node -> node.add(fleet.catalogOf("t0"), change, added::add));
+    fleet.settle();
+    return added.getFirst();
+  }
+
+  private Deployment now(String name) {
+    return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+}
