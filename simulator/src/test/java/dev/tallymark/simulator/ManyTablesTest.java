@@ -11,12 +11,14 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.StaticTable;
+import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.NewTable;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import dev.tallymark.tally.replace.Replacements;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,36 @@ class ManyTablesTest {
       assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
     }
     assertThat(now("where").earlierRuns()).isEmpty();
+  }
+
+  @Test
+  void aProgramGoesOnFromItsOldestKnownVersionAndSaysThatEarlierAnswersAreGone() {
+    Deployment program = deploy("where", StartPoint.BEGINNING);
+    for (int day = 1; day <= 3; day++) {
+      put(day, List.of());
+      fleet.scan("P", "d000", day * DAY + 1, "arrive");
+      fleet.close((day + 1) * DAY, "d000", "d001");
+    }
+    fleet.world.run(20_000);
+    Deployment whole = now("where");
+    Deployment shortened = Deployment.of(whole.versionRuns(), whole.history().subList(2, 4), 3);
+    var schedule = new Change.Schedule(whole.id(), shortened);
+    fleet.catalog.apply(
+        new Change.ScheduleRuns(Optional.empty(), Optional.empty(), List.of(schedule), List.of()));
+    fleet.settle();
+
+    fleet.wipeAndStart("t0");
+    fleet.wipeAndStart("t1");
+    fleet.world.run(60_000);
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.answers(node, program))
+          .containsExactlyInAnyOrder(
+              List.of(2 * DAY + 1, "region 2"), List.of(3 * DAY + 1, "region 3"));
+      assertThat(fleet.events(node, program, Optional.empty()).getFirst())
+          .isInstanceOfSatisfying(
+              Tally.Expired.class, it -> assertThat(it.through()).isEqualTo(2 * DAY));
+      assertThat(fleet.tally(node).node().suspended(now("where"))).isEmpty();
+    }
   }
 
   @Test

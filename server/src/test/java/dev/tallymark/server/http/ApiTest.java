@@ -26,6 +26,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.StoredPlan;
+import dev.tallymark.node.fleet.Transition;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.flow.Reply;
 import dev.tallymark.server.Json;
@@ -84,6 +85,7 @@ class ApiTest {
   private final AtomicInteger cancelled = new AtomicInteger();
   private final List<Socket> sockets = new ArrayList<>();
   private volatile long pagesBeforeDoubt = Long.MAX_VALUE;
+  private volatile Function<Fleet, Catalog> catalogOf = CutOffCatalog::new;
   private volatile boolean fallsQuiet;
   private volatile boolean knowsTheCatalog;
   private volatile Health health = new Health.Serving();
@@ -220,6 +222,62 @@ class ApiTest {
     }
   }
 
+  /** Somebody changes the program's priority just before the first change is made. */
+  private static final class RacedCatalog implements Catalog {
+    private volatile Fleet fleet;
+
+    RacedCatalog(Fleet fleet) {
+      this.fleet = fleet;
+    }
+
+    @Override
+    public Fleet current() {
+      return fleet;
+    }
+
+    @Override
+    public void watch(Consumer<Fleet> watcher) {}
+
+    @Override
+    public void propose(Change change, Consumer<Outcome> done) {
+      fleet = Transition.of(fleet, new Change.SetPriority(PROGRAM.id(), Lane.CRITICAL)).fleet();
+      Transition next = Transition.of(fleet, change);
+      fleet = next.fleet();
+      done.accept(next.outcome());
+    }
+
+    @Override
+    public void refresh(Consumer<Boolean> done) {
+      done.accept(true);
+    }
+  }
+
+  @Test
+  void aNodeThatIsCutOffDoesNotSayThatThereIsNothingToChange() throws Exception {
+    serveTally();
+
+    assertThat(head(call("POST /v1/programs/p/resume", ""))).contains(" 503 ");
+    assertThat(head(call("PUT /v1/programs/p/priority", "{\"priority\": \"normal\"}")))
+        .contains(" 503 ");
+    assertThat(head(call("POST /v1/ask", "no program by an old schema"))).contains(" 503 ");
+  }
+
+  @Test
+  void aResumeThatAnotherChangeOvertakesIsMadeAgain() throws Exception {
+    var catalog = new RacedCatalog(genesis().fleet().with(1, Retention.FOR_EVER));
+    catalogOf = _ -> catalog;
+    serveTally();
+
+    assertThat(head(call("POST /v1/programs/p/resume?quotas=5", ""))).contains(" 200 ");
+    assertThat(catalog.current().programs().values())
+        .singleElement()
+        .satisfies(
+            program -> {
+              assertThat(program.quotas()).isEqualTo(5);
+              assertThat(program.priority()).isEqualTo(Lane.CRITICAL);
+            });
+  }
+
   private Genesis genesis() {
     var here = List.of(Address.LOOPBACK);
     Fleet fleet =
@@ -239,7 +297,7 @@ class ApiTest {
         host -> {
           lives.add(host);
           return new Machines<>(
-              new CutOffCatalog(genesis().fleet().with(1, Retention.FOR_EVER)), role);
+              catalogOf.apply(genesis().fleet().with(1, Retention.FOR_EVER)), role);
         };
     var supervisor =
         new Supervisor<>(

@@ -23,6 +23,7 @@ import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.Report;
 import dev.tallymark.tally.exchange.Trails;
+import dev.tallymark.tally.replace.Timeline;
 import dev.tallymark.tally.twin.Lacks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -183,8 +184,22 @@ public final class AnswerLane {
   /** No node has the answers that would fill this run's gap, and its facts have expired. */
   public void loseEarlierAnswers(long id) {
     if (runs.get(id) instanceof ProgramRun run && run.speaksForProgram() && run.log().hasGap()) {
-      run.log().setSuspended(Optional.of(LOST));
+      if (followsForgottenVersions(run.program())) {
+        run.log().expireGap();
+      } else {
+        run.log().setSuspended(Optional.of(LOST));
+      }
     }
+  }
+
+  /**
+   * Whether it gives all the answers of the oldest version that the catalog has had room to keep.
+   */
+  private boolean followsForgottenVersions(Deployment run) {
+    return fleet.programs().get(run.name()) instanceof Deployment program
+        && program.history().getFirst().number() > 1
+        && run.resumedFrom()
+            <= new Timeline(program.history()).periods().getFirst().tenure().from();
   }
 
   /** The answers that the lane's twins send for this run go to this log. Says if that is new. */

@@ -283,6 +283,12 @@ final class AnswerLog {
     return progress() < resumedFrom;
   }
 
+  /** Nothing can give the answers of its gap again, so it tells subscribers that they are gone. */
+  void expireGap() {
+    expireThrough(resumedFrom);
+    progressed(progress(), resumedFrom);
+  }
+
   long resumedFrom() {
     return resumedFrom;
   }

@@ -17,6 +17,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private static final int ANSWERS_A_LONG_CURSOR = 1024;
 
   private static final long MAX_READ_AGAIN = 8L * Ahead.MAX;
+  private static final int SKIPS_A_POLL = 256;
 
   private final AnswerLog log;
   private final Runnable wake;
@@ -72,6 +73,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     if (log.expiredThrough() > Math.max(through, toldExpired)) {
       toldExpired = log.expiredThrough();
       events.add(new Tally.Expired(toldExpired, cursor()));
+    }
+    if (goal == null && !skipWhatItHad()) {
+      log.wake(this);
+      return events;
     }
     // The goal is kept until it is reached, so that a slow subscriber hears of progress too.
     Goal next = goal == null ? nextGoal() : goal;
@@ -138,6 +143,20 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     if (!cancelled) {
       wake.run();
     }
+  }
+
+  /** Passes whole stretches that its first progress covered. False if there may be more of them. */
+  private boolean skipWhatItHad() {
+    for (int i = 0; i < SKIPS_A_POLL; i++) {
+      if (had == Time.NEVER
+          || !(log.milestoneAfter(position).orElse(null) instanceof Tail.Milestone next)
+          || next.from() > position
+          || next.coveredAt() > had) {
+        return true;
+      }
+      position = next.length();
+    }
+    return false;
   }
 
   private Goal nextGoal() {

@@ -125,8 +125,10 @@ public final class Replacements {
         context.genesis(),
         planner -> planner.planLostVersions(program, progress, batch, fleet),
         draft -> {
-          if (draft.versionRuns().getFirst().resumedFrom() > progress) {
-            done.accept(Catalog.Outcome.REFUSED); // the versions of that time are forgotten
+          if (draft.versionRuns().getFirst().resumedFrom()
+              >= program.versionRuns().getFirst().resumedFrom()) {
+            done.accept(Catalog.Outcome.REFUSED); // the versions before these are forgotten
+
             return;
           }
           List<Change.Schedule> schedules = List.of(new Change.Schedule(program.id(), draft));
