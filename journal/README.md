@@ -188,3 +188,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
 - [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
 - [N3: a table with an added column suspended the relation's older readers](n3-a-wider-table-suspended-its-readers.md): rows were cut to size only for plans of a later schema.
+- [X1: an empty program froze the catalog](x1-an-empty-program-froze-the-catalog.md)
+- [W14: voters did not wait for a tally node that had joined later](w14-a-joined-node-was-not-waited-for.md)
+- [D13: changes were confirmed and not made](d13-changes-were-confirmed-and-not-made.md)
+- [N4: a change of the catalog was larger than a message](n4-a-change-larger-than-a-message.md)
+- [D14: answers could not be derived again after 64 versions](d14-old-versions-were-forgotten.md)
+- [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
+- [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)

@@ -1,0 +1,17 @@
+# D13: changes were confirmed and not made
+
+## How it showed
+A node that was cut off answered 200 to a resume and to a change of priority, and made neither. A resume that raced with another change got 200 and did nothing. A node that had not heard of a new column refused a good program with 422.
+
+## The cause
+When the catalog could not be read, these calls went on with the node's old copy, found nothing to do, and said so. A resume is void if the program's id has changed, and the call took any outcome for success.
+
+## The fix
+Resuming, moving, replacing, restoring and deleting a program, putting a table, and `ask` begin with a confirmed read of the catalog, or answer 503. A deploy or an estimate that an unconfirmed schema refuses gets 503.
+A resume goes on until every run of the program has the quotas that were asked for and none has an id that was stopped.
+
+## The test
+`ApiTest`: `aNodeThatIsCutOffDoesNotSayThatThereIsNothingToChange` and `aResumeThatAnotherChangeOvertakesIsMadeAgain`.
+
+## What it cost
+Without a quorum, a call that would have changed nothing gets 503, and so does a program with a mistake in it. A new table takes one more read of the catalog.
