@@ -202,6 +202,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D14: answers could not be derived again after 64 versions](d14-old-versions-were-forgotten.md)
 - [N20: age wore the fleet out](n20-age-wore-the-fleet-out.md)
 - [M4: the simulator did what no node would](m4-three-faults-of-the-simulator.md)
+- [W17: `eval` and `^` changed or dropped values](w17-eval-and-whole-powers-changed-values.md): old facts, whole powers, and tabs in symbols.
+- [W7: a constant relation that recursed through a negation was derived late](w7-a-constant-cycle-was-derived-late.md): needs asked it for their depots while it was empty.
 - [X2: one wide row ended depots and twins](x2-one-wide-row-ended-nodes.md): a symbol is one word in an engine, and was written out in full for each column.
 - [N4: a message that did not fit a frame halted its sender](n4-messages-that-did-not-fit.md): defaults and held rows were not measured.
 - [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
