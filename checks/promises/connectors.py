@@ -20,6 +20,40 @@ import json, sys, tallymark
 for answer in tallymark.Client.from_cluster(sys.argv[1]).subscribe(sys.argv[2]):
     print(json.dumps({"row": answer.row}), flush=True)
 """
+PRODUCER = """
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Writes to Kafka what its standard input orders, and answers each "flush" with "done". */
+void main(String[] arguments) throws Exception {
+  Map<String, Object> settings = Map.of("bootstrap.servers", arguments[0]);
+  var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+  var admin = Admin.create(settings);
+  var sent = new ArrayList<Future<?>>();
+  for (String line; (line = IO.readln()) != null; ) {
+    String[] words = line.split(" ", 4);
+    switch (words[0]) {
+      case "topic" -> admin.createTopics(List.of(new NewTopic(words[1], Integer.parseInt(words[2]), (short) 1))).all().get();
+      case "fact" -> sent.add(producer.send(new ProducerRecord<>(words[1], Integer.valueOf(words[2]), null, words[3])));
+      case "mark" -> {
+        var mark = new ProducerRecord<String, String>(words[1], Integer.valueOf(words[2]), null, null);
+        mark.headers().add("tallymark-close", words[3].getBytes(StandardCharsets.UTF_8));
+        sent.add(producer.send(mark));
+      }
+      default -> {
+        for (Future<?> one : sent) {
+          one.get();
+        }
+        sent.clear();
+        IO.println("done");
+      }
+    }
+  }
+}
+"""
 
 
 def claim_port(claims):
@@ -173,7 +207,8 @@ broker.session.timeout.ms=4000
         java = (f"{home}/bin/java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", (product / "connect/target/broker.classpath").read_text().strip())
         subprocess.run([*java, "kafka.tools.StorageTool", "format", "--cluster-id=cHJvbWlzZS1jaGVjay0wMQ", f"--config={settings}"], capture_output=True, check=True)
         self.broker = Process(run, "broker", (*java, "kafka.Kafka", settings))
-        self.producer = Process(run, "producer", (*java, Path(__file__).with_name("Producer.java"), address), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True).process
+        (run.root / "Producer.java").write_text(PRODUCER)
+        self.producer = Process(run, "producer", (*java, run.root / "Producer.java", address), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True).process
         self.produce(f"topic {stream} {partitions}" for stream, partitions in self.PARTITIONS.items())
         topics = [word for stream in self.PARTITIONS for word in ("--topic", f"{stream}={stream}")]
         self.source = Process(run, "source", (product / "bin/tallymark", "connect", "kafka-source", "--cluster", run.fleet.dir, "--depot", depot,
