@@ -48,6 +48,8 @@ paths:
       tags: [any node]
       summary: 'The streams and static relations'
       description: Takes any token.
+      parameters:
+        - {name: confirm, in: query, description: 'Has a depot ask the catalog first.', schema: {type: boolean}}
       responses:
         '200':
           description: 'The schema.'
@@ -1066,6 +1068,7 @@ components:
         through: {$ref: '#/components/schemas/Time'}
         expired_through: {$ref: '#/components/schemas/Time'}
         suspended: {type: string}
+        written_off: {type: array, items: {type: string}, description: 'The lost depots without whose facts `through` holds.'}
     Explanation:
       type: object
       required: [verdict, facts, awaits, tree]
@@ -1317,6 +1320,7 @@ components:
       required: [clock, streams, statics, types]
       properties:
         depot: {type: string, description: 'Only at a depot.'}
+        confirmed: {type: boolean, description: 'The catalog has just confirmed that it is the newest.'}
         clock: {enum: [wall, manual]}
         close_allowance_ms: {type: integer, format: int64}
         revision: {type: integer, description: 'How often it has been added to.'}

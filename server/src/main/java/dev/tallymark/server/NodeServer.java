@@ -51,6 +51,7 @@ final class NodeServer {
   private final Endpoint self;
   private final FleetConfig config;
   private final Genesis genesis;
+  private final boolean listedAsManual;
   private final Path data;
   private final UpgradeCheck upgrade;
   private final Access access;
@@ -67,6 +68,7 @@ final class NodeServer {
     config = dir.config();
     self = config.process(name);
     genesis = Inputs.genesis(dir, config, self);
+    listedAsManual = Inputs.isListedAsManual(dir, self);
     this.data = data;
     upgrade = new UpgradeCheck(dir, genesis);
     access = Access.of(dir, self);
@@ -89,7 +91,8 @@ final class NodeServer {
       String depot = self.depot().get();
       Optional<TokenCipher> cipher = blindingKeys.of(self);
       var supervisor = supervise(RocksSettings.DEPOT, host -> Roles.depot(host, genesis, cipher));
-      Routes routes = Api.depot(loop, self.name(), depot, genesis, supervisor, access);
+      Routes routes =
+          Api.depot(loop, self.name(), depot, genesis, supervisor, access, listedAsManual);
       Api.addDepotStats(routes, genesis, supervisor, access, meter::read);
       listen(supervisor, routes);
     } else {

@@ -120,11 +120,27 @@ public interface Tally {
   /** This node has not received it yet. Ask again. */
   record NotHereYet() implements Evidence {}
 
+  /** A cursor is of another program than the one that now has the name. */
+  final class OtherProgram extends RuntimeException {
+    private final boolean notHeardOf;
+
+    public OtherProgram(boolean notHeardOf) {
+      super("the cursor is of another program");
+      this.notHeardOf = notHeardOf;
+    }
+
+    /** Whether that program is newer than this node's copy of the catalog. */
+    public boolean notHeardOf() {
+      return notHeardOf;
+    }
+  }
+
   /**
    * All answers so far and then live ones, or those after a cursor.
    *
    * @param wake called, later, when another poll is worth making
-   * @throws IllegalArgumentException if no node made the cursor
+   * @throws IllegalArgumentException if no node of this fleet made the cursor
+   * @throws OtherProgram if the cursor is of another program
    */
   Subscription subscribe(Deployment program, Optional<String> cursor, Runnable wake);
 

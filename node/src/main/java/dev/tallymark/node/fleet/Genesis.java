@@ -1,9 +1,11 @@
 package dev.tallymark.node.fleet;
 
 import dev.tallymark.language.core.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.zip.CRC32C;
 
 /**
  * What a fleet is founded with. It is configuration, the same at every node, and never changes.
@@ -44,6 +46,23 @@ public record Genesis(
   /** The newest schema that this node has heard of. It can grow between two calls. */
   public Schema schema() {
     return schemas.newest();
+  }
+
+  /**
+   * Tells this fleet from any other, even one that the same script has set up. It is a checksum of
+   * the hash of the founding admin's token, which is random.
+   */
+  public long identity() {
+    var checksum = new CRC32C();
+    fleet
+        .tokens()
+        .forEach(
+            (hash, bearer) -> {
+              if (bearer.isAdmin()) {
+                checksum.update(hash.getBytes(StandardCharsets.UTF_8));
+              }
+            });
+    return checksum.getValue();
   }
 
   /** The founding tables, and the later ones that this node has heard of. */

@@ -33,16 +33,19 @@ public final class Inputs {
   public static Genesis genesis(FleetDir dir, FleetConfig config, Endpoint node)
       throws IOException {
     Genesis usual = genesis(dir, config);
-    boolean manual =
-        node.depot().isPresent()
-            && Files.exists(dir.manualDepotsFile())
-            && Files.readAllLines(dir.manualDepotsFile()).stream()
-                .map(String::strip)
-                .anyMatch(node.depot().get()::equals);
-    return manual
+    return isListedAsManual(dir, node)
         ? new Genesis(
             usual.schema(), usual.statics(), OptionalLong.empty(), usual.fleet(), usual.quotas())
         : usual;
+  }
+
+  /** Whether the node's depot is left to be closed by its clients. */
+  public static boolean isListedAsManual(FleetDir dir, Endpoint node) throws IOException {
+    return node.depot().isPresent()
+        && Files.exists(dir.manualDepotsFile())
+        && Files.readAllLines(dir.manualDepotsFile()).stream()
+            .map(String::strip)
+            .anyMatch(node.depot().get()::equals);
   }
 
   public static Schema schema(Path file) throws IOException {

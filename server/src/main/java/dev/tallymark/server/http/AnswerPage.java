@@ -46,9 +46,12 @@ final class AnswerPage {
     outputs.forEach(it -> rest.withObjectProperty("outputs").set(it.name(), AskJson.columns(it)));
     Optional<String> after = exchange.query("after");
     subscription =
-        session
-            .ask(machines -> AnswerStream.subscribe(machines.role(), program, after, () -> {}))
-            .orElseThrow(() -> new Problem(400, "`after` must be the `next` of an earlier page."));
+        AnswerStream.subscribe(
+            session,
+            program,
+            after,
+            () -> {},
+            "`after` must be the `next` of an earlier page, from this fleet.");
     session.whenFinished(subscription::cancel);
   }
 
@@ -78,7 +81,12 @@ final class AnswerPage {
         answers.add(answer);
         bytes += answer.values().length;
       }
-      case Tally.Progress progress -> rest.put("through", progress.through());
+      case Tally.Progress progress -> {
+        rest.put("through", progress.through());
+        if (!progress.writtenOff().isEmpty()) {
+          rest.set("written_off", Json.tree(progress.writtenOff()));
+        }
+      }
       case Tally.Expired expired -> rest.put("expired_through", expired.through());
       case Tally.Status status -> status.suspended().ifPresent(why -> rest.put("suspended", why));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -40,28 +41,48 @@ final class AnswerStream {
       filter = AnswerFilter.of(exchange, session.ask(it -> it.role().outputs(program)));
     }
     subscription =
-        session
-            .ask(machines -> subscribe(machines.role(), program, cursor, this::wake))
-            .orElseThrow(
-                () ->
-                    new Problem(
-                        400,
-                        "Last-Event-ID is not an id that this program sent. Leave it out to start from the first answer."));
+        subscribe(
+            session,
+            program,
+            cursor,
+            this::wake,
+            "Last-Event-ID is not an id that this program sent. It may be of another fleet. Leave it out to start from the first answer.");
     session.whenFinished(subscription::cancel);
     exchange.response().putHeader("X-Accel-Buffering", "no").drainHandler(_ -> wake());
+    exchange.response().putHeader("Tallymark-Origin", Long.toString(program.origin()));
     exchange.beginStream("text/event-stream; charset=utf-8");
     exchange.every(KEEP_ALIVE_MILLIS, this::keepAlive);
     pump();
   }
 
-  /** Empty if no node made the cursor. */
-  static Optional<Tally.Subscription> subscribe(
-      Tally tally, Deployment program, Optional<String> cursor, Runnable wake) {
-    try {
-      return Optional.of(tally.subscribe(program, cursor, wake));
-    } catch (IllegalArgumentException _) {
-      return Optional.empty();
-    }
+  /** Replies with {@code unknown} if no node of this fleet made the cursor. */
+  static Tally.Subscription subscribe(
+      Session<Tally> session,
+      Deployment program,
+      Optional<String> cursor,
+      Runnable wake,
+      String unknown) {
+    // Nothing may be thrown inside the machines, so the refusal is carried out of them first.
+    var refusals = new ArrayList<Problem>();
+    return session
+        .<Optional<Tally.Subscription>>ask(
+            machines -> {
+              try {
+                return Optional.of(machines.role().subscribe(program, cursor, wake));
+              } catch (IllegalArgumentException _) {
+                refusals.add(new Problem(400, unknown));
+              } catch (Tally.OtherProgram other) {
+                refusals.add(
+                    other.notHeardOf()
+                        ? Problem.unavailable(
+                            "it has not heard of the program that this cursor is of")
+                        : new Problem(
+                            410,
+                            "This cursor is of another program, such as a deleted one of the same name. Leave it out to start from this program's first answer."));
+              }
+              return Optional.empty();
+            })
+        .orElseThrow(refusals::getFirst);
   }
 
   private void wake() {

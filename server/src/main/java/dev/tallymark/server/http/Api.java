@@ -55,7 +55,8 @@ public final class Api {
       String depot,
       Genesis genesis,
       Supervisor<Depot> supervisor,
-      Access access) {
+      Access access,
+      boolean listedAsManual) {
     var routes = new Routes(loop);
     var gate = new Gate(supervisor, access);
     var site = new SiteGuard(depot, supervisor);
@@ -79,7 +80,7 @@ public final class Api {
         gate.forDepot(depot, new SnapshotCall<>(supervisor, Depot::health)::take));
     routes.add(
         "GET", "/v1/disclosures", gate.forAdmin(new DisclosureCalls(depot, supervisor)::get));
-    var clock = new ClockCalls(genesis, supervisor, bodies);
+    var clock = new ClockCalls(genesis, supervisor, bodies, listedAsManual);
     routes.add("GET", CLOCK, gate.forDepot(depot, site.unlessWrittenOff(clock::get)));
     routes.add("PUT", CLOCK, gate.forAdmin(site.unlessWrittenOff(clock::put)));
     routes.add("GET", "/v1/schema", gate.forAnyone(call -> clock.schema(call, depot)));

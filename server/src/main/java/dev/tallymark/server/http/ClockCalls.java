@@ -14,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and changes how a depot closes: by the wall clock, or only when it is told to. */
-record ClockCalls(Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies) {
+record ClockCalls(
+    Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies, boolean listedAsManual) {
   private static final int MAX_BODY_BYTES = 1 << 10;
   private static final long DEFAULT_ALLOWANCE_MILLIS = 5000;
   private static final long MAX_ALLOWANCE_MILLIS = Duration.ofDays(3650).toMillis();
@@ -28,11 +29,27 @@ record ClockCalls(Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies) 
 
   /** Gives the schema with the clock of this depot, which may differ from the fleet's. */
   void schema(Exchange exchange, String depot) {
+    if (exchange.query("confirm").filter("true"::equals).isEmpty()) {
+      exchange.reply(200, knownSchema(exchange, depot));
+      return;
+    }
+    exchange.<Boolean>hold(
+        supervisor.catalog()::refresh,
+        fresh -> {
+          if (!fresh) {
+            throw Problem.unavailable(
+                "it cannot reach the catalog to ask whether the schema has grown");
+          }
+          exchange.reply(200, knownSchema(exchange, depot).put("confirmed", true));
+        });
+  }
+
+  private ObjectNode knownSchema(Exchange exchange, String depot) {
     OptionalLong allowance =
         supervisor.running().isEmpty()
             ? genesis.closeAllowanceMillis()
             : new Session<>(exchange, supervisor).ask(it -> knownAllowance(genesis, it.role()));
-    exchange.reply(200, SchemaJson.of(genesis, allowance).put("depot", depot));
+    return SchemaJson.of(genesis, allowance).put("depot", depot);
   }
 
   /** Gives the schema with the clock of most depots, as far as this tally node knows. */
@@ -55,6 +72,11 @@ record ClockCalls(Genesis genesis, Supervisor<Depot> supervisor, Bodies bodies) 
   }
 
   private void set(Exchange exchange, OptionalLong allowance) {
+    if (listedAsManual && allowance.isPresent()) {
+      throw new Problem(
+          409,
+          "This depot is listed in config/manual-depots.txt, so its clients close it, and its clock would overtake them. Nothing was changed. To change that, take it off the list and restart its nodes.");
+    }
     new Session<>(exchange, supervisor)
         .<Depot.Reply>await(
             (machines, done) -> machines.role().setClock(allowance, done),

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.server.config.Tokens;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -74,7 +76,13 @@ final class ConsolePages {
 
   private static void reply(
       Exchange exchange, String type, String caching, String nonce, Callable<byte[]> read) {
-    Future<Buffer> body = exchange.loop().vertx().executeBlocking(() -> Buffer.buffer(read.call()));
+    // Strangers ask for these, and a reply is counted only once it is written. So until then it
+    // must have no copy of its own.
+    Future<Buffer> body =
+        exchange
+            .loop()
+            .vertx()
+            .executeBlocking(() -> BufferInternal.buffer(Unpooled.wrappedBuffer(read.call())));
     // A 404 must not be kept.
     body.onSuccess(
         _ -> exchange.step(() -> exchange.response().putHeader("Cache-Control", caching)));

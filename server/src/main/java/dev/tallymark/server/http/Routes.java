@@ -56,6 +56,7 @@ public final class Routes {
             .setHttp2ClearTextEnabled(false)
             .setAcceptBacklog(BACKLOG)
             .setMaxChunkSize(MAX_LINE_BYTES)
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_LINE_BYTES)
             .setTcpNoDelay(true)
             .setTcpKeepAlive(true);

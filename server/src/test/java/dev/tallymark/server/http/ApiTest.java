@@ -264,7 +264,7 @@ class ApiTest {
 
   private void serveDepot() throws Exception {
     this.<Depot>serve(
-        new EndlessDepot(), it -> Api.depot(loop, "n", "d000", genesis(), it, access()));
+        new EndlessDepot(), it -> Api.depot(loop, "n", "d000", genesis(), it, access(), false));
   }
 
   private void serveTally() throws Exception {
@@ -565,7 +565,7 @@ class ApiTest {
     serveTally();
     for (String line :
         List.of(
-            "GET /v1/programs/%zz", "GET /" + "x".repeat(9_000), "PUT /v1/programs/p?since=%")) {
+            "GET /v1/programs/%zz", "GET /" + "x".repeat(66_000), "PUT /v1/programs/p?since=%")) {
       assertThat(head(call(line, ""))).contains("400", Problem.CONTENT_TYPE);
     }
   }

@@ -43,6 +43,7 @@ public final class Answers {
   private static final long QUIET_MILLIS = 400;
 
   private final Host host;
+  private final long fleetIdentity;
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
   private final Clerk clerk;
@@ -68,6 +69,7 @@ public final class Answers {
       Consumer<Suspended> whenSuspended) {
     this.host = host;
     this.plans = plans;
+    fleetIdentity = genesis.identity();
     this.fleet = fleet;
     clerk = new Clerk(host);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
@@ -151,13 +153,22 @@ public final class Answers {
         cursor.map(
             text ->
                 Bookmark.parse(text)
+                    .filter(mark -> isThisFleet(mark.fleet()))
                     .orElseThrow(
                         () -> new IllegalArgumentException("no tally node made this cursor")));
-    return new Subscriber(logOf(program), bookmark, wake);
+    if (bookmark.isPresent() && bookmark.get().program() != program.origin()) {
+      throw new Tally.OtherProgram(bookmark.get().program() > fleet.version());
+    }
+    return new Subscriber(fleetIdentity, logOf(program), bookmark, wake);
+  }
+
+  private boolean isThisFleet(OptionalLong identity) {
+    return identity.orElse(fleetIdentity) == fleetIdentity;
   }
 
   public Tally.Evidence evidence(String seal) {
     return SealId.parse(seal)
+        .filter(id -> isThisFleet(id.fleet()))
         .map(id -> hasExpired(id) ? new Tally.Gone() : evidence.of(id, fleet))
         .orElse(new Tally.NoSuchSeal());
   }

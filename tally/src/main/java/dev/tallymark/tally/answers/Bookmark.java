@@ -5,6 +5,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What a subscriber has: every answer stamped {@code through} or earlier, which any node can use,
@@ -12,6 +13,7 @@ import java.util.Optional;
  *
  * @param fresh how many of those came since its last progress
  * @param ahead the digests of some more that it has, which are stamped {@code latest} or earlier
+ * @param fleet the identity of the fleet that made it. The cursors of earlier builds have none.
  */
 record Bookmark(
     long program,
@@ -20,25 +22,36 @@ record Bookmark(
     long fresh,
     long through,
     List<Long> ahead,
-    long latest) {
+    long latest,
+    OptionalLong fleet) {
   String encode() {
     Out out =
         new Out().natural(program).fixed(log).natural(position).natural(fresh).signed(through);
-    return Token.of(
-        ahead.isEmpty() ? out : out.list(ahead, (digest, o) -> o.fixed(digest)).signed(latest));
+    out.list(ahead, (digest, o) -> o.fixed(digest)).signed(ahead.isEmpty() ? 0 : latest);
+    fleet.ifPresent(out::natural);
+    return Token.of(out);
   }
 
   static Optional<Bookmark> parse(String cursor) {
-    return Token.parse(
-        cursor,
-        in ->
-            new Bookmark(
-                in.natural(),
-                in.fixed(),
-                in.natural(),
-                in.natural(),
-                in.signed(),
-                in.hasMore() ? in.list(In::fixed) : List.of(),
-                in.hasMore() ? in.signed() : Time.NEVER));
+    return Token.parse(cursor, Bookmark::read);
+  }
+
+  private static Bookmark read(In in) {
+    long program = in.natural();
+    long log = in.fixed();
+    long position = in.natural();
+    long fresh = in.natural();
+    long through = in.signed();
+    List<Long> ahead = in.hasMore() ? in.list(In::fixed) : List.of();
+    long latest = in.hasMore() ? in.signed() : Time.NEVER;
+    return new Bookmark(
+        program,
+        log,
+        position,
+        fresh,
+        through,
+        ahead,
+        ahead.isEmpty() ? Time.NEVER : latest,
+        in.hasMore() ? OptionalLong.of(in.natural()) : OptionalLong.empty());
   }
 }

@@ -6,6 +6,7 @@ import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's place in an answer log. */
@@ -18,6 +19,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   private static final long MAX_READ_AGAIN = 8L * Ahead.MAX;
 
+  private final long fleet;
   private final AnswerLog log;
   private final Runnable wake;
 
@@ -43,12 +45,12 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private @Nullable Goal goal;
   private Optional<String> suspended = Optional.empty();
 
-  Subscriber(AnswerLog log, Optional<Bookmark> resumed, Runnable wake) {
+  /** The bookmark must be of this fleet and program. */
+  Subscriber(long fleet, AnswerLog log, Optional<Bookmark> bookmark, Runnable wake) {
+    this.fleet = fleet;
     this.log = log;
     this.wake = wake;
 
-    // A bookmark from an earlier program of the same name says nothing of this one.
-    Optional<Bookmark> bookmark = resumed.filter(mark -> mark.program() == log.program());
     had = bookmark.map(Bookmark::through).orElse(Time.NEVER);
     through = had;
     named = bookmark.map(Bookmark::ahead).orElse(List.of());
@@ -76,8 +78,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     // The goal is kept until it is reached, so that a slow subscriber hears of progress too.
     Goal next = goal == null ? nextGoal() : goal;
     if (position < next.length) {
-      List<AnswerLog.Stored> read = log.read(position, next.length, max);
-      position = read.isEmpty() ? next.length : position;
+      // What is read again is not sent, so it does not count against the caller's limit.
+      boolean again = position < sent;
+      long end = again ? Math.min(sent, next.length) : next.length;
+      List<AnswerLog.Stored> read = log.read(position, end, again ? EVENTS_A_POLL : max);
+      position = read.isEmpty() ? end : position;
       for (AnswerLog.Stored stored : read) {
         position = stored.position() + 1;
         long covered = log.coveredAt(stored);
@@ -151,7 +156,9 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     Optional<String> seal =
         need.parts().isEmpty()
             ? Optional.empty()
-            : Optional.of(new SealId(log.program(), need, stored.tuple().stamp()).encode());
+            : Optional.of(
+                new SealId(log.program(), need, stored.tuple().stamp(), OptionalLong.of(fleet))
+                    .encode());
     String cursor = named.isEmpty() || position % ANSWERS_A_LONG_CURSOR == 0 ? cursor() : "";
     return new Tally.Answer(
         stored.relation(),
@@ -172,7 +179,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
             position - positionWhenTold,
             through,
             named,
-            namedThrough)
+            namedThrough,
+            OptionalLong.of(fleet))
         .encode();
   }
 }
