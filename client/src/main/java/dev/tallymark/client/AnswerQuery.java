@@ -38,7 +38,8 @@ public record AnswerQuery(
   String query() {
     var query = new StringJoiner("&", "?", "").add("limit=" + limit);
     relation.ifPresent(name -> query.add("relation=" + URLEncoder.encode(name, UTF_8)));
-    where.forEach(condition -> query.add("where=" + URLEncoder.encode(condition, UTF_8)));
+    where.forEach(
+        condition -> query.add("where=" + URLEncoder.encode(Nodes.requireWhole(condition), UTF_8)));
     after.ifPresent(cursor -> query.add("after=" + URLEncoder.encode(cursor, UTF_8)));
     return query.toString();
   }

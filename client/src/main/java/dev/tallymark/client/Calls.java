@@ -29,6 +29,12 @@ public final class Calls {
     return call("GET", path, "");
   }
 
+  /** Posts the first of these lines: all of them, unless the line to the node is too slow. */
+  public Posted postLines(String path, List<String> lines)
+      throws IOException, InterruptedException {
+    return nodes.postLines(path, lines, onFailure);
+  }
+
   public JsonNode call(String method, String path, String body)
       throws IOException, InterruptedException {
     return nodes.insist(

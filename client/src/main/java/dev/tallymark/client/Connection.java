@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,6 +23,21 @@ public final class Connection implements AutoCloseable {
 
   /** Waits for the next event. Throws once the connection has ended, broken or fallen silent. */
   public Event next() throws IOException, InterruptedException {
+    while (true) {
+      Optional<Event> event = nextOrKeepAlive();
+      if (event.isPresent()) {
+        return event.get();
+      }
+    }
+  }
+
+  /** Which of the programs that have had this name it is. Nodes of earlier builds do not say. */
+  OptionalLong origin() {
+    return lines.headers().firstValueAsLong("Tallymark-Origin");
+  }
+
+  /** Empty if the node has only shown that it is alive. */
+  Optional<Event> nextOrKeepAlive() throws IOException, InterruptedException {
     var fields = new HashMap<String, String>();
     for (String line = lines.next(); line != null; line = lines.next()) {
       int colon = line.indexOf(':');
@@ -31,10 +47,7 @@ public final class Connection implements AutoCloseable {
         // Only a whole event may move the cursor, or a resumed connection would skip it.
         Optional<Event> event = parse(fields);
         cursor = Optional.ofNullable(fields.get("id")).or(this::cursor);
-        if (event.isPresent()) {
-          return event.get();
-        }
-        fields.clear();
+        return event;
       }
     }
     throw new IOException("the node ended the subscription");
@@ -53,7 +66,11 @@ public final class Connection implements AutoCloseable {
   private static Optional<Event> parse(Map<String, String> fields) {
     JsonNode data = JsonMapper.shared().readTree(fields.getOrDefault("data", ""));
     return switch (fields.getOrDefault("event", "")) {
-      case "progress" -> Optional.of(new Event.Progress(data.required("through").longValue()));
+      case "progress" ->
+          Optional.of(
+              new Event.Progress(
+                  data.required("through").longValue(),
+                  data.path("written_off").valueStream().map(JsonNode::asString).toList()));
       case "expired" -> Optional.of(new Event.Expired(data.required("through").longValue()));
       case "answer" -> Optional.of(answer(data));
       default -> Optional.empty();

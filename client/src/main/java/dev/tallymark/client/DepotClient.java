@@ -3,12 +3,13 @@ package dev.tallymark.client;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -59,12 +60,15 @@ public final class DepotClient {
    * that were not late are durable on both members. Each batch is all or nothing; the call is not.
    *
    * @return the positions of the late facts, rising
+   * @throws Refused also with {@link Late#KEEP}, for a fact that is older than the retention and so
+   *     cannot be kept. {@link #offer} sets such facts aside.
    */
   public List<Integer> append(String stream, List<String> facts, Late policy)
       throws IOException, InterruptedException {
     if (facts.stream().anyMatch(fact -> fact.isBlank() || fact.contains("\n"))) {
       throw new IllegalArgumentException("each fact must be one line");
     }
+    facts.forEach(Nodes::requireWhole);
     String path = factsPath(stream, policy);
     var late = new TreeSet<Integer>();
     for (int next = 0; next < facts.size(); ) {
@@ -73,7 +77,7 @@ public final class DepotClient {
         batch.add(next);
         chars += facts.get(next).length() + 1;
       }
-      send(path, facts, batch, late);
+      send(path, policy, facts, batch, late);
     }
     return List.copyOf(late);
   }
@@ -98,23 +102,43 @@ public final class DepotClient {
     return nodes.call("GET", "/v1/schema", "");
   }
 
+  /** Its {@code mode}, and the site's time of day as {@code now}: {@code GET /v1/clock}. */
+  public JsonNode clock() throws IOException, InterruptedException {
+    return nodes.call("GET", "/v1/clock", "");
+  }
+
+  /** The schema as each node has it, after one try at each. One that does not reply is left out. */
+  public Map<URI, JsonNode> schemaAtEachNode() throws Refused, InterruptedException {
+    var schemas = new LinkedHashMap<URI, JsonNode>();
+    for (URI node : nodes.urls()) {
+      try {
+        schemas.put(node, nodes.once(node, "GET", "/v1/schema", ""));
+      } catch (Refused e) {
+        throw e;
+      } catch (IOException _) {
+        // It is left out.
+      }
+    }
+    return schemas;
+  }
+
   private static String factsPath(String stream, Late policy) {
     return "/v1/facts/" + stream + (policy == Late.KEEP ? "?late=keep" : "");
   }
 
   // One late fact gets its whole batch refused, so the others go again without it.
-  private void send(String path, List<String> facts, List<Integer> batch, Set<Integer> late)
+  private void send(
+      String path, Late policy, List<String> facts, List<Integer> batch, Set<Integer> late)
       throws IOException, InterruptedException {
     while (!batch.isEmpty()) {
       try {
-        String body = batch.stream().map(facts::get).collect(Collectors.joining("\n", "", "\n"));
-        nodes
-            .call("POST", path, body)
-            .path("late")
-            .forEach(line -> late.add(batch.get(line.intValue())));
-        return;
+        Posted posted =
+            nodes.postLines(path, batch.stream().map(facts::get).toList(), (_, _) -> {});
+        posted.reply().path("late").forEach(line -> late.add(batch.get(line.intValue())));
+        batch.subList(0, posted.lines()).clear();
       } catch (Refused e) {
-        if (e.status() != 409 || e.problem().path("late").isEmpty()) {
+        // A fact that is refused although late ones are kept is stored nowhere.
+        if (policy == Late.KEEP || e.status() != 409 || e.problem().path("late").isEmpty()) {
           throw e;
         }
         e.problem().get("late").forEach(line -> late.add(batch.get(line.intValue())));

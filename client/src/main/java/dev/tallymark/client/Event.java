@@ -89,8 +89,14 @@ public sealed interface Event {
   /**
    * The subscriber has every answer that follows from facts up to this time and needs no later
    * close.
+   *
+   * @param writtenOff the lost depots without whose facts that is said
    */
-  record Progress(long through) implements Event {}
+  record Progress(long through, List<String> writtenOff) implements Event {
+    public Progress(long through) {
+      this(through, List.of());
+    }
+  }
 
   /**
    * Answers that follow from facts up to this time are no longer kept, and the subscriber may have

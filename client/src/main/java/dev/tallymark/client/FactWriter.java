@@ -3,9 +3,6 @@ package dev.tallymark.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,7 +14,7 @@ public final class FactWriter implements AutoCloseable {
 
   private record Queued(String fact, CompletableFuture<DepotClient.Fate> fate) {}
 
-  private final BlockingQueue<Optional<Queued>> queue = new ArrayBlockingQueue<>(MAX_QUEUED);
+  private final List<Queued> queue = new ArrayList<>();
   private final DepotClient depot;
   private final String stream;
   private final DepotClient.Late policy;
@@ -37,33 +34,50 @@ public final class FactWriter implements AutoCloseable {
    */
   public synchronized CompletableFuture<DepotClient.Fate> add(String fact)
       throws InterruptedException {
+    // A future's callback runs on the sender's thread, which must not wait for itself.
+    while (queue.size() >= MAX_QUEUED && !closed && !isSender()) {
+      wait();
+    }
     if (closed) {
       throw new IllegalStateException("the writer is closed");
     }
     var fate = new CompletableFuture<DepotClient.Fate>();
-    queue.put(Optional.of(new Queued(fact, fate)));
+    queue.add(new Queued(fact, fate));
+    notifyAll();
     return fate;
   }
 
-  /** Returns when every future is complete. */
+  /** Returns when every future is complete, or at once if a future's callback calls it. */
   @Override
   public void close() throws InterruptedException {
     synchronized (this) {
-      if (!closed) {
-        queue.put(Optional.empty());
-        closed = true;
-      }
+      closed = true;
+      notifyAll();
     }
-    sender.join();
+    if (!isSender()) {
+      sender.join();
+    }
+  }
+
+  private boolean isSender() {
+    return Thread.currentThread().equals(sender);
+  }
+
+  /** Empty once the writer is closed and all has been taken. */
+  private synchronized List<Queued> takeAll() throws InterruptedException {
+    while (queue.isEmpty() && !closed) {
+      wait();
+    }
+    List<Queued> taken = List.copyOf(queue);
+    queue.clear();
+    notifyAll();
+    return taken;
   }
 
   private void run() {
     try {
-      for (boolean last = false; !last; ) {
-        var taken = new ArrayList<>(List.of(queue.take()));
-        queue.drainTo(taken);
-        last = taken.getLast().isEmpty();
-        send(taken.stream().flatMap(Optional::stream).toList());
+      for (List<Queued> batch = takeAll(); !batch.isEmpty(); batch = takeAll()) {
+        send(batch);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -1,6 +1,7 @@
 package dev.tallymark.client;
 
 import java.io.IOException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,12 +27,18 @@ final class Lines implements AutoCloseable {
 
   private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
   private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
+  private final HttpHeaders headers;
   private final Duration silence;
   private long taken;
 
-  Lines(Flow.Publisher<List<ByteBuffer>> body, Duration silence) {
+  Lines(Flow.Publisher<List<ByteBuffer>> body, HttpHeaders headers, Duration silence) {
+    this.headers = headers;
     this.silence = silence;
     body.subscribe(HttpResponse.BodySubscribers.fromLineSubscriber(new Receiver()));
+  }
+
+  HttpHeaders headers() {
+    return headers;
   }
 
   /** Null at the end. A body that was cut short throws instead. */

@@ -3,12 +3,16 @@ package dev.tallymark.client;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,6 +24,11 @@ import tools.jackson.databind.json.JsonMapper;
 final class Nodes {
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
+
+  // Even at three bytes a character this is below what a depot takes at once.
+  private static final int MAX_BODY_CHARS = 5 << 20;
+  private static final int MIN_BODY_CHARS = 4 << 10;
+  private static final int SLOW_CHARS_A_MILLI = 4;
 
   /**
    * One try at one node. Any {@code IOException} but {@link Refused} leaves the outcome unknown.
@@ -34,6 +43,7 @@ final class Nodes {
   private final HttpClient http;
   private final Patience patience;
   private volatile int lastGood;
+  private volatile int bodyChars = MAX_BODY_CHARS;
 
   Nodes(List<URI> urls, String token, Patience patience, Trust trust) {
     http = trust.http();
@@ -49,32 +59,94 @@ final class Nodes {
     return urls;
   }
 
+  Patience patience() {
+    return patience;
+  }
+
   JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
     return insist(node -> once(node, method, path, body));
   }
 
   JsonNode once(URI node, String method, String path, String body)
       throws IOException, InterruptedException {
-    return send(request(node, path).method(method, HttpRequest.BodyPublishers.ofString(body)));
+    return send(request(node, path).method(method, publisher(body)));
+  }
+
+  /**
+   * Posts as many of the first lines as the line to the node carries within one attempt. That is
+   * learned from the attempts that time out. A refusal's positions are those in {@code lines}.
+   */
+  Posted postLines(String path, List<String> lines, BiConsumer<URI, IOException> onFailure)
+      throws IOException, InterruptedException {
+    return insist(
+        node -> {
+          try {
+            return postLines(node, path, lines);
+          } catch (Refused e) {
+            throw e;
+          } catch (IOException e) {
+            onFailure.accept(node, e);
+            throw e;
+          }
+        });
+  }
+
+  private Posted postLines(URI node, String path, List<String> lines)
+      throws IOException, InterruptedException {
+    int most = bodyChars;
+    var body = new StringBuilder();
+    int count = 0;
+    do {
+      body.append(lines.get(count++)).append('\n');
+    } while (count < lines.size() && body.length() + lines.get(count).length() < most);
+    // One long line cannot be split, so it gets more time instead.
+    Duration limit =
+        patience.attempt().plusMillis(Math.max(0, body.length() - most) / SLOW_CHARS_A_MILLI);
+    long began = System.nanoTime();
+    try {
+      JsonNode reply = send(request(node, path).timeout(limit).POST(publisher(body.toString())));
+      if (count < lines.size() && System.nanoTime() - began < patience.attempt().toNanos() / 4) {
+        bodyChars = Math.min(2 * most, MAX_BODY_CHARS);
+      }
+      return new Posted(count, reply);
+    } catch (HttpConnectTimeoutException e) {
+      throw e;
+    } catch (HttpTimeoutException e) {
+      bodyChars = Math.max(MIN_BODY_CHARS, Math.min(most, body.length()) / 4);
+      throw e;
+    }
+  }
+
+  /** Whether text has no half of a surrogate pair, for which UTF-8 has only a question mark. */
+  static boolean isWhole(String text) {
+    return text.codePoints()
+        .noneMatch(point -> point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE);
+  }
+
+  static String requireWhole(String text) {
+    if (!isWhole(text)) {
+      throw new IllegalArgumentException("the text has half of a character");
+    }
+    return text;
+  }
+
+  private static HttpRequest.BodyPublisher publisher(String body) {
+    return HttpRequest.BodyPublishers.ofString(requireWhole(body));
   }
 
   /** For a call that may work for longer than a node usually takes to reply. */
   JsonNode postSlow(String path, String body) throws IOException, InterruptedException {
     return insist(
-        node ->
-            send(
-                request(node, path)
-                    .timeout(patience.silence())
-                    .POST(HttpRequest.BodyPublishers.ofString(body))));
+        node -> send(request(node, path).timeout(patience.silence()).POST(publisher(body))));
   }
 
   private JsonNode send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    HttpResponse<String> response =
-        http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofPublisher());
+    String body = WholeBody.read(response.body(), patience.attempt());
     if (response.statusCode() / 100 != 2) {
-      throw failure(response.statusCode(), response.body());
+      throw failure(response.statusCode(), body);
     }
-    return JsonMapper.shared().readTree(response.body());
+    return JsonMapper.shared().readTree(body);
   }
 
   /** One attempt at a reply that is read line by line. */
@@ -87,15 +159,12 @@ final class Nodes {
 
   /** The same for a call with a body, whose reply may be slow to begin. */
   Lines post(URI node, String path, String body) throws IOException, InterruptedException {
-    return open(
-        request(node, path)
-            .timeout(patience.silence())
-            .POST(HttpRequest.BodyPublishers.ofString(body)));
+    return open(request(node, path).timeout(patience.silence()).POST(publisher(body)));
   }
 
   private Lines open(HttpRequest.Builder request) throws IOException, InterruptedException {
     var response = http.send(request.build(), HttpResponse.BodyHandlers.ofPublisher());
-    var lines = new Lines(response.body(), patience.silence());
+    var lines = new Lines(response.body(), response.headers(), patience.silence());
     if (response.statusCode() == 200) {
       return lines;
     }

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Finds each fact's fate, though a depot takes a batch whole and names only its first bad line. */
@@ -35,6 +34,10 @@ final class Offer {
         fates[i] = new Fate.Rejected(fact.isBlank() ? "It is empty." : "It is too long.");
         continue;
       }
+      if (!Nodes.isWhole(fact)) {
+        fates[i] = new Fate.Rejected("It has half of a character.");
+        continue;
+      }
       if (batches.isEmpty() || chars >= DepotClient.BATCH_CHARS) {
         batches.add(new ArrayList<>());
         chars = 0;
@@ -53,14 +56,15 @@ final class Offer {
 
   private void send(List<Integer> batch) throws IOException, InterruptedException {
     // A return is white space wherever a newline is, and like it is not allowed inside a string.
-    String body =
-        batch.stream()
-            .map(i -> facts.get(i).replace('\n', '\r'))
-            .collect(Collectors.joining("\n", "", "\n"));
+    List<String> lines = batch.stream().map(i -> facts.get(i).replace('\n', '\r')).toList();
     try {
-      JsonNode reply = nodes.call("POST", path, body);
-      batch.forEach(i -> fates[i] = new Fate.Stored());
-      reply.path("late").forEach(line -> fates[batch.get(line.intValue())] = new Fate.KeptLate());
+      Posted posted = nodes.postLines(path, lines, (_, _) -> {});
+      batch.subList(0, posted.lines()).forEach(i -> fates[i] = new Fate.Stored());
+      batches.push(batch.subList(posted.lines(), batch.size()));
+      posted
+          .reply()
+          .path("late")
+          .forEach(line -> fates[batch.get(line.intValue())] = new Fate.KeptLate());
     } catch (Refused e) {
       JsonNode problem = e.problem();
       if (problem.has("line")) {

@@ -3,6 +3,7 @@ package dev.tallymark.client;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -32,6 +33,9 @@ public record Question(
 
     /** Comes about once a second. */
     default void progress(JsonNode progress) {}
+
+    /** Comes last, if the answers are complete only without the facts of these lost depots. */
+    default void writtenOff(List<String> depots) {}
   }
 
   public static Question of(String source) {
@@ -87,6 +91,10 @@ public record Question(
       for (String line = lines.next(); line != null; line = lines.next()) {
         JsonNode json = JsonMapper.shared().readTree(line);
         if (json.path("done").asBoolean(false)) {
+          if (json.has("written_off")) {
+            listener.writtenOff(
+                json.get("written_off").valueStream().map(JsonNode::asString).toList());
+          }
           return;
         } else if (json.has("error")) {
           int status = json.at("/error/status").asInt();

@@ -72,7 +72,7 @@ final class Logbook implements Witness, AutoCloseable {
     switch (event) {
       case Event.Expired expired ->
           complain("answers of " + line.program + " were dropped: " + expired);
-      case Event.Progress(long through) ->
+      case Event.Progress(long through, _) ->
           write(
               "progress",
               now(),

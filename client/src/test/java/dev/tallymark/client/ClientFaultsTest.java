@@ -1,0 +1,184 @@
+package dev.tallymark.client;
+
+import static dev.tallymark.client.FakeNodes.answer;
+import static dev.tallymark.client.FakeNodes.event;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.client.FakeNodes.Reply;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client neither stalls in silence nor passes a part off as the whole. */
+@Timeout(120)
+class ClientFaultsTest {
+  private static final Duration LONG = Duration.ofSeconds(60);
+  private static final Patience PATIENT = new Patience(LONG.multipliedBy(2), LONG, LONG);
+  private static final Patience HASTY = new Patience(Duration.ofMillis(300), LONG, LONG);
+  private static final String PROGRESS = event("progress", "1", "{'through': 7}");
+
+  private final FakeNodes nodes = new FakeNodes();
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void aNodeThatFallsSilentInMidReplyIsLeft() throws Exception {
+    URI silent = nodes.start(_ -> Reply.stream("{'programs': ["));
+    URI well = nodes.start(_ -> Reply.ok("{'programs': [{'name': 'p'}]}"));
+    assertThat(new TallyClient(List.of(silent, well), "token", HASTY).programs())
+        .containsExactly("p");
+  }
+
+  @Test
+  void batchesShrinkUntilASlowLineCarriesThem() throws Exception {
+    var stored = new CopyOnWriteArrayList<String>();
+    URI slow =
+        nodes.start(
+            request -> {
+              if (request.body().length() > 20_000) {
+                Thread.sleep(Long.MAX_VALUE);
+              }
+              List<String> lines = request.body().lines().toList();
+              stored.addAllAbsent(lines);
+              int late = lines.indexOf(fact(900));
+              return Reply.ok(late < 0 ? "{}" : "{'late': [" + late + "]}");
+            });
+    List<String> facts = IntStream.range(0, 1_000).mapToObj(ClientFaultsTest::fact).toList();
+    var depot = new DepotClient(List.of(slow), "token", HASTY);
+    assertThat(depot.append("scan", facts, DepotClient.Late.KEEP)).containsExactly(900);
+    assertThat(stored).containsExactlyInAnyOrderElementsOf(facts);
+
+    stored.clear();
+    List<DepotClient.Fate> fates = depot.offer("scan", facts, DepotClient.Late.KEEP);
+    assertThat(fates.indexOf(new DepotClient.Fate.KeptLate())).isEqualTo(900);
+    assertThat(stored).containsExactlyInAnyOrderElementsOf(facts);
+  }
+
+  @Test
+  void twoAttachmentsNeverShareANode() throws Exception {
+    URI down = nodes.start(_ -> new Reply(503, "{}"));
+    URI cutOff = nodes.start(_ -> Reply.stream(""));
+    URI well = nodes.start(_ -> Reply.stream(PROGRESS));
+    try (Subscription answers =
+        new TallyClient(List.of(down, cutOff, well), "token", PATIENT).subscribe("p", 2, _ -> {})) {
+      assertThat(answers.await(7, LONG)).isTrue();
+    }
+  }
+
+  @Test
+  void aSubscriptionWithNoNewsFindsTheNodeThatHasSome() throws Exception {
+    var urls = new ArrayList<URI>();
+    for (String events : List.of("", "", "", PROGRESS)) {
+      urls.add(nodes.start(_ -> Reply.stream(events)));
+    }
+    try (Subscription answers = new TallyClient(urls, "token", HASTY).subscribe("p", 1, _ -> {})) {
+      assertThat(answers.await(7, LONG)).isTrue();
+    }
+  }
+
+  @Test
+  void anAttachmentWithNoCursorDoesNotGoOnIntoAnotherProgram() throws Exception {
+    var heardOld = new CountDownLatch(1);
+    URI old = nodes.start(_ -> Reply.stream(event("answer", "1", answer("OLD"))));
+    URI newer =
+        nodes.start(
+            _ -> {
+              heardOld.await();
+              return new Reply(200, event("answer", "1", answer("NEW")) + PROGRESS, true, 2);
+            });
+    try (Subscription answers =
+        new TallyClient(List.of(old, newer), "token", PATIENT)
+            .subscribe("p", 2, _ -> heardOld.countDown())) {
+      assertThatThrownBy(() -> answers.await(7, LONG)).hasMessageStartingWith("410");
+    }
+  }
+
+  @Test
+  void progressKeepsItsWriteOff() throws Exception {
+    URI node =
+        nodes.start(
+            _ -> Reply.stream(event("progress", "1", "{'through': 7, 'written_off': ['d001']}")));
+    try (Connection connection =
+        new TallyClient(List.of(node), "token", PATIENT).connect("p", Optional.empty())) {
+      assertThat(connection.next()).asString().contains("d001");
+    }
+  }
+
+  @Test
+  void aFactThatHasExpiredIsNotReportedAsKept() throws Exception {
+    URI node = nodes.start(_ -> new Reply(409, "{'late': [0], 'expired_through': 5}"));
+    assertThatThrownBy(
+            () ->
+                new DepotClient(List.of(node), "token", PATIENT)
+                    .append("scan", List.of("x"), DepotClient.Late.KEEP))
+        .isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void halfACharacterIsNeverSent() throws Exception {
+    var bodies = new CopyOnWriteArrayList<String>();
+    URI node =
+        nodes.start(
+            request -> {
+              bodies.add(request.body());
+              return Reply.ok("{}");
+            });
+    var depot = new DepotClient(List.of(node), "token", PATIENT);
+    String whole = "P" + Character.toString(0x1F4E6);
+    List<String> facts = List.of(whole, whole.substring(0, 2));
+    assertThat(depot.offer("scan", facts, DepotClient.Late.DROP))
+        .hasExactlyElementsOfTypes(DepotClient.Fate.Stored.class, DepotClient.Fate.Rejected.class);
+    assertThatThrownBy(() -> depot.append("scan", facts, DepotClient.Late.DROP))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(bodies).containsExactly(whole + "\n");
+  }
+
+  @Test
+  void aCallbackMayFillAndCloseItsWriter() throws Exception {
+    var hasCallback = new CountDownLatch(1);
+    URI node =
+        nodes.start(
+            _ -> {
+              hasCallback.await();
+              return Reply.ok("{}");
+            });
+    FactWriter writer =
+        new DepotClient(List.of(node), "token", PATIENT).writer("scan", DepotClient.Late.KEEP);
+    var later = new ArrayList<CompletableFuture<DepotClient.Fate>>();
+    CompletableFuture<Void> callback =
+        writer
+            .add("first")
+            .thenRun(
+                () -> {
+                  try {
+                    for (int i = 0; i <= 10_000; i++) {
+                      later.add(writer.add("f" + i));
+                    }
+                    writer.close();
+                  } catch (InterruptedException e) {
+                    throw new IllegalStateException(e);
+                  }
+                });
+    hasCallback.countDown();
+    callback.get();
+    writer.close();
+    assertThat(later).allMatch(CompletableFuture::isDone);
+  }
+
+  private static String fact(int number) {
+    return number + "x".repeat(100);
+  }
+}
