@@ -80,6 +80,11 @@ final class Delivery {
     rejected++;
   }
 
+  /** The time of day at the depot's site. */
+  long depotTime() throws InterruptedException {
+    return insist(depot::clock).required("now").longValue();
+  }
+
   void close(long through, List<String> streams) throws InterruptedException {
     var _ =
         insist(

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +63,23 @@ final class FleetOptions {
   }
 
   TallyClient tallies() throws IOException {
+    return talliesInTurn().getFirst();
+  }
+
+  /** One client for each tally node, which tries that node first. */
+  List<TallyClient> talliesInTurn() throws IOException {
     JsonNode file = file();
     List<JsonNode> nodes =
         file.path("nodes").valueStream().filter(node -> !node.has("depot")).toList();
-    return new TallyClient(
-        urls(nodes, "the tally nodes"),
-        token(file.path("analyst_token").stringValueOpt()),
-        PATIENCE,
-        trust(file));
+    var order = new ArrayList<>(urls(nodes, "the tally nodes"));
+    String token = token(file.path("analyst_token").stringValueOpt());
+    Trust trust = trust(file);
+    var clients = new ArrayList<TallyClient>();
+    while (clients.size() < order.size()) {
+      clients.add(new TallyClient(order, token, PATIENCE, trust));
+      Collections.rotate(order, -1);
+    }
+    return clients;
   }
 
   private JsonNode file() throws IOException {

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.header.Header;
@@ -18,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds a depot from Kafka, and closes it. It has one thread, which does nothing else between
+ * Feeds a depot from Kafka, and closes it. One thread does the work, and nothing else between
  * reading records and their acknowledgement. So wherever it commits or closes, all that was read is
  * durable.
  */
@@ -51,40 +54,74 @@ final class KafkaSource {
    * @param leastMark of marks that were read before it, so no partition that is older than they are
    *     is left out
    */
-  private record Survey(Instant at, Map<TopicPartition, Long> ends, long leastMark, boolean calm) {}
+  private record Survey(
+      Instant at, long atNanos, Map<TopicPartition, Long> ends, long leastMark, boolean calm) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * A depot that takes this long may be out of the producers' reach too, as when a switch fails.
+   */
+  private static final long STALL_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final long REPORT_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Partitions partitions;
   private final Delivery delivery;
   private final Terms terms;
+  private final Grace grace;
   private @Nullable Survey survey;
   private boolean assigned;
   private long closed = Long.MIN_VALUE;
 
-  // By the steady clock. A start counts as trouble, since Kafka may have just started too.
-  private long troubleAt = System.nanoTime();
-  private long roundAt = troubleAt - ROUND_NANOS;
-  private long reportAt = troubleAt;
+  // By the steady clock.
+  private long reportAt = System.nanoTime();
+  private long roundAt = reportAt - ROUND_NANOS;
 
   KafkaSource(Partitions partitions, Delivery delivery, Terms terms) {
     this.partitions = partitions;
     this.delivery = delivery;
     this.terms = terms;
+    grace = new Grace(terms.grace, System::nanoTime);
   }
 
   void run() throws InterruptedException {
+    Thread.ofPlatform().daemon().start(this::watchKafka);
     while (true) {
       try {
         step();
+      } catch (LogTruncationException e) {
+        LOG.warn(
+            "Kafka has lost the end of a partition, so it is read again from there: {}",
+            e.divergentOffsets());
+        partitions.rewind(e);
+        grace.trouble();
+        // Its ends are those of the log that was lost.
+        survey = null;
       } catch (RetriableException e) {
-        troubleAt = System.nanoTime();
+        grace.trouble();
         LOG.warn("still trying Kafka: {}", e.toString());
         Thread.sleep(500);
       }
+    }
+  }
+
+  /** Goes on asking while the other thread waits for the depot. */
+  private void watchKafka() {
+    try {
+      while (true) {
+        TimeUnit.NANOSECONDS.sleep(ROUND_NANOS);
+        try {
+          partitions.probe();
+          grace.heard();
+        } catch (KafkaException _) {
+          grace.trouble();
+        }
+      }
+    } catch (InterruptedException _) {
+      // The process is ending.
     }
   }
 
@@ -103,18 +140,20 @@ final class KafkaSource {
   }
 
   private void round() throws InterruptedException {
+    if (System.nanoTime() - roundAt > STALL_NANOS) {
+      grace.trouble();
+    }
     roundAt = System.nanoTime();
     Instant at = Instant.now();
     Map<TopicPartition, Long> ends = partitions.survey();
     assigned = true;
     if (System.nanoTime() - roundAt > SLOW_NANOS) {
-      troubleAt = System.nanoTime();
+      grace.trouble();
     }
+    grace.heard();
     // Under a backlog, the earlier survey is the one that can be reached.
     if (survey == null) {
-      survey =
-          new Survey(
-              at, ends, partitions.leastMark(), roundAt - troubleAt >= terms.grace.toNanos());
+      survey = new Survey(at, roundAt, ends, partitions.leastMark(), grace.wasOverAt(roundAt));
     }
     partitions.commit();
     if (roundAt - reportAt >= REPORT_NANOS) {
@@ -151,10 +190,17 @@ final class KafkaSource {
     }
   }
 
+  /** The earlier of what this machine's clock and the depot's say, so that one may be wrong. */
+  private long timeOf(Survey reached) throws InterruptedException {
+    long depotNow = delivery.depotTime();
+    long since = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - reached.atNanos);
+    return Math.min(reached.at.toEpochMilli(), depotNow - since);
+  }
+
   private void close(Survey reached) throws InterruptedException {
     long through =
         switch (terms.closes) {
-          case CLOCK -> reached.calm ? reached.at.minus(terms.allowance).toEpochMilli() : closed;
+          case CLOCK -> reached.calm ? timeOf(reached) - terms.allowance.toMillis() : closed;
           case MARKS -> reached.leastMark;
           case NONE -> closed;
         };

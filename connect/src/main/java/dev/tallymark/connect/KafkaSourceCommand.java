@@ -1,6 +1,7 @@
 package dev.tallymark.connect;
 
 import dev.tallymark.client.DepotClient;
+import dev.tallymark.client.Refused;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +26,9 @@ import tools.jackson.databind.JsonNode;
     sortOptions = false,
     description = "Feeds one depot from Kafka at its site, and closes it behind what it has read.")
 final class KafkaSourceCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSourceCommand.class);
+  private static final Duration RECHECK = Duration.ofSeconds(10);
+
   enum Late {
     KEEP,
     REJECT
@@ -99,6 +105,12 @@ final class KafkaSourceCommand implements Callable<Integer> {
     List<String> named =
         Stream.concat(streams.values().stream(), others.stream()).distinct().toList();
     check(Delivery.insist(client::schema), named);
+    for (JsonNode schema : Delivery.insist(client::schemaAtEachNode).values()) {
+      checkNode(schema);
+    }
+    if (closes != KafkaSource.Closes.NONE) {
+      Thread.ofPlatform().daemon().start(() -> watchNodes(client));
+    }
     var delivery =
         new Delivery(
             client,
@@ -133,10 +145,37 @@ final class KafkaSourceCommand implements Callable<Integer> {
     if (rejects != null && streams.containsKey(rejects)) {
       throw new Stop("--rejects must be another topic than those that are read.");
     }
+    checkNode(schema);
+  }
+
+  /**
+   * A node may have been away at the start, or be changed later. The source does not stop for that,
+   * since the depot would then close without any of its records.
+   */
+  private void watchNodes(DepotClient client) {
+    try {
+      while (true) {
+        Thread.sleep(RECHECK);
+        try {
+          client.schemaAtEachNode().values().forEach(this::checkNode);
+        } catch (Stop | Refused e) {
+          LOG.error("{}", e.getMessage());
+        }
+      }
+    } catch (InterruptedException _) {
+      // The process is ending.
+    }
+  }
+
+  /** Each node has its own configuration, and any may come to be the owner. */
+  private void checkNode(JsonNode schema) {
+    if (!schema.path("depot").asString("").equals(depot)) {
+      throw new Stop("Not every URL is that of a node of " + depot + ".");
+    }
     if (closes != KafkaSource.Closes.NONE && schema.path("clock").asString().equals("wall")) {
       throw new Stop(
-          "%s closes by its own clock, which would overtake unread records. List it in config/manual-depots.txt on each of its hosts, and restart its nodes."
-              .formatted(depot));
+          "A node of %s closes by its own clock, which would overtake unread records. List the depot in config/manual-depots.txt on each of its hosts, and restart its nodes. If its clock was ever set, also run `tallymark depot clock manual %s`."
+              .formatted(depot, depot));
     }
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +14,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -27,12 +29,29 @@ import org.apache.kafka.common.Uuid;
 final class Partitions {
   private static final Duration POLL = Duration.ofMillis(100);
 
+  /**
+   * Kafka forgets offsets that have not been committed for a week, however alive their reader is.
+   */
+  private static final long RECOMMIT_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Is committed in place of a mark, so that a restart alone does not accept the loss. */
+  private static final String MADE_AGAIN = "made again";
+
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final List<String> topics;
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Map<TopicPartition, Long> marks = new HashMap<>();
+
+  /**
+   * The leader's epoch of the last record read. By it, Kafka can tell that a log has been cut back.
+   */
+  private final Map<TopicPartition, Optional<Integer>> readEpochs = new HashMap<>();
+
+  private final Map<TopicPartition, Optional<Integer>> leaderEpochs = new HashMap<>();
+  private volatile Set<TopicPartition> known = Set.of();
   private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
+  private long committedAt = System.nanoTime();
 
   Partitions(Admin admin, KafkaConsumer<byte[], byte[]> consumer, List<String> topics) {
     this.admin = admin;
@@ -48,9 +67,9 @@ final class Partitions {
     var asked = new HashMap<TopicPartition, OffsetSpec>();
     for (TopicDescription topic : await(admin.describeTopics(topics).allTopicNames()).values()) {
       if (!ids.computeIfAbsent(topic.name(), _ -> topic.topicId()).equals(topic.topicId())) {
-        throw new Stop(
-            topic.name()
-                + " was deleted and made again. Start again to read it from its beginning.");
+        consumer.commitSync(
+            Map.of(new TopicPartition(topic.name(), 0), new OffsetAndMetadata(0, MADE_AGAIN)));
+        throw madeAgain(topic.name());
       }
       topic
           .partitions()
@@ -61,11 +80,36 @@ final class Partitions {
     }
     adopt(asked.keySet());
     // A broker whose news is old may leave out a partition that is known already.
-    marks.keySet().forEach(known -> asked.put(known, OffsetSpec.latest()));
+    marks.keySet().forEach(one -> asked.put(one, OffsetSpec.latest()));
     var ends = new HashMap<TopicPartition, Long>();
     await(admin.listOffsets(asked).all())
-        .forEach((partition, end) -> ends.put(partition, end.offset()));
+        .forEach(
+            (partition, end) -> {
+              ends.put(partition, end.offset());
+              if (!end.leaderEpoch().equals(leaderEpochs.get(partition))) {
+                // The consumer may not have heard of the new leader. This has it check its position
+                // before it tells it again.
+                consumer.seek(partition, place(partition, ""));
+                leaderEpochs.put(partition, end.leaderEpoch());
+              }
+            });
     return ends;
+  }
+
+  /** Returns if every partition's leader replies. From any thread. */
+  void probe() throws InterruptedException {
+    var asked = new HashMap<TopicPartition, OffsetSpec>();
+    known.forEach(partition -> asked.put(partition, OffsetSpec.latest()));
+    if (asked.isEmpty()) {
+      throw new KafkaException("no partition is known yet");
+    }
+    var _ = await(admin.listOffsets(asked).all());
+  }
+
+  private static Stop madeAgain(String topic) {
+    return new Stop(
+        topic
+            + " was deleted and made again, so facts may be lost. To go on without them, reset the group's offsets to the earliest.");
   }
 
   private void adopt(Set<TopicPartition> all) {
@@ -77,24 +121,63 @@ final class Partitions {
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(fresh);
     fresh.forEach(partition -> marks.put(partition, Long.MIN_VALUE));
     consumer.assign(marks.keySet());
+    known = Set.copyOf(marks.keySet());
     for (TopicPartition partition : fresh) {
       if (saved.get(partition) instanceof OffsetAndMetadata offset) {
+        if (MADE_AGAIN.equals(offset.metadata())) {
+          throw madeAgain(partition.topic());
+        }
         consumer.seek(partition, offset);
+        readEpochs.put(partition, offset.leaderEpoch());
         time(offset.metadata()).ifPresent(mark -> mark(partition, mark));
       } else {
-        consumer.seekToBeginning(List.of(partition));
+        // Not the earliest that is left: Kafka may have deleted records, and forgotten the group.
+        consumer.seek(partition, 0);
       }
     }
   }
 
-  ConsumerRecords<byte[], byte[]> poll() {
+  ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
     try {
-      return consumer.poll(POLL);
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      records
+          .nextOffsets()
+          .forEach((partition, next) -> readEpochs.put(partition, next.leaderEpoch()));
+      return records;
+    } catch (LogTruncationException e) {
+      throw e;
     } catch (OffsetOutOfRangeException e) {
-      throw new Stop(
-          "Kafka no longer has the records at %s, so facts may be lost. To go on without them, reset the group's offsets."
-              .formatted(e.offsetOutOfRangePartitions()));
+      var _ = survey(); // It stops in its own way if the topic is another.
+      throw gone(e);
     }
+  }
+
+  /**
+   * Goes back to where the log parts from the one that was read. To send a record again is safe.
+   */
+  void rewind(LogTruncationException cut) {
+    if (!cut.divergentOffsets().keySet().containsAll(cut.partitions())) {
+      throw gone(cut);
+    }
+    cut.divergentOffsets()
+        .forEach(
+            (partition, offset) -> {
+              consumer.seek(partition, offset);
+              readEpochs.put(partition, offset.leaderEpoch());
+            });
+  }
+
+  private static Stop gone(OffsetOutOfRangeException e) {
+    return new Stop(
+        "Kafka no longer has the records at %s, so facts may be lost. To go on without them, reset the group's offsets."
+            .formatted(e.offsetOutOfRangePartitions()));
+  }
+
+  private OffsetAndMetadata place(TopicPartition partition, String metadata) {
+    return new OffsetAndMetadata(
+        consumer.position(partition),
+        readEpochs.getOrDefault(partition, Optional.empty()),
+        metadata);
   }
 
   /** Whether {@link #poll} has handed over all that lies before these ends. */
@@ -115,13 +198,11 @@ final class Partitions {
   /** Only when the depot has acknowledged all that {@link #poll} has handed over. */
   void commit() {
     var now = new HashMap<TopicPartition, OffsetAndMetadata>();
-    marks.forEach(
-        (partition, mark) ->
-            now.put(
-                partition, new OffsetAndMetadata(consumer.position(partition), mark.toString())));
-    if (!now.equals(committed)) {
+    marks.forEach((partition, mark) -> now.put(partition, place(partition, mark.toString())));
+    if (!now.equals(committed) || System.nanoTime() - committedAt > RECOMMIT_NANOS) {
       consumer.commitSync(now);
       committed = now;
+      committedAt = System.nanoTime();
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.tallymark.connect;
 
 import dev.tallymark.client.AnswerQuery;
-import dev.tallymark.client.Refused;
 import dev.tallymark.client.TallyClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +29,7 @@ final class PostgresCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresCommand.class);
   private static final int ANSWERS_A_TRANSACTION = 5_000;
   private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final Duration QUIET = Duration.ofSeconds(5);
 
   /**
    * The classes of SQLSTATE that trying again cannot mend: bad data, a constraint, a wrong
@@ -69,7 +69,7 @@ final class PostgresCommand implements Callable<Integer> {
     if (!url.startsWith("jdbc:postgresql:")) {
       throw new Stop("--to takes a URL that begins with jdbc:postgresql:.");
     }
-    TallyClient tally = fleet.tallies();
+    List<TallyClient> tallies = fleet.talliesInTurn();
     var properties = new Properties();
     properties.setProperty("socketTimeout", "120");
     properties.setProperty("reWriteBatchedInserts", "true");
@@ -78,7 +78,7 @@ final class PostgresCommand implements Callable<Integer> {
     }
     while (true) {
       try (Connection database = DriverManager.getConnection(url, properties)) {
-        copy(tally, database);
+        copy(tallies, database);
       } catch (SQLException e) {
         if (HOPELESS.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
           throw new Stop("PostgreSQL refused: " + e.getMessage());
@@ -90,29 +90,21 @@ final class PostgresCommand implements Callable<Integer> {
   }
 
   /** Each connection goes on from the database's own cursor, which may be older after a crash. */
-  private void copy(TallyClient tally, Connection database)
+  private void copy(List<TallyClient> tallies, Connection database)
       throws SQLException, InterruptedException {
     var tables = new PostgresTables(database, schema, program);
-    Optional<String> cursor = tables.open(page(tally, 1, Optional.empty()).json());
+    Optional<String> cursor =
+        tables.open(new Pager(tallies, program, Optional.empty(), QUIET).next(1).json());
+    if (cursor.isEmpty() && tables.anyCursor().isPresent()) {
+      // One table is filled afresh, and the others must be of this fleet all the same.
+      var _ = new Pager(tallies, program, tables.anyCursor(), QUIET).next(1);
+    }
+    var pager = new Pager(tallies, program, cursor, QUIET);
     while (true) {
-      AnswerQuery.Page page = page(tally, ANSWERS_A_TRANSACTION, cursor);
+      AnswerQuery.Page page = pager.next(ANSWERS_A_TRANSACTION);
       tables.store(page);
-      cursor = Optional.of(page.next());
       if (!page.more()) {
         Thread.sleep(every);
-      }
-    }
-  }
-
-  private AnswerQuery.Page page(TallyClient tally, int limit, Optional<String> after)
-      throws InterruptedException {
-    while (true) {
-      try {
-        return tally.page(program, new AnswerQuery(Optional.empty(), List.of(), limit, after));
-      } catch (Refused e) {
-        throw new Stop("The fleet refused a call with " + e.getMessage());
-      } catch (IOException e) {
-        LOG.warn("still trying the tally nodes: {}", e.getMessage());
       }
     }
   }

@@ -41,6 +41,8 @@ final class PostgresTables {
   private final String program;
   private final Map<String, Output> outputs = new LinkedHashMap<>();
   private long origin;
+  private Optional<String> anyCursor = Optional.empty();
+  private boolean hasLabelColumn;
 
   PostgresTables(Connection database, String schema, String program) {
     this.database = database;
@@ -67,7 +69,7 @@ final class PostgresTables {
         create table if not exists %s._progress (
           table_name text primary key, program text not null, relation text not null,
           origin bigint not null, complete_through timestamptz, expired_through timestamptz,
-          cursor text, updated_at timestamptz not null default now())
+          cursor text, updated_at timestamptz not null default now(), written_off jsonb)
         """
             .formatted(schema));
     Optional<String> cursor = Optional.empty();
@@ -75,15 +77,24 @@ final class PostgresTables {
     for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
       cursor = claim(output.getKey());
       allStarted &= cursor.isPresent();
+      anyCursor = cursor.isPresent() ? cursor : anyCursor;
       create(output.getKey(), output.getValue().valueStream().toList());
     }
     database.commit();
     return allStarted ? cursor : Optional.empty();
   }
 
+  /** The cursor of some table that had one when it was opened. */
+  Optional<String> anyCursor() {
+    return anyCursor;
+  }
+
   void store(AnswerQuery.Page page) throws SQLException {
     if (page.json().required("origin").longValue() != origin) {
       throw anotherProgram();
+    }
+    if (page.json().has("written_off")) {
+      label(page.json().get("written_off"));
     }
     for (Event.Answer answer : page.answers()) {
       if (outputs.get(answer.relation()) instanceof Output output) {
@@ -109,7 +120,29 @@ final class PostgresTables {
       update.setString(5, page.next());
       update.executeUpdate();
     }
+
     database.commit();
+  }
+
+  /** Says without which lost depots {@code complete_through} holds. */
+  private void label(JsonNode writtenOff) throws SQLException {
+    if (!hasLabelColumn) {
+      // An earlier build made the table without it. The lock is taken before any of this sink's
+      // own.
+      execute(
+          "alter table %s._progress add column if not exists written_off jsonb".formatted(schema));
+      database.commit();
+      hasLabelColumn = true;
+    }
+    try (PreparedStatement update =
+        database.prepareStatement(
+            "update %s._progress set written_off = ?::jsonb where program = ? and not coalesce(written_off @> ?::jsonb, false)"
+                .formatted(schema))) {
+      update.setString(1, writtenOff.toString());
+      update.setString(2, program);
+      update.setString(3, writtenOff.toString());
+      update.executeUpdate();
+    }
   }
 
   /** Makes sure that the output's table is this program's, and returns its cursor. */

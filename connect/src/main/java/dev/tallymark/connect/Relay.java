@@ -1,12 +1,14 @@
 package dev.tallymark.connect;
 
 import dev.tallymark.client.Event;
+import dev.tallymark.client.Refused;
 import dev.tallymark.client.Subscription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +40,19 @@ final class Relay {
 
   @Mixin private FleetOptions fleet;
 
+  /** Answers up to this time had expired before the sink first began, so it never owed them. */
+  private volatile long goneAtFirst = Long.MIN_VALUE;
+
+  /** Whether it has had progress beyond that, in this run or an earlier one. */
+  private volatile boolean underWay;
+
   /** Returns only if the program can have no more answers. */
   void run(Sink sink) throws IOException, InterruptedException {
     Optional<String> saved =
         Files.exists(file)
             ? Optional.of(Files.readString(file).strip()).filter(text -> !text.isEmpty())
             : Optional.empty();
+    underWay = saved.isPresent();
     var options = new Subscription.Options(2, saved, REMEMBERED);
     try (Subscription answers =
         fleet.tallies().subscribe(program, options, event -> take(event, sink))) {
@@ -51,11 +60,19 @@ final class Relay {
         Thread.sleep(SAVE_MILLIS);
         Optional<IOException> failure = answers.failure();
         over = answers.through() == Long.MAX_VALUE;
+        // A restart must not take what was gone at first for a loss.
+        boolean worthSaving = goneAtFirst == Long.MIN_VALUE || answers.through() >= goneAtFirst;
         Optional<String> cursor = answers.cursor();
         sink.flush();
-        if (!cursor.equals(saved)) {
+        if (worthSaving && !cursor.equals(saved)) {
           save(cursor.orElseThrow());
           saved = cursor;
+        }
+        if (failure.orElse(null) instanceof Refused refused
+            && (refused.status() == 400 || refused.status() == 410)) {
+          throw new Stop(
+              "The fleet refused with %s To send all answers that it has, delete %s."
+                  .formatted(refused.getMessage(), file));
         }
         if (failure.isPresent()) {
           throw failure.get();
@@ -70,10 +87,18 @@ final class Relay {
       if (event instanceof Event.Answer answer) {
         sink.send(program, answer);
       } else if (event instanceof Event.Expired(long through)) {
-        LOG.error(
-            "answers of {} up to {} have expired, and this sink may not have had them all",
+        if (underWay) {
+          throw new Stop(
+              "The answers of %s up to %s have expired, and this sink may not have had them all. To go on without them, delete %s."
+                  .formatted(program, Instant.ofEpochMilli(through), file));
+        }
+        goneAtFirst = Math.max(goneAtFirst, through);
+        LOG.warn(
+            "the answers of {} up to {} had expired before this sink began",
             program,
-            through);
+            Instant.ofEpochMilli(through));
+      } else if (event instanceof Event.Progress progress && progress.through() >= goneAtFirst) {
+        underWay = true;
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -1,0 +1,168 @@
+package dev.tallymark.cli.connect;
+
+import static dev.tallymark.cli.cluster.Cluster.scan;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tallymark.server.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source never closes over a record that it has not read. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class KafkaLossIT {
+  private Path temp;
+  private Site site;
+
+  @BeforeAll
+  void up(@TempDir Path temp) throws Exception {
+    this.temp = temp;
+    Files.writeString(
+        Files.createDirectories(temp.resolve("a fleet/config")).resolve("manual-depots.txt"),
+        "d000\n");
+    site = new Site(temp, "--depots", 1, "--tallies", 1);
+  }
+
+  @AfterAll
+  void down() throws Exception {
+    site.close();
+  }
+
+  @Test
+  void recordsThatTakeTheOffsetsOfLostOnesAreRead() throws Exception {
+    site.topic("cut", 1);
+    send("cut", "synced", 100);
+    Path segment = temp.resolve("kafka/data/cut-0/00000000000000000000.log");
+    long synced = Files.size(segment);
+    send("cut", "unsynced", 100);
+    site.producer.send(Site.mark("cut", 0, 200)).get();
+    String line = "kafka-source --depot d000 --topic cut=scan --closes marks --group cut";
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the commit", () -> site.broker.committed("cut") == 3);
+    }
+    site.broker.kill();
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(synced);
+    }
+    site.broker.start();
+    try (var producer = site.broker.producer(Map.of())) {
+      for (String parcel : List.of("A", "B", "C")) {
+        producer.send(Site.record("cut", 0, scan(parcel, "d000", 300))).get();
+      }
+      producer.send(Site.mark("cut", 0, 400)).get();
+    }
+    try (Connector source = site.start(line)) {
+      Site.eventually(source, "the close", () -> site.closed("d000") == 400);
+    }
+    assertThat(site.parcels("d000", "scan")).contains("A", "B", "C");
+  }
+
+  @Test
+  void aGroupWithNoOffsetsDoesNotSkipRecordsThatWereDeleted() throws Exception {
+    site.topic("aged", 1);
+    send("aged", "deleted unread", 500);
+    site.broker
+        .admin
+        .deleteRecords(Map.of(new TopicPartition("aged", 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    assertThat(
+            site.start("kafka-source --depot d000 --topic aged=scan --closes marks --group aged")
+                .lastWords())
+        .contains("no longer has");
+  }
+
+  @Test
+  void aListedDepotIsNotHandedToTheClock() throws Exception {
+    site.cluster
+        .node("d000-a")
+        .as(site.cluster.adminToken())
+        .insist("PUT", "/v1/clock", "{\"mode\": \"wall\"}")
+        .is(409);
+  }
+
+  @Test
+  void theSourceClosesNoFurtherThanTheDepotsTimeOfDay() throws Exception {
+    site.topic("idle", 1);
+    var closes = new CopyOnWriteArrayList<Long>();
+    HttpServer depot = fakeNode("manual", closes);
+    try (Connector source =
+        site.start(
+            "kafka-source --depot d000 --topic idle=scan --closes clock --grace 0s --group idle --url "
+                + urlOf(depot))) {
+      Site.eventually(source, "a close", () -> !closes.isEmpty());
+    } finally {
+      depot.stop(0);
+    }
+    assertThat(closes).allMatch(through -> through <= 1_000_000 - 5_000);
+  }
+
+  @Test
+  void aReplicaThatWouldCloseByItselfIsRefused() throws Exception {
+    HttpServer owner = fakeNode("manual", new ArrayList<>());
+    HttpServer replica = fakeNode("wall", new ArrayList<>());
+    try {
+      assertThat(
+              site.start(
+                      "kafka-source --depot d000 --topic any=scan --closes clock --url "
+                          + urlOf(owner)
+                          + ","
+                          + urlOf(replica))
+                  .lastWords())
+          .contains("manual-depots.txt");
+    } finally {
+      owner.stop(0);
+      replica.stop(0);
+    }
+  }
+
+  private void send(String topic, String parcel, long at) throws Exception {
+    site.producer.send(Site.record(topic, 0, scan(parcel, "d000", at))).get();
+  }
+
+  /** Its time of day is far behind this machine's, and it has one reply to every call. */
+  private static HttpServer fakeNode(String clock, List<Long> closes) throws IOException {
+    byte[] reply =
+        "{'depot': 'd000', 'clock': '%s', 'streams': [{'name': 'scan'}], 'now': 1000000}"
+            .formatted(clock)
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            if (exchange.getRequestURI().getPath().equals("/v1/close")) {
+              closes.add(Json.MAPPER.readTree(exchange.getRequestBody()).get("through").asLong());
+            }
+            exchange.sendResponseHeaders(200, reply.length);
+            exchange.getResponseBody().write(reply);
+          }
+        });
+    server.start();
+    return server;
+  }
+
+  private static String urlOf(HttpServer server) {
+    return "http://localhost:" + server.getAddress().getPort();
+  }
+}

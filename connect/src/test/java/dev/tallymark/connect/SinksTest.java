@@ -1,0 +1,104 @@
+package dev.tallymark.connect;
+
+import static dev.tallymark.connect.FakeNodes.answer;
+import static dev.tallymark.connect.FakeNodes.event;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallymark.client.Event;
+import dev.tallymark.client.Patience;
+import dev.tallymark.client.TallyClient;
+import dev.tallymark.connect.FakeNodes.Reply;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(120)
+class SinksTest {
+  private static final String AFTER_A_LOSS =
+      event("expired", "2", "{'through': 5}")
+          + event("answer", "3", answer("P"))
+          + event("progress", "4", "{'through': " + Long.MAX_VALUE + "}");
+
+  @TempDir private Path temp = Path.of("");
+  private final List<Event.Answer> sent = new CopyOnWriteArrayList<>();
+  private final FakeNodes nodes = new FakeNodes();
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void theCursorDoesNotPassAnswersThatHaveExpired() throws Exception {
+    Path cursor = Files.writeString(temp.resolve("cursor"), "1\n");
+    assertThatThrownBy(() -> relay(cursor)).rootCause().hasMessageContaining("have expired");
+    assertThat(cursor).hasContent("1");
+
+    Files.delete(cursor);
+    relay(cursor);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void pagesComeFromANodeThatHasNews() throws Exception {
+    String page = "{'answers': [%s], 'more': false, 'next': 'c'}";
+    URI cutOff = nodes.start(_ -> Reply.ok(page.formatted("")));
+    URI well = nodes.start(_ -> Reply.ok(page.formatted(answer("P"))));
+    var pager =
+        new Pager(
+            List.of(
+                new TallyClient(List.of(cutOff, well), "token", Patience.DEFAULT),
+                new TallyClient(List.of(well, cutOff), "token", Patience.DEFAULT)),
+            "p",
+            Optional.empty(),
+            Duration.ZERO);
+    assertThat(pager.next(10).answers()).isEmpty();
+    assertThat(pager.next(10).answers()).hasSize(1);
+    assertThat(pager.next(10).answers()).hasSize(1);
+  }
+
+  @Test
+  void aLongRowIsNotRepeatedInItsKey() {
+    List<String> keys =
+        List.of("a", "b").stream()
+            .map(end -> JsonMapper.shared().createObjectNode().put("p", "x".repeat(600_000) + end))
+            .map(
+                row ->
+                    Sink.identity(
+                        "p", new Event.Answer("r", row, true, Optional.empty(), List.of())))
+            .toList();
+    assertThat(keys).doesNotHaveDuplicates().allMatch(key -> key.length() < 200);
+  }
+
+  private void relay(Path cursor) throws Exception {
+    URI node = nodes.start(_ -> Reply.stream(AFTER_A_LOSS));
+    Path token = Files.writeString(temp.resolve("token"), "token");
+    CommandLine.populateCommand(
+            new Relay(),
+            "--program=p",
+            "--cursor=" + cursor,
+            "--url=" + node,
+            "--token-file=" + token)
+        .run(
+            new Sink() {
+              @Override
+              public void send(String program, Event.Answer answer) {
+                sent.add(answer);
+              }
+
+              @Override
+              public void flush() {}
+            });
+  }
+}
