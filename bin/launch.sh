@@ -1,5 +1,10 @@
 # Sourced by the launchers of a checkout and of a release: becomes $java, running $jar on the arguments.
 
+# The JVM decodes its arguments by the locale. Where there is none, as under cron, they are UTF-8.
+case $(locale charmap 2>/dev/null || true) in
+  '' | ANSI_X3.4-1968 | US-ASCII | ASCII) export LC_ALL=C.UTF-8 ;;
+esac
+
 case ${1:-} in
   # What eval keeps, it keeps for long: a small nursery saves copying it and touching fresh memory.
   eval) tuning="-XX:+UseSerialGC -Xmn32m" ;;

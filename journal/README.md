@@ -195,3 +195,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [W2: a scan that was dated ahead lost another depot's count](w2-a-future-scan-lost-counts.md): a moved window had no partition to fall due.
 - [W6: a static relation that was an output kept its founding rows](w6-an-output-kept-its-founding-rows.md): tables were loaded by name alone.
 - [N3: a table with an added column suspended the relation's older readers](n3-a-wider-table-suspended-its-readers.md): rows were cut to size only for plans of a later schema.
+- [X3: A stranger ended a tally node through the console](x3-a-stranger-ended-a-node-through-the-console.md)
+- [N1: A node refused its own cursors and seal ids](n1-a-node-refused-its-own-cursor.md)
+- [D3: A history load skipped rows, and closed their time](d3-a-history-load-skipped-rows.md)
+- [D4: `ingest` stored a default in place of a value](d4-ingest-dropped-a-new-column.md)
+- [D5: The Kafka source skipped records after a power cut](d5-the-source-skipped-records-after-a-power-cut.md)
+- [W8: The Kafka source closed over scans that were still to come](w8-the-source-closed-over-scans-to-come.md)
+- [W15: Clients passed a part off as the whole](w15-clients-passed-a-part-off-as-the-whole.md)
+- [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
+- [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
+- [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)

@@ -58,6 +58,8 @@ def answers(program, through):
                 fields[name] = value.strip()
 
     for kind, data in replies(TALLIES, "GET", f"/v1/programs/{program}/answers", None, headers, events):
+        if kind == "expired":
+            raise SystemExit(f"The answers up to {data['through']} have expired.")
         if kind == "progress" and data["through"] >= through:
             return
         if kind == "answer" and (identity := (data["relation"], *data["row"].values())) not in seen:

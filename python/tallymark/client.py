@@ -10,12 +10,15 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import warnings
 
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc)
 
 # A node says something on every stream at least every 15 s, and explains a row within 120 s.
 SILENCE_SECONDS = 45
 WHY_SECONDS = 130
+# A node that is cut off still sends keep-alives, so one that has had no news for this long is left.
+QUIET_SECONDS = 9
 QUESTION_TRIES = 3
 REMEMBERED_ANSWERS = 1_000_000
 
@@ -36,13 +39,30 @@ class Unavailable(Exception):
     """No node gave a whole reply in time. It is safe to make the call again."""
 
 
+class Incomplete(UserWarning):
+    """The answers are right, but some are missing, or they leave out the facts of a lost site."""
+
+
+class Expired(Exception):
+    """A subscriber fell so far behind that the answers up to `through` are gone."""
+
+    def __init__(self, through):
+        super().__init__(f"the answers up to {through} have expired, and some may have been missed")
+        self.through = through
+
+
 class Answers(list):
-    """All the answers that were asked for, which are complete through the time `through`."""
+    """The answers that were asked for, which are complete through the time `through`.
+
+    These say what is left out, and are None otherwise: `start` (earlier answers), `since` (earlier
+    facts), `expired_through`, `suspended` (the reason) and `written_off` (the lost depots).
+    """
 
     def __init__(self, outputs, through):
         super().__init__()
         self.outputs = outputs
         self.through = through
+        self.start = self.since = self.expired_through = self.suspended = self.written_off = None
 
     def frame(self, relation=None):
         """One output as a pandas DataFrame, with times in UTC."""
@@ -100,7 +120,12 @@ class Client:
         for _ in range(QUESTION_TRIES):
             try:
                 with self._open("POST", "/v1/ask", dict(query, progress="true"), source) as reply:
-                    return _read_question(reply)
+                    answers = _read_question(reply)
+                for name in ("start", "since"):
+                    if getattr(answers, name) not in (None, query[name]):
+                        _warn(f"facts have expired, so the question's `{name}` is {getattr(answers, name)}")
+                _warn_of_write_off(answers.written_off)
+                return answers
             except (OSError, http.client.HTTPException) as error:
                 last = error
         raise Unavailable(f"the question broke off: {last}")
@@ -115,11 +140,20 @@ class Client:
             if found is None:
                 outputs = page.get("outputs", {})
                 found = Answers({relation: outputs[relation]} if relation else outputs, None)
-            found.through = page.get("through", found.through)
+                origin = page.get("origin")
+            if page.get("origin") != origin:
+                raise Refused({"status": 410, "detail": "Another program now has this name."})
+            for member in ("through", "expired_through", "suspended", "written_off"):
+                setattr(found, member, page.get(member, getattr(found, member)))
             for answer in map(_answer, page["answers"]):
                 if _identity(answer) not in seen:
                     seen.add(_identity(answer))
                     found.append(answer)
+        if found.expired_through is not None:
+            _warn(f"the answers of {name} up to {found.expired_through} have expired")
+        if found.suspended is not None:
+            _warn(f"{name} is suspended, so later answers are missing: {found.suspended}")
+        _warn_of_write_off(found.written_off)
         return found
 
     def why(self, name, relation, row):
@@ -130,26 +164,56 @@ class Client:
     def subscribe(self, name, through=None):
         """Yields all answers so far and then each new one, until they are complete `through` a time.
 
-        If its node is lost it goes on at another, and leaves out the answers that come again.
+        If its node is lost or has no news it goes on at another, and leaves out the answers that come
+        again. It warns of answers that had expired before it began, and raises `Expired` if more do
+        before it has had them.
         """
         cursor, seen, end = None, collections.OrderedDict(), _millis(through)
+        progress = gone_at_first = -float("inf")
+        written_off = None
+        # Those since the last progress. A node goes on from its own cursor without reading its log.
+        own_cursors = {}
+
+        def headers(url):
+            last = own_cursors.get(url, cursor)
+            return {"Last-Event-ID": last} if last else {}
+
         while True:
-            headers = {"Last-Event-ID": cursor} if cursor else {}
             try:
                 with self._open("GET", _program(name) + "/answers", headers=headers) as reply:
+                    url, heard = self._urls[0], time.monotonic()
                     for event in _events(reply):
-                        cursor = event.get("id", cursor)
-                        data = json.loads(event["data"])
-                        if event["event"] == "answer" and _identity(_answer(data)) not in seen:
+                        if "data" not in event:
+                            if len(self._urls) > 1 and time.monotonic() - heard > QUIET_SECONDS:
+                                break
+                            continue
+                        kind, data = event["event"], json.loads(event["data"])
+                        if kind == "answer" and _identity(_answer(data)) not in seen:
                             seen[_identity(_answer(data))] = True
                             if len(seen) > REMEMBERED_ANSWERS:
                                 seen.popitem(last=False)
                             yield _answer(data)
-                        elif event["event"] == "progress" and end is not None:
-                            if data["through"] >= end:
+                        elif kind == "expired" and data["through"] > max(progress, gone_at_first):
+                            if progress > -float("inf") and progress >= gone_at_first:
+                                raise Expired(data["through"])
+                            gone_at_first = data["through"]
+                            _warn(f"the answers of {name} up to {gone_at_first} have expired")
+                        elif kind == "suspended":
+                            _warn(f"{name} is suspended, and gives no answers until it is resumed")
+                        elif kind == "progress" and data["through"] > progress:
+                            progress = data["through"]
+                            own_cursors.clear()
+                            if data.get("written_off") != written_off:
+                                written_off = data.get("written_off")
+                                _warn_of_write_off(written_off)
+                            if end is not None and progress >= end:
                                 return
+                        if "id" in event:
+                            cursor = own_cursors[url] = event["id"]
+                        heard = time.monotonic()
             except (OSError, http.client.HTTPException):
-                self._urls.rotate(-1)
+                pass
+            self._urls.rotate(-1)
 
     def _call(self, method, path, query=None, body=None, timeout=SILENCE_SECONDS):
         def read(reply):
@@ -158,8 +222,8 @@ class Client:
 
         return self._open(method, path, query, body, timeout=timeout, then=read)
 
-    def _open(self, method, path, query=None, body=None, headers=None, timeout=SILENCE_SECONDS,
-              then=lambda reply: reply):
+    def _open(self, method, path, query=None, body=None, headers=lambda url: {},
+              timeout=SILENCE_SECONDS, then=lambda reply: reply):
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = path + ("?" + urllib.parse.urlencode(given, doseq=True) if given else "")
         deadline = time.monotonic() + self._patience
@@ -167,7 +231,7 @@ class Client:
             request = urllib.request.Request(
                 self._urls[0] + target,
                 data=None if body is None else body.encode(),
-                headers={"Authorization": "Bearer " + self._token, **(headers or {})},
+                headers={"Authorization": "Bearer " + self._token, **headers(self._urls[0])},
                 method=method)
             try:
                 return then(urllib.request.urlopen(request, timeout=timeout, context=self._tls))
@@ -190,7 +254,9 @@ def _read_question(reply):
             answers.append(_answer(line))
         elif "question" in line:
             answers = Answers(line["question"]["outputs"], line["question"]["through"])
+            answers.start, answers.since = line["question"].get("start"), line["question"].get("since")
         elif line.get("done"):
+            answers.written_off = line.get("written_off")
             return answers
         elif "error" in line and line["error"]["status"] < 500:
             raise Refused(line["error"])
@@ -201,15 +267,24 @@ def _whole_lines(reply):
     return (line.decode().rstrip("\n") for line in reply if line.endswith(b"\n"))
 
 
+def _warn(text):
+    warnings.warn(text, Incomplete, stacklevel=3)
+
+
+def _warn_of_write_off(depots):
+    if depots:
+        _warn("the answers leave out what was lost at " + ", ".join(depots))
+
+
 def _events(reply):
+    """A keep-alive comes as an empty event."""
     event = {}
     for line in _whole_lines(reply):
         name, _, value = line.partition(": ")
         if name:
             event[name] = value
         elif not line:
-            if "data" in event:
-                yield event
+            yield event
             event = {}
 
 

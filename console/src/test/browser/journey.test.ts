@@ -174,6 +174,11 @@ describe("an analyst, with a real fleet", () => {
     await page.getByRole("button", { name: /^d002: silent/ }).waitFor();
     await shoot(page, "held-back");
 
+    const body = '{"held":[{"relation":"r","row":{"n":340123450000000017},"awaits":["d002"]}]}';
+    await page.route("**/held", (route) => route.fulfill({ body }));
+    await click("button", "Show what is held back");
+    await see("r(340123450000000017)");
+
     await click("link", "Operate");
     await see("silent: d002");
     await page.locator(".stat", { hasText: "Late facts kept" }).getByText("at 1 depot").waitFor();
@@ -187,6 +192,14 @@ describe("an analyst, with a real fleet", () => {
     await see("2 answers ·");
     await faults({});
     await rows(page, "Answers").getByText("P2", { exact: true }).waitFor();
+  });
+
+  test("sees the answers of a program whose source would now be refused", async () => {
+    const json = { accepted: false, diagnostics: [] };
+    await page.route("**/drafts/analysis", (route) => route.fulfill({ json }));
+    await page.reload();
+    await rows(page, "Answers").getByText("P2", { exact: true }).waitFor();
+    await page.unroute("**/drafts/analysis");
   });
 
   test("deletes the program", async () => {

@@ -121,6 +121,15 @@ export async function pretendLarge(page: Page) {
     fleet,
     "fleet/programs": { programs },
     "programs/*": { source, stopped_twins: [], meters: { bytes_from_depots: 3.4e9 } },
+    "programs/*/rows?limit=1": {
+      outputs: {
+        missing: [
+          { name: "parcel", type: "symbol" },
+          { name: "depot", type: "symbol" },
+          { name: "last_seen", type: "time" },
+        ],
+      },
+    },
     "programs/*/waiting": {
       depots: [...MINUTES_BEHIND.keys()].slice(0, 2).map((i) => ({
         depot: depotName(i),

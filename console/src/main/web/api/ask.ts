@@ -17,6 +17,8 @@ export type Asked = {
   /** How much of their logs the depots have read, while that is known. */
   percent?: number;
   trouble?: string;
+  /** It is complete only without what was lost at these depots. */
+  writtenOff?: string[];
 };
 
 type Line = Partial<Answer> & {
@@ -26,6 +28,7 @@ type Line = Partial<Answer> & {
   progress?: { backfill?: { percent?: number } };
   error?: { detail: string };
   done?: boolean;
+  written_off?: string[];
 };
 
 /** Runs a program once over history. Only the node's last line makes the answers complete. */
@@ -67,7 +70,7 @@ function take(asked: Asked, line: Line) {
   if (line.error) throw new Error(line.error.detail);
   if (line.row) asked.answers.push(line as Answer);
   if (line.progress) asked.percent = line.progress.backfill?.percent;
-  if (line.done) asked.state = "complete";
+  if (line.done) Object.assign(asked, { state: "complete", writtenOff: line.written_off });
   if (line.question) {
     const outputs = Object.entries(line.question.outputs);
     Object.assign(asked, line.question, {

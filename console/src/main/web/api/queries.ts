@@ -1,5 +1,6 @@
 import { keepPreviousData, QueryClient, useQuery } from "@tanstack/react-query";
-import { json, Problem, programPath } from "./http";
+import { parseExactly } from "./exact";
+import { json, Problem, programPath, text } from "./http";
 import { onSessionChange, signOut } from "./session";
 import type {
   Analysis,
@@ -9,6 +10,7 @@ import type {
   Me,
   Program,
   ProgramDetail,
+  Relation,
   Schema,
   Waiting,
 } from "./types";
@@ -68,6 +70,15 @@ export const useProgram = ({ name, id }: Program, poll = false) =>
     refetchInterval: poll && 10_000,
   });
 
+/** As the program was deployed. Its source may not compile under a schema that has grown since. */
+export const useOutputs = ({ name, id }: Program) =>
+  useQuery({
+    ...get<{ outputs: Record<string, Relation["columns"]> }>(`${programPath(name)}/rows?limit=1`),
+    queryKey: ["outputs", id],
+    select: (page) => Object.entries(page.outputs).map(([name, columns]) => ({ name, columns })),
+    staleTime: Infinity,
+  });
+
 export const useWaiting = (name: string, enabled = true, pollMs = POLL_MS) =>
   useQuery({
     ...get<{ depots: Waiting[] }>(`${programPath(name)}/waiting`),
@@ -80,7 +91,11 @@ export const useWaiting = (name: string, enabled = true, pollMs = POLL_MS) =>
 /** Each call has every shard run a copy of the program, so it is made only when somebody asks. */
 export const useHeld = (name: string) =>
   useQuery({
-    ...get<{ held: HeldRow[]; incomplete?: boolean }>(`${programPath(name)}/held`),
+    queryKey: ["held", name],
+    queryFn: async ({ signal }) =>
+      parseExactly<{ held: HeldRow[]; incomplete?: boolean }>(
+        await text(`${programPath(name)}/held`, { signal }),
+      ),
     refetchInterval: 15_000,
   });
 

@@ -2,7 +2,7 @@ import { ChartColumn, Download, Hourglass, ListTree, Pause, Play, Stamp, Zap } f
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
-import type { Accepted, Relation, Row } from "../api/types";
+import type { Relation, Row } from "../api/types";
 import { cell, count, need, some, time } from "../format";
 import { Badge, Filter, matcher, Tabs } from "../ui/Bits";
 import { Chart } from "../ui/Chart";
@@ -55,10 +55,10 @@ function filtered(answers: Kept[], relation: Relation, filter: string) {
   return filter.trim() ? own.filter((answer) => matches(text(answer))) : own;
 }
 
-export function Answers({ name, analysis }: { name: string; analysis: Accepted }) {
-  const outputs = Object.keys(analysis.outputs);
+export function Answers({ name, relations }: { name: string; relations: Relation[] }) {
+  const outputs = relations.map((one) => one.name);
   const [output, setOutput] = useState(outputs[0] ?? "");
-  const relation = analysis.relations.find((one) => one.name === output);
+  const relation = relations.find((one) => one.name === output);
   if (!relation) return <Empty icon={Hourglass} title="This program has no output" />;
   return (
     <>
@@ -101,6 +101,11 @@ function Output({ name, relation }: { name: string; relation: Relation }) {
       {live.expired !== undefined && (
         <Notice tone="info">
           Answers up to {time(live.expired)} have expired, and may be missing here.
+        </Notice>
+      )}
+      {live.writtenOff && (
+        <Notice tone="info">
+          These answers are complete only without what was lost at {live.writtenOff.join(", ")}.
         </Notice>
       )}
       <HeldBackNotice name={name} />

@@ -1,7 +1,7 @@
 import { Eye, Hourglass, PenLine, SearchX } from "lucide-react";
 import { useMemo, useState } from "react";
 import { Link, Redirect, useLocation } from "wouter";
-import { useAnalysis, useProgram, usePrograms } from "../api/queries";
+import { useOutputs, usePrograms } from "../api/queries";
 import type { Program } from "../api/types";
 import { roughly, time } from "../format";
 import { Badge, Filter, matcher } from "../ui/Bits";
@@ -85,9 +85,7 @@ function ProgramList({ programs, name }: { programs: Program[]; name: string }) 
 }
 
 function Watched({ program }: { program: Program }) {
-  const detail = useProgram(program);
-  // The analysis has the columns' types.
-  const analysis = useAnalysis(detail.data?.source);
+  const outputs = useOutputs(program);
   return (
     <section className="pane">
       <div className="toolbar title">
@@ -108,14 +106,8 @@ function Watched({ program }: { program: Program }) {
         <Remove program={program} />
       </div>
       <Suspension program={program} />
-      <Loaded query={detail}>
-        {() => (
-          <Loaded query={analysis}>
-            {({ analysis }) =>
-              analysis.accepted && <Answers name={program.name} analysis={analysis} />
-            }
-          </Loaded>
-        )}
+      <Loaded query={outputs}>
+        {(relations) => <Answers name={program.name} relations={relations} />}
       </Loaded>
     </section>
   );

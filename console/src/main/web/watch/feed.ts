@@ -18,6 +18,8 @@ export type Snapshot = {
   through: number | bigint | null;
   /** Answers up to this time were no longer kept when they were asked for. */
   expired?: number | bigint;
+  /** `through` holds only without what was lost at these depots. */
+  writtenOff?: string[];
   link: "connecting" | "live" | "lost" | "refused";
   trouble?: string;
 };
@@ -96,7 +98,8 @@ export class Feed {
     } else if (event === "expired") {
       this.change({ expired: parseExactly<{ through: number }>(data).through });
     } else if (event === "progress") {
-      this.change({ through: parseExactly<{ through: number }>(data).through });
+      const progress = parseExactly<{ through: number; written_off?: string[] }>(data);
+      this.change({ through: progress.through, writtenOff: progress.written_off });
     }
     this.cursor = id || this.cursor;
   }

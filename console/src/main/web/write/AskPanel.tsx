@@ -134,7 +134,7 @@ function Outcome({ asked, old }: { asked: Asked; old: boolean }) {
   );
 }
 
-function Standing({ asked: { state, through, percent } }: { asked: Asked }) {
+function Standing({ asked: { state, through, percent, writtenOff } }: { asked: Asked }) {
   if (state === "running") {
     return <Badge tone="plain">reading{percent === undefined ? "…" : `, ${percent}%`}</Badge>;
   }
@@ -142,6 +142,9 @@ function Standing({ asked: { state, through, percent } }: { asked: Asked }) {
   return through == null ? (
     <Badge tone="warn">some depot has closed nothing yet</Badge>
   ) : (
-    <Badge tone="good">complete through {time(through)}</Badge>
+    <Badge tone={writtenOff ? "warn" : "good"}>
+      complete through {time(through)}
+      {writtenOff && `, without ${writtenOff.join(", ")}`}
+    </Badge>
   );
 }

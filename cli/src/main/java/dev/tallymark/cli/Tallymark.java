@@ -24,6 +24,7 @@ import dev.tallymark.cli.remote.AskCommand;
 import dev.tallymark.cli.remote.CapCommand;
 import dev.tallymark.cli.remote.DeployCommand;
 import dev.tallymark.cli.remote.DepotCommand;
+import dev.tallymark.cli.remote.Exit;
 import dev.tallymark.cli.remote.ExportCommand;
 import dev.tallymark.cli.remote.HeldCommand;
 import dev.tallymark.cli.remote.IngestCommand;
@@ -39,6 +40,10 @@ import dev.tallymark.cli.remote.VerifyCommand;
 import dev.tallymark.cli.remote.WaitingCommand;
 import dev.tallymark.cli.remote.WhyCommand;
 import dev.tallymark.cli.trial.TestCommand;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
@@ -110,9 +115,19 @@ public final class Tallymark {
   private Tallymark() {}
 
   public static void main(String[] arguments) {
+    // The JVM has put this character in place of bytes that it could not decode.
+    if (Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      System.err.println(
+          "error: An argument is not text in the locale's encoding. Set LC_ALL to a UTF-8 locale, and write it in UTF-8.");
+      System.exit(Exit.USAGE.code());
+    }
+    var output = new StandardOutput(new FileOutputStream(FileDescriptor.out));
     // Facts are UTF-8 whatever the locale is, as under cron.
+    System.setOut(new PrintStream(new BufferedOutputStream(output), true, UTF_8));
     var out = new PrintWriter(System.out, true, UTF_8);
-    System.exit(commandLine(arguments).setOut(out).execute(arguments));
+    int status = commandLine(arguments).setOut(out).execute(arguments);
+    out.flush();
+    System.exit(output.exitCode(status, System.err));
   }
 
   /** Ready to execute these arguments. */

@@ -6,6 +6,7 @@ import dev.tallymark.client.Event;
 import dev.tallymark.client.Question;
 import dev.tallymark.client.Refused;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,7 +72,11 @@ public final class AskCommand extends RemoteCommand {
     }
     out().flush();
     note(Table.count(listener.answers, "answer") + listener.covered + ".");
-    return Exit.DONE;
+    if (listener.narrowed) {
+      note(
+          "Facts have expired, so these are not all the answers that were asked for. --start and --since choose what is left.");
+    }
+    return listener.narrowed ? Exit.IN_PART : Exit.DONE;
   }
 
   private static OptionalLong optional(@Nullable Long time) {
@@ -82,6 +87,7 @@ public final class AskCommand extends RemoteCommand {
     private @Nullable AnswerPrinter printer;
     private String covered = "";
     private long answers;
+    private boolean narrowed;
     private int reports;
 
     @Override
@@ -92,6 +98,10 @@ public final class AskCommand extends RemoteCommand {
               out(),
               csv ? AnswerPrinter.Format.CSV : plain,
               AnswerPrinter.chosen(question.path("outputs"), relation));
+      narrowed =
+          start == null
+              && since == null
+              && (question.path("start").isNumber() || question.path("since").isNumber());
       covered =
           time(question, "start", " after ")
               + time(question, "since", " on the facts since ")
@@ -104,6 +114,11 @@ public final class AskCommand extends RemoteCommand {
     public void answer(Event.Answer answer) {
       requireNonNull(printer).print(answer);
       answers += relation == null || relation.equals(answer.relation()) ? 1 : 0;
+    }
+
+    @Override
+    public void writtenOff(List<String> depots) {
+      covered += ", without what was lost at " + String.join(", ", depots) + " (WRITTEN OFF)";
     }
 
     @Override

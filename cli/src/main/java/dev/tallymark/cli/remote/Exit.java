@@ -7,7 +7,8 @@ public enum Exit {
   USAGE(2, "the command line or a file is wrong"),
   NO_REPLY(3, "no reply: the outcome is unknown, and it is safe to try again"),
   DENIED(4, "the token is unknown, or may not do this"),
-  IN_PART(5, "done in part: rows were late, or facts have expired");
+  IN_PART(
+      5, "done in part: rows were late, facts or answers have expired, or a site was written off");
 
   private final int code;
   private final String meaning;

@@ -6,6 +6,7 @@ import dev.tallymark.client.TallyClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** {@code tallymark export}. */
 @Command(
@@ -47,18 +49,29 @@ public final class ExportCommand extends RemoteCommand {
             AnswerPrinter.chosen(page.json().path("outputs"), relation));
     // If a node is lost, the next one may give some answers again.
     var seen = new HashSet<UUID>();
+    var gaps = new LinkedHashSet<String>();
+    JsonNode origin = page.json().path("origin");
     while (true) {
+      if (!page.json().path("origin").equals(origin)) {
+        throw new Failure(
+            Exit.NO, name + " has been removed, and another program now has its name.");
+      }
       page.json()
           .path("expired_through")
           .longValueOpt()
-          .ifPresent(time -> note("Answers up to " + Times.show(time) + " have expired."));
+          .ifPresent(time -> gaps.add("Answers up to " + Times.show(time) + " have expired."));
+      page.json()
+          .path("suspended")
+          .stringValueOpt()
+          .ifPresent(why -> gaps.add(name + " is suspended, so later answers are missing: " + why));
       for (Event.Answer answer : page.answers()) {
         if (seen.add(answer.digest(""))) {
           printer.print(answer);
         }
       }
       if (!page.more() || out().checkError()) {
-        return Exit.DONE;
+        gaps.forEach(this::note);
+        return gaps.isEmpty() ? Exit.DONE : Exit.IN_PART;
       }
       page = tally.page(segment(name), query.following(page));
     }

@@ -3,13 +3,13 @@ package dev.tallymark.cli.remote;
 import dev.tallymark.cli.remote.Receipt.Late;
 import dev.tallymark.cli.remote.Rows.Row;
 import dev.tallymark.client.Calls;
+import dev.tallymark.client.Posted;
 import dev.tallymark.client.Refused;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -38,17 +38,15 @@ final class FactSender {
           Exit.NO, batch.getFirst().place() + ": this line's depot is not in cluster.json.");
     }
     Calls site = site(depot);
+    int total = 0;
     String path = "/v1/facts/" + RemoteCommand.segment(stream) + (keepLate ? "?late=keep" : "");
     for (List<Row> rows = batch; !rows.isEmpty(); ) {
       try {
-        JsonNode reply =
-            site.call(
-                "POST",
-                path,
-                rows.stream().map(Row::fact).collect(Collectors.joining("\n", "", "\n")));
-        int stored = withoutLate(rows, reply, Late.KEPT).size();
+        Posted posted = site.postLines(path, rows.stream().map(Row::fact).toList());
+        int stored = withoutLate(rows.subList(0, posted.lines()), posted.reply(), Late.KEPT).size();
         receipt.stored(depot, stored);
-        return stored;
+        total += stored;
+        rows = rows.subList(posted.lines(), rows.size());
       } catch (Refused e) {
         JsonNode problem = e.problem();
         if (problem.has("line")) {
@@ -69,7 +67,7 @@ final class FactSender {
                 rows, problem, problem.has("expired_through") ? Late.EXPIRED : Late.REFUSED);
       }
     }
-    return 0;
+    return total;
   }
 
   private List<Row> withoutLate(List<Row> rows, JsonNode reply, Late why) {

@@ -15,6 +15,8 @@ record Finding(Mark mark, Verdict verdict, String detail) {
     OK(Exit.DONE),
     /** Facts on both sides of the mark may have expired, so only bounds could be checked. */
     EXPIRED(Exit.IN_PART),
+    /** The depot was lost, and an operator's write-off stands in for its close. */
+    WRITTEN_OFF(Exit.IN_PART),
     UNREACHABLE(Exit.NO_REPLY),
     MISMATCH(Exit.NO);
 

@@ -3,6 +3,7 @@ package dev.tallymark.cli.remote;
 import dev.tallymark.cli.remote.Receipt.Late;
 import dev.tallymark.cli.remote.Rows.Row;
 import dev.tallymark.cli.remote.SortedRun.Dated;
+import dev.tallymark.client.Refused;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -91,25 +93,43 @@ final class HistoryLoad {
     history.sort(delimiter, this::tell);
     SortedHistory.Progress begun = history.progress();
     checkDepots(begun.depots(), begun.sentBefore() == Long.MAX_VALUE);
-    if (begun.sentBefore() != Long.MAX_VALUE) {
-      send(history);
-    }
+    send(history);
     String clock =
         Json.object()
             .put("mode", "wall")
             .put("allowance_ms", options.allowance.toMillis())
             .toString();
-    if (!options.keepOpen) {
-      Together.each(manual, depot -> fleet.asAdminAt(depot).call("PUT", "/v1/clock", clock));
-    }
+    List<String> listed =
+        options.keepOpen
+            ? List.of()
+            : Together.each(manual, depot -> handOver(depot, clock)).stream()
+                .flatMap(Optional::stream)
+                .toList();
     history.delete();
     if (options.keepOpen) {
       return "Nothing is closed.";
     }
-    return "Those depots close by the clock."
+    return "Those depots close by the clock"
+        + (listed.isEmpty()
+            ? "."
+            : ", but for those in config/manual-depots.txt: " + String.join(", ", listed) + ".")
         + (begun.depots().containsAll(fleet.depots())
             ? ""
             : " The others are as they were: see `tallymark depot clock`.");
+  }
+
+  /** Returns the depot if it stays manual, because its clients close it. */
+  private Optional<String> handOver(String depot, String clock)
+      throws IOException, InterruptedException {
+    try {
+      fleet.asAdminAt(depot).call("PUT", "/v1/clock", clock);
+      return Optional.empty();
+    } catch (Refused e) {
+      if (e.status() != 409) {
+        throw e;
+      }
+      return Optional.of(depot);
+    }
   }
 
   private void checkDepots(List<String> depots, boolean allSent)
@@ -142,14 +162,16 @@ final class HistoryLoad {
     }
   }
 
+  /**
+   * Always from the first row. An earlier run may have been for another fleet, or for a site that
+   * has been restored since, and a depot acknowledges again what it holds.
+   */
   private void send(SortedHistory history) throws IOException, InterruptedException {
     SortedHistory.Progress begun = history.progress();
     try (SortedRun rows = history.open()) {
       long passed = 0;
       Dated next = rows.next();
-      for (; next != null && next.clock() < begun.sentBefore(); passed++) {
-        next = rows.next();
-      }
+
       while (next != null) {
         var batch = new ArrayList<Dated>();
         for (long chars = 0; next != null && chars < BATCH_CHARS; next = rows.next()) {
@@ -159,7 +181,7 @@ final class HistoryLoad {
         // The next batch may begin with more rows of this one's last millisecond.
         long last = batch.getLast().clock();
         sendAndClose(batch, last - 1);
-        history.markSentBefore(last);
+
         passed += batch.size();
         tell(
             "Sent %d%% of %s, through %s"
@@ -182,10 +204,11 @@ final class HistoryLoad {
           .add(one.row());
     }
     Together.each(byDepot.values(), this::sendStreams);
-    if (receipt.count(Late.REFUSED) + receipt.count(Late.EXPIRED) > 0) {
+    // A row that has expired is counted, and no option could store it.
+    if (receipt.count(Late.REFUSED) > 0) {
       throw new Failure(
           Exit.IN_PART,
-          receipt.firstLate(1).getFirst()
+          receipt.firstRefused()
               + ". Its depot had closed that time already, so the load has stopped. With --keep-late it goes on, and puts such rows in the _late companions.");
     }
     if (!options.keepOpen) {

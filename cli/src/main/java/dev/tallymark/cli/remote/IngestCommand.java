@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -98,21 +97,25 @@ public final class IngestCommand extends RemoteCommand {
         throw Failure.usage("--late-rows must not be one of the files that are read.");
       }
     }
-    Map<String, JsonNode> streams = streams(fleet);
-    JsonNode columns = streams.get(stream);
+    var streams = new Streams(fleet, this::note);
+    if (!streams.known().containsKey(stream)) {
+      streams.confirm();
+    }
+    JsonNode columns = streams.known().get(stream);
     if (columns == null) {
       throw Failure.usage(
           "`"
               + stream
               + "` is not one of the streams: "
-              + String.join(", ", streams.keySet())
+              + String.join(", ", streams.known().keySet())
               + ".");
     }
     receipt = new Receipt(Optional.ofNullable(lateFile));
     var sender = new FactSender(fleet, receipt, keepLate);
     boolean complete = false;
     try (var _ = receipt;
-        var intake = new Intake(files, columns, separator())) {
+        var intake =
+            new Intake(files, columns, header -> streams.columnsFor(stream, header), separator())) {
       long told = System.nanoTime();
       for (List<Row> rows = intake.next(); !rows.isEmpty(); rows = intake.next()) {
         var byDepot =
@@ -138,34 +141,23 @@ public final class IngestCommand extends RemoteCommand {
       throws IOException, InterruptedException {
     receipt = new Receipt(Optional.ofNullable(lateFile));
     try (var _ = receipt) {
+      var streams = new Streams(fleet, this::note);
       var sorted =
           new SortedHistory(
-              options.directory, options.work(), streams(fleet), SortedHistory.Limits.USUAL);
+              options.directory,
+              options.work(),
+              streams.known(),
+              streams::columnsFor,
+              SortedHistory.Limits.USUAL);
       var load = new HistoryLoad(options, fleet, receipt, keepLate, this::note);
       String outcome = load.run(sorted, separator());
-      return show(
-          receipt.asJson().put("complete", true), () -> say(receipt.summary() + ". " + outcome));
+      show(receipt.asJson().put("complete", true), () -> say(receipt.summary() + ". " + outcome));
+      return receipt.count(Late.EXPIRED) == 0 ? Exit.DONE : Exit.IN_PART;
     }
   }
 
   private char separator() {
     return delimiter.equals("tab") ? '\t' : delimiter.charAt(0);
-  }
-
-  /** The columns of each stream that can be written. */
-  private static Map<String, JsonNode> streams(Fleet fleet)
-      throws IOException, InterruptedException {
-    JsonNode schema = fleet.atAnyDepot().get("/v1/schema");
-    if (!schema.has("depot")) {
-      throw Failure.usage("Facts go to a depot, so --url must name its nodes, and no tally node.");
-    }
-    var streams = new LinkedHashMap<String, JsonNode>();
-    schema
-        .path("streams")
-        .valueStream()
-        .filter(one -> !one.path("late").asBoolean())
-        .forEach(one -> streams.put(one.path("name").asString(), one.path("columns")));
-    return streams;
   }
 
   private void report(boolean complete) {

@@ -29,6 +29,7 @@ final class Intake implements AutoCloseable {
   private static final Row END = new Row("", 0, "", "");
 
   private final BlockingQueue<Row> rows = new ArrayBlockingQueue<>(ROWS_AHEAD);
+  private final Rows.NewestColumns newest;
   private final Thread reader;
 
   /** Until the last row has been read, so that a reader that dies cannot pass for the end. */
@@ -37,7 +38,8 @@ final class Intake implements AutoCloseable {
 
   private boolean ended;
 
-  Intake(List<String> files, JsonNode columns, char delimiter) {
+  Intake(List<String> files, JsonNode columns, Rows.NewestColumns newest, char delimiter) {
+    this.newest = newest;
     reader = Thread.ofPlatform().daemon().unstarted(() -> readAll(files, columns, delimiter));
     reader.start();
   }
@@ -85,7 +87,7 @@ final class Intake implements AutoCloseable {
 
   private void read(String file, JsonNode columns, char delimiter) throws InterruptedException {
     try (InputStream bytes = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
-      new Rows(file.equals("-") ? "stdin" : file, columns, rows::put)
+      new Rows(file.equals("-") ? "stdin" : file, columns, newest, rows::put)
           .read(new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder())), delimiter);
     } catch (IOException e) {
       throw Failure.ofFile(file, e);

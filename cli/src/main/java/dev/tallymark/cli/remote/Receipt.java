@@ -46,6 +46,7 @@ final class Receipt implements AutoCloseable {
   private final Set<String> depots = new HashSet<>();
   private final long began = System.nanoTime();
   private @Nullable Writer lateRows;
+  private String firstRefused = "";
   private long stored;
   private long retries;
 
@@ -63,7 +64,9 @@ final class Receipt implements AutoCloseable {
   }
 
   synchronized void late(Row row, Late why) {
-    late[why.ordinal()]++;
+    if (late[why.ordinal()]++ == 0 && why == Late.REFUSED) {
+      firstRefused = describe(new LateRow(row, why));
+    }
     if (listed.size() < MAX_LISTED) {
       listed.add(new LateRow(row, why));
     }
@@ -104,10 +107,15 @@ final class Receipt implements AutoCloseable {
   }
 
   synchronized List<String> firstLate(int most) {
-    return inOrder()
-        .limit(most)
-        .map(one -> one.row.place() + ": " + one.why.words + " (" + one.row.depot() + ")")
-        .toList();
+    return inOrder().limit(most).map(Receipt::describe).toList();
+  }
+
+  synchronized String firstRefused() {
+    return firstRefused;
+  }
+
+  private static String describe(LateRow one) {
+    return one.row.place() + ": " + one.why.words + " (" + one.row.depot() + ")";
   }
 
   synchronized ObjectNode asJson() {

@@ -38,6 +38,15 @@ final class Rows {
     void take(Row row) throws InterruptedException;
   }
 
+  /**
+   * Gives the stream's columns as they are now, for a header that has others than the known ones.
+   */
+  @FunctionalInterface
+  interface NewestColumns {
+    JsonNode of(List<String> header) throws InterruptedException;
+  }
+
+  private final NewestColumns newest;
   private final String file;
   private final Map<String, String> types = new LinkedHashMap<>();
   private final Set<String> withDefaults = new HashSet<>();
@@ -45,15 +54,11 @@ final class Rows {
   private final Sink sink;
 
   /** {@code columns} are as {@code GET /v1/streams} lists them. */
-  Rows(String file, JsonNode columns, Sink sink) {
+  Rows(String file, JsonNode columns, NewestColumns newest, Sink sink) {
     this.file = file;
+    this.newest = newest;
     this.sink = sink;
-    columns.forEach(
-        column -> types.put(column.path("name").asString(), column.path("type").asString()));
-    columns
-        .valueStream()
-        .filter(column -> column.has("default"))
-        .forEach(column -> withDefaults.add(column.path("name").asString()));
+    learn(columns);
     owner =
         columns
             .valueStream()
@@ -62,6 +67,15 @@ final class Rows {
             .orElseThrow()
             .path("name")
             .asString();
+  }
+
+  private void learn(JsonNode columns) {
+    columns.forEach(
+        column -> types.put(column.path("name").asString(), column.path("type").asString()));
+    columns
+        .valueStream()
+        .filter(column -> column.has("default"))
+        .forEach(column -> withDefaults.add(column.path("name").asString()));
   }
 
   /** A file that begins with a brace is NDJSON, and any other is CSV. */
@@ -115,6 +129,10 @@ final class Rows {
         List<String> cells = row.toList();
         if (header == null) {
           header = checked(cells, line);
+          if (!types.keySet().containsAll(header)) {
+            learn(newest.of(header));
+            header = checked(cells, line);
+          }
         } else if (cells.size() > 1 || !String.join("", cells).isBlank()) {
           ObjectNode fact = fact(header, cells, line);
           sink.take(new Row(file, line, fact.get(owner).asString(), fact.toString()));

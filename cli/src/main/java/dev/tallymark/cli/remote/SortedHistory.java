@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,12 +30,12 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The rows of a directory of files, sorted by their clocks on disk, in bounded memory. The work
- * directory says how far that and the sending have come, so a load that was stopped goes on.
+ * directory says how far that has come, so a sort that was stopped goes on. It says nothing of what
+ * has been stored, which only the depots know.
  */
 final class SortedHistory {
   /**
@@ -45,9 +47,11 @@ final class SortedHistory {
   }
 
   /**
-   * @param inputs a digest of the files' names, sizes and times
+   * @param inputs a digest of the files' names, sizes and times, and of the columns that they were
+   *     read with
    * @param filesRead the runs have all rows of so many files, and {@code rowsRead} of the next
-   * @param sentBefore every row with an earlier clock is stored
+   * @param sentBefore once the greatest {@code long}, some fleet has had every row, and its depots
+   *     may close by the clock already
    */
   record Progress(
       String inputs,
@@ -58,6 +62,12 @@ final class SortedHistory {
       List<String> depots,
       long sentBefore) {}
 
+  /** As {@link Rows.NewestColumns}, for any stream. */
+  @FunctionalInterface
+  interface NewestColumns {
+    JsonNode of(String stream, List<String> header) throws InterruptedException;
+  }
+
   private record Input(String stream, Path file) {}
 
   private static final int ROW_OVERHEAD_CHARS = 150;
@@ -65,6 +75,7 @@ final class SortedHistory {
 
   private final Path work;
   private final Map<String, JsonNode> streams;
+  private final NewestColumns newest;
   private final Limits limits;
   private final List<Input> inputs = new ArrayList<>();
   private final List<Dated> unsorted = new ArrayList<>();
@@ -72,7 +83,13 @@ final class SortedHistory {
   private Progress progress;
 
   /** {@code streams} has the columns of each, by name. */
-  SortedHistory(Path directory, Path work, Map<String, JsonNode> streams, Limits limits) {
+  SortedHistory(
+      Path directory,
+      Path work,
+      Map<String, JsonNode> streams,
+      NewestColumns newest,
+      Limits limits) {
+    this.newest = newest;
     this.work = work;
     this.streams = streams;
     this.limits = limits;
@@ -155,6 +172,7 @@ final class SortedHistory {
                 + String.join(", ", streams.keySet())
                 + ".");
       }
+      description.append(streams.get(stream));
       try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
         for (Path file : files.filter(one -> !Files.isDirectory(one)).sorted().toList()) {
           inputs.add(new Input(stream, file));
@@ -200,10 +218,12 @@ final class SortedHistory {
                     .formatted(file + 1, inputs.size(), Table.count(progress.rows, "row")));
           }
         };
-    try (InputStream raw = Files.newInputStream(input.file);
+    try (SeekableByteChannel raw = Files.newByteChannel(input.file);
         InputStream bytes =
-            input.file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw) {
-      new Rows(input.file.toString(), columns, sink)
+            input.file.toString().endsWith(".gz")
+                ? new WholeGzip(raw)
+                : Channels.newInputStream(raw)) {
+      new Rows(input.file.toString(), columns, header -> newest.of(input.stream, header), sink)
           .read(new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder())), delimiter);
     }
   }

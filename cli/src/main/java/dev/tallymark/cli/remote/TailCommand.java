@@ -53,6 +53,8 @@ public final class TailCommand extends RemoteCommand {
 
   private final Set<String> timeColumns = new HashSet<>();
   private volatile long printed;
+  private volatile boolean expired;
+  private List<String> writtenOff = List.of();
   private volatile long lastHeard = System.nanoTime();
   private String lastNote = "";
   private long undefinedNoted;
@@ -72,7 +74,7 @@ public final class TailCommand extends RemoteCommand {
     noteUndefined(program);
     findTimeColumns(program.path("source").asString());
     try (Subscription answers = fleet.subscriber().subscribe(name, 2, this::take)) {
-      // An error in writing is a pipe that its reader has closed.
+      // Nothing more can be written after an error, which StandardOutput reports.
       while (!answers.await(through, LOOK) && printed < limit && !out().checkError()) {
         if (System.nanoTime() - lastHeard > STALL_NANOS) {
           explainSilence(tally);
@@ -81,7 +83,8 @@ public final class TailCommand extends RemoteCommand {
       }
     }
     noteUndefinedAtTheEnd(tally);
-    return Exit.DONE;
+    // With --limit, no more was asked for than was printed.
+    return expired && printed < limit ? Exit.IN_PART : Exit.DONE;
   }
 
   private void noteUndefinedAtTheEnd(Calls tally) throws InterruptedException {
@@ -107,6 +110,16 @@ public final class TailCommand extends RemoteCommand {
     lastHeard = System.nanoTime();
     if (event instanceof Event.Expired(long time)) {
       note("Answers up to " + Times.show(time) + " have expired, and are left out.");
+      expired = true;
+    } else if (event instanceof Event.Progress progress
+        && !progress.writtenOff().equals(writtenOff)) {
+      writtenOff = progress.writtenOff();
+      if (!writtenOff.isEmpty()) {
+        note(
+            "From here on, answers are complete only without what was lost at "
+                + String.join(", ", writtenOff)
+                + " (WRITTEN OFF).");
+      }
     } else if (event instanceof Event.Answer answer
         && printed < limit
         && (relation == null || relation.equals(answer.relation()))) {

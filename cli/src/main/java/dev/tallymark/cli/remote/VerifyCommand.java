@@ -60,14 +60,28 @@ public final class VerifyCommand extends RemoteCommand {
           Json.object().put("verdict", "ok").set("marks", Json.MAPPER.createArrayNode()),
           () -> say("This answer waited for no close, so it has no seal."));
     }
-    List<Mark> marks =
-        marks(
-            given.has("marks")
-                ? given
-                : fleet.asAnalyst().get("/v1/seals/" + segment(given.at("/seal/id").asString())));
+    JsonNode evidence =
+        given.has("marks")
+            ? given
+            : fleet.asAnalyst().get("/v1/seals/" + segment(given.at("/seal/id").asString()));
+    List<Mark> marks = marks(evidence);
     var findings =
         new ArrayList<>(
             needs.isEmpty() ? List.<Finding>of() : Finding.gaps(needs, marks, roster(fleet)));
+    for (JsonNode label : evidence.path("written_off")) {
+      String lost = label.asString();
+      findings.removeIf(gap -> gap.mark().depot().equals(lost));
+      findings.add(
+          isWrittenOff(fleet, lost)
+              ? new Finding(
+                  new Mark(lost, "", Time.NEVER, 0),
+                  Verdict.WRITTEN_OFF,
+                  "the answer was decided without the facts that were lost there")
+              : new Finding(
+                  new Mark(lost, "", Time.NEVER, 0),
+                  Verdict.MISMATCH,
+                  "the seal says that it was written off, and the fleet does not"));
+    }
     // A depot's node makes one count at a time.
     var byDepot =
         marks.stream()
@@ -85,7 +99,9 @@ public final class VerifyCommand extends RemoteCommand {
     }
     try {
       JsonNode given = Json.MAPPER.readTree(Whereabouts.read(subject));
-      if (!given.path("marks").isEmpty() || given.path("seal").has("id")) {
+      if (!given.path("marks").isEmpty()
+          || (given.has("marks") && given.has("written_off"))
+          || given.path("seal").has("id")) {
         return given;
       }
     } catch (JacksonException _) {
@@ -123,6 +139,16 @@ public final class VerifyCommand extends RemoteCommand {
               : Time.FOR_EVER);
     }
     return roster;
+  }
+
+  private static boolean isWrittenOff(Fleet fleet, String name)
+      throws IOException, InterruptedException {
+    return fleet
+        .asAnalyst()
+        .get("/v1/depots")
+        .path("depots")
+        .valueStream()
+        .anyMatch(depot -> depot.path("depot").asString().equals(name) && depot.has("write_off"));
   }
 
   private static List<Finding> check(Fleet fleet, List<Mark> marks)
@@ -175,7 +201,7 @@ public final class VerifyCommand extends RemoteCommand {
       table.row(
           one.mark().depot(),
           one.mark().stream(),
-          Times.show(one.mark().through()),
+          one.mark().stream().isEmpty() ? "" : Times.show(one.mark().through()),
           one.mark().count(),
           word(one.verdict()) + (one.detail().isEmpty() ? "" : ": " + one.detail()));
     }
@@ -197,6 +223,13 @@ public final class VerifyCommand extends RemoteCommand {
                   + ".";
           case EXPIRED ->
               "Nothing contradicts the seal, but the facts of " + marks + " have expired.";
+          case WRITTEN_OFF ->
+              "Nothing contradicts the seal, but it rests on the write-off of "
+                  + findings.stream()
+                      .filter(one -> one.verdict() == worst)
+                      .map(one -> one.mark().depot())
+                      .collect(Collectors.joining(", "))
+                  + ".";
           case UNREACHABLE -> "Not verified: " + marks + " could not be checked.";
           case MISMATCH -> "The seal does NOT hold, in " + marks + ".";
         });

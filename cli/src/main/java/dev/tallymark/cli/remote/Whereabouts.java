@@ -7,6 +7,7 @@ import dev.tallymark.client.Trust;
 import dev.tallymark.server.Json;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -151,7 +152,7 @@ final class Whereabouts {
   static String read(String file) {
     try {
       return file.equals("-")
-          ? new String(System.in.readAllBytes(), UTF_8)
+          ? UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString()
           : Files.readString(Path.of(file));
     } catch (IOException e) {
       throw Failure.ofFile(file, e);

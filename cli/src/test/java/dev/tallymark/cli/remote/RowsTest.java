@@ -62,7 +62,8 @@ class RowsTest {
 
   private static List<Row> read(String text) throws Exception {
     var rows = new ArrayList<Row>();
-    new Rows("f", COLUMNS, rows::add).read(new BufferedReader(new StringReader(text)), ',');
+    new Rows("f", COLUMNS, _ -> COLUMNS, rows::add)
+        .read(new BufferedReader(new StringReader(text)), ',');
     return rows;
   }
 }

@@ -103,6 +103,7 @@ class SortedHistoryTest {
         directory,
         directory.resolve(".sorted"),
         Map.of("scan", COLUMNS, "move", COLUMNS),
+        (_, _) -> COLUMNS,
         new SortedHistory.Limits(600, 3));
   }
 

@@ -1,0 +1,158 @@
+package dev.tallymark.cli.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.cli.InProcess;
+import dev.tallymark.cli.remote.FakeNodes.Reply;
+import dev.tallymark.cli.remote.FakeNodes.Request;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code ingest} stores every row and every value, or says that it has not. */
+@Timeout(120)
+class IngestTest {
+  private static final String SCHEMA =
+      """
+      {'depot': 'd0', %s 'streams': [{'name': 'scan', 'columns': [%s
+        {'name': 'depot', 'type': 'symbol', 'role': 'owner'}, {'name': 'at', 'type': 'time', 'role': 'clock'}]}]}
+      """;
+  private static final String WEIGHT = "{'name': 'weight', 'type': 'number', 'default': 0},";
+
+  @TempDir private Path temp = Path.of("");
+  private final Set<String> stored = ConcurrentHashMap.newKeySet();
+  private final FakeNodes nodes = new FakeNodes();
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void aHistoryThatAnotherFleetHasHadIsSentWhole() throws Exception {
+    write("archive/scan/a.csv", "depot,at\nd0,1\nd0,2\n");
+    loadHistory(request -> request.method().equals("PUT") ? new Reply(403, "{}") : depot(request))
+        .exits(4);
+    stored.clear();
+    loadHistory(this::depot).exits(0);
+    assertThat(stored).hasSize(2);
+  }
+
+  @Test
+  void aHistoryGoesOnPastRowsThatHaveExpired() throws Exception {
+    write("archive/scan/a.csv", "depot,at\nd0,1\nd0,2\n");
+    var handedOver = new AtomicBoolean();
+    String output =
+        loadHistory(
+                request -> {
+                  handedOver.compareAndSet(false, request.method().equals("PUT"));
+                  return request.body().contains(":1}\n")
+                      ? new Reply(409, "{'late': [0], 'expired_through': 1}")
+                      : depot(request);
+                })
+            .exits(5);
+    assertThat(output).contains("1 older than the retention");
+    assertThat(handedOver).isTrue();
+  }
+
+  @Test
+  void aDepotThatItsClientsCloseStaysSoAfterItsHistory() throws Exception {
+    write("archive/scan/a.csv", "depot,at\nd0,1\n");
+    assertThat(
+            loadHistory(
+                    request ->
+                        request.method().equals("PUT") ? new Reply(409, "{}") : depot(request))
+                .exits(0))
+        .contains("manual-depots.txt: d0");
+  }
+
+  @Test
+  void aDamagedGzipMemberIsNotTakenForTheEnd() throws Exception {
+    var random = new Random(1);
+    var file = new ByteArrayOutputStream();
+    int lastMember = 0;
+    for (int rows : List.of(1, 500, 0, 30, 2)) {
+      lastMember = file.size();
+      try (var member = new GZIPOutputStream(file)) {
+        for (int i = 0; i < rows; i++) {
+          member.write(
+              ("{\"depot\": \"d0\", \"at\": " + random.nextLong(1L << 40) + "}\n").getBytes(UTF_8));
+        }
+      }
+    }
+    byte[] bytes = file.toByteArray();
+    Path archive = write("archive/scan/a.gz", "");
+    Files.write(archive, bytes);
+    loadHistory(this::depot).exits(0);
+    assertThat(stored).hasSize(533);
+
+    stored.clear();
+    bytes[lastMember] = 0;
+    Files.write(archive, bytes);
+    assertThat(loadHistory(this::depot).exits(2)).contains("damaged");
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void aColumnThatTheDepotHadNotHeardOfKeepsItsValue() throws Exception {
+    Path file = write("archive/scan/a.csv", "depot,at,weight,remark\nd0,1,750,none\n");
+    assertThat(ingest(this::depot, "scan", file).exits(0)).contains("no column `remark`");
+    loadHistory(this::depot).exits(0);
+    assertThat(stored).singleElement().asString().contains("\"weight\":750");
+  }
+
+  @Test
+  void noColumnIsLeftOutWhileNobodyCanConfirmTheSchema() throws Exception {
+    Path file = write("a.csv", "depot,at,weight\nd0,1,750\n");
+    ingest(
+            request -> request.target().contains("confirm") ? new Reply(503, "{}") : depot(request),
+            "scan",
+            file,
+            "--timeout",
+            "1s")
+        .exits(3);
+    assertThat(stored).isEmpty();
+  }
+
+  /** It hears of the column {@code weight} only when it asks the catalog. */
+  private Reply depot(Request request) {
+    return switch (request.target()) {
+      case "/v1/schema" -> Reply.ok(SCHEMA.formatted("", ""));
+      case "/v1/schema?confirm=true" -> Reply.ok(SCHEMA.formatted("'confirmed': true,", WEIGHT));
+      case "/v1/facts/scan" -> {
+        request.body().lines().forEach(stored::add);
+        yield Reply.ok("{}");
+      }
+      default -> Reply.ok("{'mode': 'manual', 'role': 'admin'}");
+    };
+  }
+
+  private InProcess loadHistory(FakeNodes.Script depot) throws IOException {
+    return ingest(depot, "--history", temp.resolve("archive"));
+  }
+
+  private InProcess ingest(FakeNodes.Script depot, Object... more) throws IOException {
+    var words =
+        new ArrayList<Object>(List.of("ingest", "--url", nodes.start(depot), "--token", "t"));
+    words.addAll(List.of(more));
+    return InProcess.run(words.toArray());
+  }
+
+  private Path write(String name, String text) throws IOException {
+    Files.createDirectories(temp.resolve(name).getParent());
+    return Files.writeString(temp.resolve(name), text);
+  }
+}

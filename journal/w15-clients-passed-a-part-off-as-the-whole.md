@@ -1,0 +1,11 @@
+# W15: Clients passed a part off as the whole
+
+**How it showed.** Python hid that answers had expired. Sinks believed another fleet's cursor, and went on past expired answers (K26). Subscribers ran on into another program of the same name. `verify`, the Java client, pages and `ask` dropped the label of a write-off (K22).
+
+**Cause.** A cursor did not name its fleet, and one of another program was taken for no cursor. The clients ignored members and events that they did not need.
+
+**Fix.** Cursors and seal ids carry the fleet's identity. A cursor of another fleet gets 400, and one of another program 410. A stream names its program in a header, for an attachment that has no cursor yet. Python warns or raises, `export`, `tail` and `ask` exit with 5, and a sink stops rather than pass expired answers. Each client shows `written_off`, and `verify` has a result for it.
+
+**Tests.** `CursorsIT`, `PartialResultsIT`, `ClientFaultsTest` and `SinksTest`.
+
+**Cost.** Cursors are about 9 characters longer, and seal ids 7. Those of older builds name no fleet, and are still believed. A sink that was down for longer than answers are kept needs an operator.
