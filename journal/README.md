@@ -205,3 +205,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [D11: Success was reported for what was not written](d11-success-was-reported-for-what-was-not-written.md)
 - [W17: The locale, the console and the Java client changed values](w17-clients-changed-values.md)
 - [N11: Clients stalled in silence](n11-clients-stalled-in-silence.md)
+- [X2: one wide row ended depots and twins](x2-one-wide-row-ended-nodes.md): a symbol is one word in an engine, and was written out in full for each column.
+- [N4: a message that did not fit a frame halted its sender](n4-messages-that-did-not-fit.md): defaults and held rows were not measured.
+- [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
+- [N5: two large bodies ended both members of a small depot](n5-two-large-bodies.md): each member counted its own bodies, but not their copies or its peer's.
