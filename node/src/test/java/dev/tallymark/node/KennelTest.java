@@ -29,6 +29,16 @@ class KennelTest {
   }
 
   @Test
+  void aLaneThatKeepsNextToNothingDoesNotGiveWay() {
+    var pools = Kennel.forLanes(new Quotas(1, 1, 50), 200 * MIB, Scratch.NONE, Watchdog.NONE);
+    Leash filter = honest(requireNonNull(pools.get(Lane.NORMAL)), 1);
+    Leash large = honest(requireNonNull(pools.get(Lane.CRITICAL)), 100);
+
+    assertThat(large.stopped()).isEmpty();
+    assertThat(filter.stopped()).isEmpty();
+  }
+
+  @Test
   void runawaysGoBeforeALargerProgramWhoseInputExplainsItsSize() {
     Leash large = honest(60);
     List<Leash> runaways = Stream.generate(this::leash).limit(10).toList();

@@ -1,4 +1,5 @@
 package dev.tallymark.simulator;
+import dev.tallymark.seal.Time;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -264,6 +265,11 @@ final class ScriptedFleet {
     }
   }
 
+  void closeOneStream(String stream, long through, String depot) {
+    List<Integer> streams = List.of(SCHEMA.streamNumber(stream));
+    call(depot, (node, done) -> node.close(through, streams, done), Depot.Closed.class);
+  }
+
   /** Returns once the depot says that it may be switched off. */
   void closeAhead(long through, String depot) {
     List<Integer> streams = IntStream.range(0, SCHEMA.streams().size()).boxed().toList();
@@ -287,6 +293,15 @@ final class ScriptedFleet {
     }
     subscription.cancel();
     return events;
+  }
+
+  /** The latest progress that a node tells. */
+  long progressOf(String node, Deployment program) {
+    return events(node, program, Optional.empty()).stream()
+        .filter(Tally.Progress.class::isInstance)
+        .mapToLong(event -> ((Tally.Progress) event).through())
+        .max()
+        .orElse(Time.NEVER);
   }
 
   /** The rows that a node has, once everything has happened that can. */

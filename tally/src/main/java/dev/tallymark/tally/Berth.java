@@ -225,6 +225,10 @@ final class Berth {
     }
     Losses.cures(fleet, lacks.lost()).forEach(propose);
     repair.look(running.isSettled() ? running.suspendedAlone() : List.of(), twins());
+    // A fresh evaluation would lack what a site that is written off had sent.
+    if (fleet.sites().values().stream().noneMatch(Site::isWrittenOff)) {
+      Losses.cures(fleet, repair.takeOverdue()).forEach(propose);
+    }
   }
 
   private void consider(String from, Note.Offer offer) {

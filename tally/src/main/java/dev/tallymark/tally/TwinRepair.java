@@ -30,6 +30,8 @@ final class TwinRepair {
   /** The program may well be suspended again, so each wait is twice the last, up to this. */
   private static final long LONGEST_WAIT_MILLIS = 3_600_000;
 
+  private static final int WAITS_FOR_A_GOOD_TWIN = 3;
+
   private final Host host;
   private final LaneShard shard;
   private final TwinStore store;
@@ -37,6 +39,7 @@ final class TwinRepair {
   private final Patience patience;
   private final Runnable whenStaged;
   private List<Long> wanted = List.of();
+  private List<Long> runElsewhere = List.of();
   private long waitMillis = FIRST_WAIT_MILLIS;
   private long wantedSince;
   private long lastCopyAt;
@@ -68,11 +71,32 @@ final class TwinRepair {
     }
   }
 
+  /**
+   * The programs that the other twin has gone on running for long, though it cannot be copied, as
+   * when each twin has suspended a different one. Each call that returns any starts a longer wait.
+   */
+  List<Long> takeOverdue() {
+    if (fetch != null || now() - wantedSince < WAITS_FOR_A_GOOD_TWIN * waitMillis) {
+      return List.of();
+    }
+    List<Long> overdue = wanted.stream().filter(runElsewhere::contains).toList();
+    if (!overdue.isEmpty()) {
+      lastCopyAt = now();
+      waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
+      stop();
+    }
+    return overdue;
+  }
+
   void heard(String from, Note.Offer offer) {
-    if (search.heard(from, offer)
-        && fetch == null
-        && offer.good()
-        && wanted.stream().anyMatch(Holdings.decode(offer.summary()).programs()::contains)) {
+    if (!search.heard(from, offer) || fetch != null) {
+      return;
+    }
+    runElsewhere =
+        offer.summary().length == 0
+            ? List.of()
+            : wanted.stream().filter(Holdings.decode(offer.summary()).programs()::contains).toList();
+    if (offer.good() && !runElsewhere.isEmpty()) {
       LOG.warn("{} has suspended {}, which {} still runs: copying that twin", shard, wanted, from);
       fetch = new Fetch(host, shard, from, patience, new Stager());
     }
@@ -84,6 +108,7 @@ final class TwinRepair {
 
   void stop() {
     wanted = List.of();
+    runElsewhere = List.of();
     if (fetch != null) {
       fetch.stop();
       fetch = null;

@@ -1,4 +1,5 @@
 package dev.tallymark.depot.feed;
+import dev.tallymark.seal.Mark;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +45,10 @@ final class RowFeed {
       id = target.id;
       this.target = target;
       this.limit = limit;
+    }
+
+    boolean hasReachedStop(List<Mark> closes) {
+      return stop != Time.FOR_EVER && Mark.of(closes, target.projection.stream()).through() >= stop;
     }
   }
 
@@ -202,9 +207,10 @@ final class RowFeed {
     if (!old && !hasStops) {
       return group;
     }
-    long closed = log.prefix(place.position).horizon();
+    CommittedLog.Prefix before = log.prefix(place.position);
+    long closed = before.horizon();
     Predicate<Cursor> isStopped =
-        cursor -> closed >= cursor.stop || (old && closed >= cursor.limit);
+        cursor -> cursor.hasReachedStop(before.marks()) || (old && closed >= cursor.limit);
     List<Cursor> stopped = group.stream().filter(isStopped).toList();
     if (!stopped.isEmpty()) {
       group.removeIf(isStopped);

@@ -273,7 +273,7 @@ public final class Store {
   }
 
   public long bytes() {
-    long bytes = rows.bytes() + origins.bytes();
+    long bytes = rows.bytes() + rows.size() / 2 + origins.bytes();
     for (Index index : indexes) {
       bytes += index.bytes();
     }

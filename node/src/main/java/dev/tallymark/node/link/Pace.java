@@ -1,4 +1,6 @@
 package dev.tallymark.node.link;
+import dev.tallymark.seal.Mark;
+import java.util.TreeMap;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -13,21 +15,39 @@ import java.util.SortedMap;
  * depot leaves them where they are in its log, and seals the others past them (I6).
  *
  * @param stops for each such program, the close at which the depot stops sending for it
+ * @param byStream for some of those, a stop for each stream that they read, in place of that one
  * @param rows the terms for the twin's arrangements
  */
-public record Pace(SortedMap<Long, Long> stops, RowPace rows) {
+public record Pace(SortedMap<Long, Long> stops, SortedMap<Long, SortedMap<Long, Long>> byStream, RowPace rows) {
   public static final Pace FREE = new Pace(Collections.emptySortedMap());
 
   /** The stop of a program that is to be sent nothing more for now. */
   public static final long HELD = Time.NEVER;
 
   public Pace(SortedMap<Long, Long> stops) {
-    this(stops, RowPace.FREE);
+    this(stops, Collections.emptySortedMap(), RowPace.FREE);
   }
 
-  /** Whether the program may be sent an entry that comes after this close. */
-  public boolean allows(long program, long close) {
-    return !(stops.get(program) instanceof Long stop) || close < stop;
+  public Pace withRows(RowPace other) {
+    return new Pace(stops, byStream, other);
+  }
+
+  public boolean stopsProgramsAs(Pace other) {
+    return stops.equals(other.stops) && byStream.equals(other.byStream);
+  }
+
+  /**
+   * Whether the program may be sent an entry that comes after these closes. It may while any of its
+   * streams is short of its stop, so the depot that a stream waits for is never stopped (I5).
+   *
+   * @param horizon the greatest of them that is finite
+   */
+  public boolean allows(long program, long horizon, List<Mark> closes) {
+    if (byStream.get(program) instanceof SortedMap<Long, Long> ofStreams) {
+      return ofStreams.entrySet().stream()
+          .anyMatch(stop -> Mark.of(closes, stop.getKey().intValue()).through() < stop.getValue());
+    }
+    return !(stops.get(program) instanceof Long stop) || horizon < stop;
   }
 
   public List<Long> held() {
@@ -44,11 +64,23 @@ public record Pace(SortedMap<Long, Long> stops, RowPace rows) {
     var out = new Out();
     RowPace.writeCloses(stops, out);
     rows.write(out);
+    if (!byStream.isEmpty()) {
+      out.list(byStream.entrySet(), (one, o) -> RowPace.writeCloses(one.getValue(), o.natural(one.getKey())));
+    }
     return out.toBytes();
   }
 
   public static Pace decode(byte[] terms) {
+    if (terms.length == 0) {
+      return FREE;
+    }
     var in = new In(terms);
-    return terms.length == 0 ? FREE : new Pace(RowPace.readCloses(in), RowPace.read(in));
+    SortedMap<Long, Long> stops = RowPace.readCloses(in);
+    RowPace rows = RowPace.read(in);
+    var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
+    for (int left = in.hasMore() ? in.index() : 0; left > 0; left--) {
+      byStream.put(in.natural(), RowPace.readCloses(in));
+    }
+    return new Pace(stops, byStream, rows);
   }
 }

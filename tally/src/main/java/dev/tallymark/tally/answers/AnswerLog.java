@@ -278,6 +278,17 @@ final class AnswerLog {
     }
   }
 
+  /**
+   * It has been given all of another node's log, which had come so far. That is saved at once,
+   * since no twin states the progress of a program that is suspended.
+   */
+  void progressedAsCopied(long through) {
+    if (through > progress()) {
+      progressed(Time.NEVER, through);
+      save();
+    }
+  }
+
   /** Whether it lacks answers of earlier runs, which the present run will not give again. */
   boolean hasGap() {
     return progress() < resumedFrom;

@@ -278,8 +278,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
   private boolean takeMessage() {
     Optional<BackfillFlow> next =
         oldestFirst
-            .next(flows.values(), stateBytes, context.host.clock().steadyMillis())
-            .filter(this::hasMemoryFor);
+            .next(flows.values(), this::hasMemoryFor, stateBytes, context.host.clock().steadyMillis());
     try {
       next.ifPresent(BackfillFlow::takeNext);
     } catch (In.Malformed e) {
@@ -290,7 +289,7 @@ final class BackfillCohort implements BackfillFlow.Owner {
   }
 
   private boolean hasMemoryFor(BackfillFlow flow) {
-    return context.budgets.stoppedAt(flow.horizon()).noneMatch(this::has);
+    return context.budgets.stoppedAt(flow.reach()).noneMatch(this::has);
   }
 
   /** The twin offers a shared item to every reader of its extract, and others have had these. */

@@ -1,4 +1,6 @@
 package dev.tallymark.tally.twin;
+import dev.tallymark.node.link.Reach;
+import java.util.Comparator;
 
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
@@ -43,6 +45,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   private ProgramSet members;
   private @Nullable Coverage unpublished;
   private long horizon;
+  private Reach reach;
   private long heardAt;
   private boolean ended;
 
@@ -57,7 +60,14 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
     queue = new FlowQueue(heardAt);
     Coverage.Cursor coverage = frontier.coverage(depot).cursor();
     horizon = programs.stream().mapToLong(id -> coverage.of(id).horizon()).min().orElseThrow();
+    Coverage.Cursor again = frontier.coverage(depot).cursor();
+    reach = programs.stream().map(again::of).min(Comparator.comparingLong(Reach::position)).orElseThrow();
     link = new Inlink(host, route, this);
+  }
+
+  /** The part of the log that the twin has taken from it. */
+  Reach reach() {
+    return reach;
   }
 
   String depot() {
@@ -144,6 +154,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
   public void sealed(byte[] bytes) {
     DepotClaim claim = frontier.decode(bytes);
     horizon = claim.current() ? Time.FOR_EVER : claim.coverage().usual().horizon();
+    reach = claim.coverage().usual();
     owner.afterTaken(() -> apply(claim));
   }
 

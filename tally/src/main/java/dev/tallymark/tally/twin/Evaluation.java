@@ -1,4 +1,5 @@
 package dev.tallymark.tally.twin;
+import java.io.DataInputStream;
 import dev.tallymark.engine.Pages;
 
 import static java.util.Objects.requireNonNull;
@@ -52,6 +53,7 @@ final class Evaluation implements InputOwner {
   private final Keeper keeper;
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
+  private final PackedAnswers packedAnswers;
   private long backlog;
   private long ballast;
   private long weighAt;
@@ -79,6 +81,7 @@ final class Evaluation implements InputOwner {
     this.planned = planned;
     this.leash = leash;
     gauge = Gauge.of(planned);
+    packedAnswers = new PackedAnswers(leash.pages());
     boolean restoring = saved.hasNext();
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -182,6 +185,16 @@ final class Evaluation implements InputOwner {
     leash.stop(reason);
   }
 
+  void restorePackedAnswers(DataInputStream in) throws IOException {
+    // As much as its input explained before. Otherwise their pages could not go to disk.
+    packedAnswers.restore(in, bytes -> leash.earn(bytes / BYTES_A_TUPLE));
+    weigh();
+  }
+
+  PackedAnswers packedAnswers() {
+    return packedAnswers;
+  }
+
   Gauge gauge() {
     return gauge;
   }
@@ -261,7 +274,7 @@ final class Evaluation implements InputOwner {
   }
 
   private long ownBytes() {
-    return stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
+    return packedAnswers.bytes() + stages.values().stream().mapToLong(stage -> stage.engine().stateBytes()).sum();
   }
 
   /** The tuples taken since it was last at rest. */
@@ -313,7 +326,7 @@ final class Evaluation implements InputOwner {
     return stages.values().stream().map(stage -> stage.engine().beginSave()).toList();
   }
 
-  private void weigh() {
+  void weigh() {
     long queued = 0;
     for (TallyStage stage : stages.values()) {
       queued += stage.engine().queuedBytes();
@@ -324,6 +337,6 @@ final class Evaluation implements InputOwner {
   }
 
   private long unpagedBytes() {
-    return stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
+    return packedAnswers.unpagedBytes() + stages.values().stream().mapToLong(stage -> stage.engine().unpagedBytes()).sum();
   }
 }

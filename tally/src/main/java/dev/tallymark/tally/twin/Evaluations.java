@@ -1,4 +1,8 @@
 package dev.tallymark.tally.twin;
+import java.util.TreeSet;
+import java.io.OutputStream;
+import java.io.DataOutputStream;
+import java.io.DataInputStream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -55,6 +59,10 @@ final class Evaluations {
   private final TreeMap<Long, Evaluation> running = new TreeMap<>();
   private final TreeMap<Long, Suspended> suspended = new TreeMap<>();
   private final Map<Long, Meters> lastMeters = new HashMap<>();
+
+  /** Those that have stopped since the last checkpoint, and whose packed answers went with them. */
+  private final Set<Long> lostAnswers = new TreeSet<>();
+
 
   /** Those that may have something to do. A turn visits no others. */
   private final RunQueue awake =
@@ -316,6 +324,48 @@ final class Evaluations {
         .toBytes();
   }
 
+  /** Whether a checkpoint must end with the section of {@link #writePackedAnswers}. */
+  boolean hasPackedAnswers() {
+    return !lostAnswers.isEmpty() || all().stream().anyMatch(one -> !one.packedAnswers().isEmpty());
+  }
+
+  /**
+   * A program that has lost its packed answers may have been saved already, and would not derive
+   * them again. So it stays suspended.
+   */
+  void writePackedAnswers(OutputStream section) throws IOException {
+    var out = new DataOutputStream(section);
+    List<Suspended> lost =
+        lostAnswers.stream()
+            .map(id -> suspended.getOrDefault(id, new Suspended(id, "it has been removed")))
+            .toList();
+    byte[] head = new Out().list(lost, Suspended::write).toBytes();
+    lostAnswers.clear();
+    out.writeInt(head.length);
+    out.write(head);
+    for (Evaluation one : all()) {
+      if (!one.packedAnswers().isEmpty()) {
+        out.writeBoolean(true);
+        out.writeLong(one.program().id());
+        one.packedAnswers().write(out);
+      }
+    }
+    out.writeBoolean(false);
+  }
+
+  private void restorePackedAnswers(InputStream section) throws IOException {
+    var in = new DataInputStream(section);
+    List<Suspended> lost = new In(in.readNBytes(in.readInt())).list(Suspended::read);
+    while (in.readBoolean()) {
+      if (running.get(in.readLong()) instanceof Evaluation one) {
+        one.restorePackedAnswers(in);
+      } else {
+        PackedAnswers.skip(in);
+      }
+    }
+    lost.forEach(one -> suspend(one.program(), one.reason()));
+  }
+
   /** Returns the programs that were left out, and start afresh. */
   List<Long> restore(Iterator<InputStream> sections) throws IOException {
     var in = new In(sections.next().readAllBytes());
@@ -329,6 +379,9 @@ final class Evaluations {
     }
     for (Deployment program : leftOut) {
       start(program, Collections.emptyIterator());
+    }
+    if (sections.hasNext()) {
+      restorePackedAnswers(sections.next());
     }
     return leftOut.stream().map(Deployment::id).toList();
   }
@@ -408,6 +461,9 @@ final class Evaluations {
     unfiled.remove(program);
     Evaluation evaluation = requireNonNull(running.remove(program));
     backlogged.remove(evaluation);
+    if (!evaluation.packedAnswers().isEmpty()) {
+      lostAnswers.add(program);
+    }
     extracts.remove(evaluation.planned());
     arrangements.remove(program);
     evaluation.leash().release();

@@ -1,4 +1,5 @@
 package dev.tallymark.tally.twin;
+import dev.tallymark.seal.Cut;
 
 import static java.util.Objects.requireNonNull;
 
@@ -359,13 +360,19 @@ final class Frontier implements DepotSource.Owner {
     return coverage(depot).of(program).position();
   }
 
-  /** The earliest close among all depots, heard or not. */
-  long slowest(long program) {
-    return sources.values().stream()
-        .filter(source -> !cuts().isWrittenOff(source.depot()))
-        .mapToLong(source -> source.coverage().of(program).horizon())
-        .min()
-        .orElse(Time.FOR_EVER);
+  /**
+   * The earliest close of a stream among all depots, heard or not. The program's cut may be
+   * further, since it also has the closes of depots that are switched off.
+   */
+  long slowest(long program, int stream) {
+    long heard =
+        sources.values().stream()
+            .filter(source -> !cuts().isWrittenOff(source.depot()))
+            .mapToLong(source -> source.coverage().of(program).mark(stream).through())
+            .min()
+            .orElse(Time.FOR_EVER);
+    Cut cut = cuts.of(program);
+    return stream < cut.streams() ? Math.max(heard, cut.through(stream)) : heard;
   }
 
   void stop() {

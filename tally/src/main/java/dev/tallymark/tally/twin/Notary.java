@@ -1,4 +1,7 @@
 package dev.tallymark.tally.twin;
+import static java.util.Objects.requireNonNull;
+import java.util.TreeSet;
+import java.util.Set;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.node.link.Item;
@@ -27,7 +30,23 @@ import java.util.function.LongUnaryOperator;
  */
 final class Notary {
   /** {@code progress} is what its program had reached before, and may not pass while it waits. */
-  private record Held(Item.Derived answer, long progress) {}
+  record Held(Item.Derived answer, long progress) {
+    /** About what it takes on the heap. */
+    long bytes() {
+      long bytes = HELD_BYTES + answer.tuple().values().length;
+      for (Need.Part part : answer.tuple().need().parts()) {
+        int names = part.depots() instanceof Depots.Named named ? named.names().size() : 0;
+        bytes += (long) PART_BYTES * (1 + names);
+      }
+      return bytes;
+    }
+  }
+
+  private static final int HELD_BYTES = 160;
+  private static final int PART_BYTES = 56;
+
+  /** A program's held answers are packed when they take this much, which fills about a page. */
+  private static final long MOST_LOOSE_BYTES = 1 << 20;
 
   private record Close(String depot, int stream) {}
 
@@ -35,6 +54,10 @@ final class Notary {
   private final WriteOffFence fence;
   private final Outbox answers;
   private final Map<Long, List<Held>> held = new TreeMap<>();
+  
+  /** The programs that may have {@link PackedAnswers}. */
+  private final Set<Long> packing = new TreeSet<>();
+
   private final LongUnaryOperator reached;
   private final Evaluations evaluations;
   private final DisclosureQueue undisclosed;
@@ -83,8 +106,37 @@ final class Notary {
 
   /** To be called when the frontier has moved. */
   void retry() {
-    held.values().forEach(waiting -> waiting.removeIf(this::release));
+    held.forEach(
+        (program, waiting) -> {
+          if (waiting.removeIf(this::release)) {
+            long left = waiting.stream().mapToLong(Held::bytes).sum();
+            evaluations.get(program).ifPresent(one -> one.packedAnswers().setLooseBytes(left));
+          }
+        });
     held.values().removeIf(List::isEmpty);
+  }
+
+  /** Lets a few of each program's packed answers leave, and says whether it looked at any. */
+  boolean retryPacked() {
+    boolean any = false;
+    for (Evaluation evaluation : packers()) {
+      long program = evaluation.program().id();
+      List<Held> some =
+          undisclosed.isFullFor(program)
+              ? List.of()
+              : evaluation.packedAnswers().takeSome(frontier.cuts().of(program));
+      some.forEach(one -> add(one.answer, one.progress));
+      if (!some.isEmpty()) {
+        evaluation.weigh();
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private List<Evaluation> packers() {
+    packing.removeIf(id -> evaluations.get(id).map(one -> one.packedAnswers().isEmpty()).orElse(true));
+    return packing.stream().flatMap(id -> evaluations.get(id).stream()).toList();
   }
 
   /** The most progress that may be reported, for the programs that have answers here. */
@@ -93,6 +145,7 @@ final class Notary {
     held.forEach(
         (program, waiting) ->
             waiting.forEach(one -> limits.merge(program, one.progress, Math::min)));
+    packers().forEach(one -> limits.merge(one.program().id(), one.packedAnswers().limit(), Math::min));
     return limits;
   }
 
@@ -123,15 +176,32 @@ final class Notary {
   }
 
   void restore(In in) {
+    packing.addAll(evaluations.ids());
     for (Item item : Item.readAll(in.bytes())) {
       if (item instanceof Item.Derived answer && evaluations.get(answer.program()).isPresent()) {
-        hold(new Held(answer, Time.NEVER));
+        keep(new Held(answer, Time.NEVER));
       }
     }
   }
 
   private void hold(Held one) {
+    keep(one);
+    long program = one.answer.program();
+    if (evaluations.get(program).orElse(null) instanceof Evaluation evaluation
+        && evaluation.packedAnswers().looseBytes() > MOST_LOOSE_BYTES) {
+      evaluation.packedAnswers().add(requireNonNull(held.remove(program)), frontier.cuts().of(program));
+      evaluation.packedAnswers().setLooseBytes(0);
+      packing.add(program);
+      evaluation.weigh();
+    }
+  }
+
+  private void keep(Held one) {
     held.computeIfAbsent(one.answer.program(), _ -> new ArrayList<>()).add(one);
+    evaluations
+        .get(one.answer.program())
+        .map(Evaluation::packedAnswers)
+        .ifPresent(packed -> packed.setLooseBytes(packed.looseBytes() + one.bytes()));
   }
 
   private boolean release(Held one) {

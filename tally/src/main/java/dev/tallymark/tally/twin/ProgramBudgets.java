@@ -1,4 +1,9 @@
 package dev.tallymark.tally.twin;
+import dev.tallymark.node.link.RowPace;
+import dev.tallymark.node.link.Reach;
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.Collections;
 
 import dev.tallymark.node.Kennel;
 import dev.tallymark.node.Leash;
@@ -51,19 +56,31 @@ final class ProgramBudgets {
       holdDominantAuthor(busy);
     }
     var stops = new TreeMap<Long, Long>();
+    var byStream = new TreeMap<Long, SortedMap<Long, Long>>();
     if (kennel.isCrowded()) {
       // It can forget nothing until the slowest depot has closed, and the others' logs will keep.
       evaluations.all().stream()
-          .filter(one -> one.leash().crowds())
-          .map(one -> one.program().id())
-          .forEach(program -> stops.put(program, OldestFirst.leadOf(frontier.slowest(program))));
-      stops.values().removeIf(stop -> stop == Time.FOR_EVER);
+          .filter(one -> one.leash().crowds() && !isHeld(one.program().id()))
+          .forEach(one -> byStream.put(one.program().id(), stopsOf(one)));
+      byStream.values().removeIf(Map::isEmpty);
+      byStream.forEach((program, some) -> stops.put(program, Collections.max(some.values())));
     }
     held.forEach(program -> stops.put(program, Pace.HELD));
-    boolean changed = !stops.equals(pace.stops());
-    pace = new Pace(stops);
+    var newer = new Pace(stops, byStream, RowPace.FREE);
+    boolean changed = !newer.stopsProgramsAs(pace);
+    pace = newer;
     frontier.terms().set(pace);
     return changed;
+  }
+
+  /** For each stream that the program reads, unless every depot has closed it for ever. */
+  private SortedMap<Long, Long> stopsOf(Evaluation evaluation) {
+    var stops = new TreeMap<Long, Long>();
+    for (int stream : evaluation.planned().streams()) {
+      stops.put((long) stream, OldestFirst.leadOf(frontier.slowest(evaluation.program().id(), stream)));
+    }
+    stops.values().removeIf(stop -> stop == Time.FOR_EVER);
+    return stops;
   }
 
   boolean needsReview() {
@@ -74,10 +91,10 @@ final class ProgramBudgets {
     return held.contains(program);
   }
 
-  /** The programs that have no memory for what a depot has after this close. */
-  Stream<Long> stoppedAt(long close) {
+  /** The programs that have no memory for what a depot has after this part of its log. */
+  Stream<Long> stoppedAt(Reach reach) {
     return pace.stops().keySet().stream()
-        .filter(program -> !isHeld(program) && !pace.allows(program, close));
+        .filter(program -> !isHeld(program) && !pace.allows(program, reach.horizon(), reach.marks()));
   }
 
   boolean waitsForMemory(long program) {

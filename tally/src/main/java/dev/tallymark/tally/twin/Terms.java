@@ -15,11 +15,11 @@ final class Terms {
 
   /** A depot that is free hears of it with its next acknowledgement, and one that waits at once. */
   void set(Pace programs) {
-    update(new Pace(programs.stops(), pace.rows()));
+    update(programs.withRows(pace.rows()));
   }
 
   void setRowPace(RowPace rows) {
-    update(new Pace(pace.stops(), rows));
+    update(pace.withRows(rows));
   }
 
   RowPace rowPace() {

@@ -286,9 +286,7 @@ public final class Twin {
    * hold the only copy of their state (I8).
    */
   public List<Long> suspendedAlone() {
-    return fleet.isReplayable()
-        ? List.of()
-        : evaluations.suspended().stream()
+    return evaluations.suspended().stream()
             .map(Suspended::program)
             .filter(program -> !isSuspendedEverywhere.test(program))
             .toList();
@@ -402,6 +400,10 @@ public final class Twin {
     boolean atRest = evaluations.areAtRest();
     leaving.forEach(Runnable::run);
     leaving.clear();
+    if (notary.retryPacked()) {
+      evaluations.noteChange();
+      turn.within(0);
+    }
     undisclosed.flush();
     if (evaluations.all().size() != programs.size() || frontier.mustReorderRows()) {
       checkpoints.touch();

@@ -1,0 +1,94 @@
+package dev.tallymark.engine.arrange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.engine.Pages;
+import dev.tallymark.engine.Values;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ArrangedWeightTest {
+  private static final String MISSING =
+      """
+      .decl out(p: symbol, t: time)
+      .output out
+      out(p, t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 2 }.""";
+
+  private static final int KEYS = 100;
+
+  private final Arrangement rows =
+      new ArrangedRig(MISSING, LocalWork.AT_DEPOTS, new ArrangementLimits(6, 128, 8, 8, 16, 8, 64))
+          .rowsOf("scan");
+
+  @Test
+  void aKeyThatKeepsComingBackButHasFewRowsGetsNoIndex() {
+    for (long time = 0; time < 300; time++) {
+      scanEachKey(time);
+      while (rows.dropOldestBelow(time - 2)) {}
+      assertThat(indexOfFirstKey()).isNull();
+    }
+  }
+
+  @Test
+  void anIndexIsWeighedByItsLeavesAndGivenUpWhenFewRowsAreLeft() {
+    for (long time = 0; time < 127; time++) {
+      scanEachKey(time);
+    }
+    long before = rows.heapBytes();
+    scanEachKey(127);
+    assertThat(rows.heapBytes() - before).isGreaterThan(30L * 128 * KEYS - 20_000);
+    assertThat(indexOfFirstKey()).isNotNull();
+
+    while (rows.dropOldestBelow(125)) {}
+    assertThat(indexOfFirstKey()).isNull();
+    assertThat(rows.heapBytes()).isLessThan(before);
+  }
+
+  @Test
+  void theFilterOfALargeWatchLiesInItsProgramsPages() {
+    var taken = new long[1];
+    var pages =
+        new Pages() {
+          @Override
+          public MemorySegment take() {
+            taken[0] += Pages.pageBytes();
+            return Pages.HEAP.take();
+          }
+
+          @Override
+          public void give(MemorySegment page) {
+            taken[0] -= Pages.pageBytes();
+          }
+        };
+    KeyWatch watch = rows.watches().open(300_000, 10, pages);
+    new SplittableRandom(1).longs(100_000).forEach(watch::add);
+
+    assertThat(watch.bytes()).isPositive().isEqualTo(taken[0]);
+    assertThat(rows.watches().unreservedBytes()).isZero();
+    rows.watches().close(watch);
+    assertThat(taken[0]).isZero();
+  }
+
+  @Test
+  void theFirstMemberOfAGroupIsNotBilledForTheRoomOfOthers() {
+    KeyWatch watch = rows.watches().open(1 << 12, 10);
+    watch.add(1);
+
+    assertThat(watch.bytes()).isEqualTo(2 * 8 << 10);
+    assertThat(rows.watches().unreservedBytes()).isEqualTo(3 * 8 << 10);
+  }
+
+  private void scanEachKey(long time) {
+    for (int key = 0; key < KEYS; key++) {
+      rows.append(Values.encode(List.of("C" + key, time)));
+    }
+  }
+
+  private @Nullable TimeIndex indexOfFirstKey() {
+    return rows.indexOf(rows.findKey(Values.encode(List.of("C0"))));
+  }
+}

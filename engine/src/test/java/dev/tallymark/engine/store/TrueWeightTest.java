@@ -1,0 +1,81 @@
+package dev.tallymark.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.engine.Pages;
+import dev.tallymark.seal.Depots;
+import dev.tallymark.seal.Need;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a store keeps beside its rows goes into pages, or else is weighed as it is. */
+class TrueWeightTest {
+  private static final int ROWS = 100_000;
+  private static final long DAY = 86_400_000;
+
+  private final Rows rows = new Rows(1, Pages.HEAP);
+
+  @Test
+  void needsOfSeveralPartsLieInPages() {
+    var needs = new Needs(rows);
+    for (int i = 0; i < ROWS; i++) {
+      int row = rows.allocate();
+      needs.set(row, needOf(row, 1 + row % 3, "d" + row % 600));
+    }
+
+    assertThat(needs.unpagedBytes()).isLessThan(8L * ROWS);
+    for (int row = 1; row <= ROWS; row++) {
+      assertThat(needs.get(row)).isEqualTo(needOf(row, 1 + row % 3, "d" + row % 600));
+    }
+    needs.forget(ROWS);
+    assertThat(needs.get(ROWS)).isEqualTo(Need.NOTHING);
+  }
+
+  @Test
+  void needsThatFitNoPageAreWeighedByTheirPartsAndNames() {
+    var needs = new Needs(rows);
+    for (int i = 0; i < ROWS; i++) {
+      int row = rows.allocate();
+      needs.set(row, needOf(row, 2, "d" + row));
+    }
+
+    assertThat(needs.unpagedBytes()).isGreaterThan(260L * ROWS);
+    assertThat(needs.get(ROWS)).isEqualTo(needOf(ROWS, 2, "d" + ROWS));
+  }
+
+  @Test
+  void deadlinesThatLieWeeksApartByTurnsAreStowed() {
+    assertThat(heapBytesOfRowsDue(row -> row + row % 3 * 30 * DAY)).isLessThan(4L * ROWS);
+  }
+
+  @Test
+  void deadlinesThatShareNoRunAreWeighedAsTheyAre() {
+    assertThat(heapBytesOfRowsDue(row -> row * 30 * DAY)).isGreaterThan(90L * ROWS);
+  }
+
+  /** It also checks that they leave in order, and that they weigh nothing then. */
+  private long heapBytesOfRowsDue(IntToLongFunction deadline) {
+    var cellar = new Cellar(rows, Pages.HEAP);
+    var heap = new RowHeap(cellar);
+    for (int i = 0; i < ROWS; i++) {
+      int row = rows.allocate();
+      heap.add(deadline.applyAsLong(row), row);
+    }
+    long bytes = cellar.unpagedBytes();
+    while (heap.sweep(row -> row % 2 == 0, 1_000) >= 1_000) {}
+    long[] times =
+        IntStream.range(0, heap.size()).mapToLong(_ -> deadline.applyAsLong(heap.takeFirst())).toArray();
+    assertThat(times).hasSize(ROWS / 2).isSorted();
+    assertThat(cellar.bytes()).isZero();
+    return bytes;
+  }
+
+  private static Need needOf(int row, int parts, String depot) {
+    return Need.of(
+        IntStream.range(0, parts)
+            .mapToObj(stream -> new Need.Part(stream, 7L * row * stream - 5, Depots.named(List.of(depot))))
+            .toList());
+  }
+}

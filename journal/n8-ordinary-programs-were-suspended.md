@@ -1,0 +1,14 @@
+# N8: ordinary programs were suspended, or stayed so
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| Programs were suspended for memory while the disk had room | The filters of watched keys could not spill, and a group's filter, with room for four times all programs' keys, was billed to its first member | Large filters lie in the program's pages and have no group. A member pays for the room that it reserves, and the arrangement for the rest. Needs and waiting rows go into pages sooner | `ArrangedWeightTest` |
+| So were programs that kept nothing | A lower lane gave way however little it held | A lane with under 3% of the quota does not | `KennelTest` |
+| A program was suspended for its output when a silent depot came back | Each rest cut its savings to twice its state | Each candidate that waits keeps what one input earned | `NeedlessSuspensionTest` |
+| A twin that alone had suspended a program was never mended, and was copied | It was repaired only where facts expire | It is always repaired, and counts as no copy until then. If the other twin runs the program but cannot be copied, the program is evaluated afresh | the same |
+| After a lost disk a suspended program could not be resumed | A copied log left its progress to the twins, which state none for such a program | The copy takes the lender's progress, and saves it | the same |
+
+**Cost.** Each watch of over 65,536 keys tests every row of its arrangement. A lone suspension now costs a copy of the twin, and holds up a move of its shard, without retention too.
+The memory quota can be exceeded by 3% of itself for each lower lane.
+
+**Not mended.** If each twin has suspended a different program, and that program's first facts have expired or a site is written off, an operator still has to resume it.

@@ -1,0 +1,70 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** While room is short, depots wait for the slowest. That one must never be made to wait. */
+class CrowdedPaceTest {
+  private static final long MIB = 1 << 20;
+  private static final long DAY = 24 * HOUR;
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 1, 1, Quotas.DEFAULT, _ -> 15 * MIB);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDepotThatHasLeftHoldsNobodyBack(boolean arranged) {
+    Deployment missing = crowd(arranged);
+    fleet.close(Time.FOR_EVER, "d001");
+    for (int hour = 1; hour <= 3; hour++) {
+      fleet.close(hour * HOUR, "d000");
+    }
+    fleet.settle();
+
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatIsClosedAheadHoldsNobodyBack(boolean arranged) {
+    Deployment missing = crowd(arranged);
+    fleet.closeOneStream("packed", 30 * DAY, "d001");
+    for (int hour = 1; hour <= 3; hour++) {
+      fleet.close(hour * HOUR, "d000", "d001");
+    }
+    fleet.settle();
+
+    assertThat(fleet.progressOf("t0", missing)).isEqualTo(3 * HOUR);
+  }
+
+  /** Fills three quarters of the disk that the program's state may have. */
+  private Deployment crowd(boolean arranged) {
+    String source = arranged ? ScriptedFleet.example("missing") : ScriptedFleet.unarrangedMissing();
+    Deployment missing = fleet.deploy("missing", source);
+    for (int batch = 1; batch <= 50; batch++) {
+      String name = " is a long name.".repeat(14) + batch;
+      fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> i + name).toList(), "d000", batch, "arrive");
+      fleet.close(batch, "d000", "d001");
+      fleet.world.run(100);
+    }
+    fleet.settle();
+    long onDisk = fleet.tally("t0").disk().scratchBytes();
+    assertThat(onDisk).isPositive();
+    fleet.tally("t0").disk().setScratchCapacity(onDisk / 3 * 4);
+    fleet.settle();
+    return missing;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.seal.Time;
+import dev.tallymark.tally.Tally;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fault that has ended leaves no ordinary program suspended, or beyond resuming. */
+class NeedlessSuspensionTest {
+  private static final List<Object> LOST = List.of("lost", "d000", HOUR);
+
+  private static final String MANY_ROWS_FOR_EACH_LAST_SCAN =
+      """
+      .decl last(p: symbol, t: time)
+      .output last
+      last(p, t) :- scan{parcel: p, at: t, signer: n}, n != "nobody",
+        !{ scan{parcel: p, at: u, signer: m}, m != "nobody", t < u, u <= t + 1 }.
+      .decl notify(p: symbol, t: time, n: number)
+      .output notify
+      notify(p, t, n) :- last(p, t), n = range(0, 20).
+      """;
+
+  private final Set<String> withoutMemory = new HashSet<>();
+
+  @Test
+  void candidatesKeepWhatTheyEarnedWhileADepotIsSilent() {
+    var fleet = new ScriptedFleet(2, 1, 1, new Quotas(Quotas.DEFAULT.work(), 256 << 10, 40), _ -> 1 << 30);
+    Deployment notify = fleet.deploy("notify", MANY_ROWS_FOR_EACH_LAST_SCAN);
+    for (int hour = 1; hour <= 5; hour++) {
+      String name = "P" + hour + "-";
+      fleet.scans(IntStream.range(0, 1_000).mapToObj(i -> name + i).toList(), "d000", hour * HOUR, "arrive");
+      fleet.close(hour * HOUR + 1, "d000");
+      fleet.settle();
+    }
+    fleet.close(5 * HOUR + 1, "d001");
+    fleet.settle();
+
+    assertThat(fleet.tally("t0").node().suspended(notify)).isEmpty();
+    assertThat(fleet.progressOf("t0", notify)).isEqualTo(5 * HOUR + 1);
+  }
+
+  @Test
+  void aTwinThatAloneHasSuspendedAProgramIsMendedThoughNoFactExpires() {
+    ScriptedFleet fleet = twins();
+    withoutMemory.add("t0");
+    restart(fleet, "t0");
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.world.run(25_000);
+    withoutMemory.clear();
+    restart(fleet, "t0");
+    fleet.world.run(60_000);
+    fleet.tally("t1").crash();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
+  }
+
+  @Test
+  void twinsThatHaveEachSuspendedAnotherProgramEvaluateThemAfresh() {
+    ScriptedFleet fleet = twins();
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    Deployment quiet = fleet.deploy("quiet", ScriptedFleet.QUIET);
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.tally("t0").watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
+    fleet.tally("t1").watchWith(new VerdictTest.Blaming(Set.of(quiet.mark())));
+    List.of("t0", "t1").forEach(node -> restart(fleet, node));
+    fleet.world.run(90_000);
+    assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+    fleet.tally("t1").crash();
+    fleet.close(30 * HOUR, "d000");
+
+    assertThat(fleet.answers("t0", missing)).containsExactly(LOST);
+  }
+
+  @Test
+  void aNodeThatHasLostItsDiskCopiesTheProgressOfASuspendedProgram() {
+    ScriptedFleet fleet = twins();
+    Deployment missing = fleet.deploy("missing", ScriptedFleet.example("missing"));
+    fleet.scan("lost", "d000", HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000");
+    fleet.settle();
+    for (String node : List.of("t0", "t1")) {
+      fleet.tally(node).watchWith(new VerdictTest.Blaming(Set.of(missing.mark())));
+      restart(fleet, node);
+    }
+    fleet.world.run(45_000);
+    assertThat(fleet.tally("t0").node().suspended(missing)).isPresent();
+    fleet.wipeAndStart("t1");
+    fleet.world.run(30_000);
+    restart(fleet, "t1");
+    fleet.settle();
+
+    assertThat(fleet.progressOf("t1", missing)).isEqualTo(30 * HOUR);
+  }
+
+  private ScriptedFleet twins() {
+    return new ScriptedFleet(1, 2, 1, Quotas.DEFAULT, node -> withoutMemory.contains(node) ? 0 : 1 << 30);
+  }
+
+  private static void restart(ScriptedFleet fleet, String node) {
+    fleet.tally(node).crash();
+    fleet.tally(node).start();
+  }
+}
