@@ -59,6 +59,11 @@ final class Committed implements CommittedLog {
   }
 
   @Override
+  public long newest() {
+    return log.newest(length());
+  }
+
+  @Override
   public long firstFor(long since) {
     return Math.min(log.firstFor(since), length());
   }

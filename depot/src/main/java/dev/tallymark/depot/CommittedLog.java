@@ -48,6 +48,11 @@ public interface CommittedLog {
     return start();
   }
 
+  /** The latest clock of a fact in the log, or finite close. */
+  default long newest() {
+    return prefix(length()).horizon();
+  }
+
   /** A program's earliest state in the log that the log goes on from. */
   default Optional<Readers.Snapshot> state(long program) {
     return Optional.empty();

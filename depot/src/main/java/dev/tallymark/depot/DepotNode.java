@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.node.link.RevisionReport;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.depot.disclose.Account;
@@ -70,6 +72,7 @@ public final class DepotNode implements Depot {
     host.network().listen(Topic.PAIR, this::receive);
     host.network().listen(Topic.SITE, this::receiveTime);
     LogEndReplies.serve(host, catalog, committed);
+    RevisionReport.serve(host, catalog, () -> false, (_, _) -> {});
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }

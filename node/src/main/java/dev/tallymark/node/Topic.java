@@ -41,5 +41,7 @@ public enum Topic {
   /** Between a tally node and a depot's owner: where its log ends, when a question is asked. */
   LOG_END,
   /** Between tally nodes: whether a question is complete, and that its node lives. */
-  QUESTION
+  QUESTION,
+  /** From a tally node to any other node, and back: which replacements that one has heard of. */
+  REVISIONS
 }

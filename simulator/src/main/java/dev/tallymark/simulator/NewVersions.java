@@ -120,6 +120,7 @@ final class NewVersions {
         outcome ->
             !(outcome instanceof ReplaceOutcome.Silent
                 || outcome instanceof ReplaceOutcome.Unsure
+                || outcome instanceof ReplaceOutcome.TooFewDepots
                 || outcome instanceof ReplaceOutcome.Unknown
                 || outcome instanceof ReplaceOutcome.Refused),
         outcome -> {
@@ -130,7 +131,7 @@ final class NewVersions {
                   at.orElse(time) == time, "a version begins when it was asked to", outcome);
               counts.merge(kind + " made", 1L, Long::sum);
             }
-            case ReplaceOutcome.TooLate _ -> counts.merge(kind + " too late", 1L, Long::sum);
+            case ReplaceOutcome.TooLate _, ReplaceOutcome.Closed _ -> counts.merge(kind + " too late", 1L, Long::sum);
             case ReplaceOutcome.CannotStart _ ->
                 counts.merge(kind + " that cannot start", 1L, Long::sum);
             default -> {}

@@ -107,6 +107,7 @@ final class Subscriber {
     private final Tally.Subscription subscription;
     private final Set<Judge.Row> seen = new HashSet<>();
     private long told = Time.NEVER;
+    private boolean syncing;
 
     Connection(Machine<Node.AtTally> machine, Tally tally) {
       this.machine = machine;
@@ -127,10 +128,23 @@ final class Subscriber {
     }
 
     private void poll() {
-      if (connection != this) {
+      if (connection != this || syncing) {
         return;
       }
       List<Tally.Event> events = subscription.poll(dice.among(List.of(1, 3, 100)));
+      if (events.isEmpty()) {
+        ended |= subscription.ended();
+      } else {
+        syncing = true;
+        subscription.whenDurable(() -> receive(events));
+      }
+    }
+
+    private void receive(List<Tally.Event> events) {
+      syncing = false;
+      if (connection != this) {
+        return;
+      }
       for (Tally.Event event : events) {
         // The rest of a batch may be lost with its connection.
         if (restlessness > 0 && dice.percent(3)) {
@@ -141,9 +155,7 @@ final class Subscriber {
         take(event);
       }
       ended |= subscription.ended();
-      if (!events.isEmpty()) {
-        pollSoon();
-      }
+      pollSoon();
     }
 
     private void take(Tally.Event event) {

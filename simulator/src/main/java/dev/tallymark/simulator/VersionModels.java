@@ -88,8 +88,12 @@ final class VersionModels {
             .reduce(Time.FOR_EVER, Math::min);
     boolean early =
         from != Time.NEVER && model.coveredBy(from).contains(row) && model.hasExactStamps();
-    return (model.coveredBy(until).contains(row) && !early)
-        || model.coveredBy(Time.NEVER).contains(row);
+    if (model.coveredBy(Time.NEVER).contains(row)) {
+      // It follows from tables alone, so it is the version's if that is ever in force.
+      Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
+      return Math.max(from, last.requestedStart().start()) < until;
+    }
+    return model.coveredBy(until).contains(row) && !early;
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {

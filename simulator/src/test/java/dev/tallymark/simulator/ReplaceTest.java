@@ -211,6 +211,7 @@ class ReplaceTest {
   void aTableThatHasGivenAnAnswerIsPastItsOwnTime() {
     putRegions("north", "south", Time.NEVER);
     deploy("named", NAMED);
+    fleet.close(100, "d000", "d001");
     assertThat(putRegions("north", "west", 100)).isEqualTo(done(100, "named"));
 
     assertThat(putRegions("north", "east", 100)).isEqualTo(tooLate("named", 101));
@@ -221,6 +222,8 @@ class ReplaceTest {
   void aFenceHoldsTheStaticAnswersOfALaterVersion() {
     putRegions("north", "south", Time.NEVER);
     Deployment program = deploy("named", NAMED);
+    fleet.close(100, "d000", "d001");
+    fleet.settle();
     Runnable heal =
         fleet.world.network().lose(one -> one.topic() == Topic.FLOW && one.to().equals("t2"));
     assertThat(putRegions("north", "west", 100)).isEqualTo(done(100, "named"));

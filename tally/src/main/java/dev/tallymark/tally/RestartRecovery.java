@@ -1,75 +1,197 @@
 package dev.tallymark.tally;
 
-import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Fleet;
-import dev.tallymark.node.fleet.Planned;
-import dev.tallymark.seal.Cut;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.Answers;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.Clock;
+import dev.tallymark.seal.Cut;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.question.DepotLogs;
-import java.util.HashMap;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.function.Function;
+import dev.tallymark.node.fleet.Genesis;
 import java.util.HashSet;
 import java.util.List;
+import dev.tallymark.node.link.LogEnd;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.tally.question.Questions;
+import dev.tallymark.seal.Roster;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import dev.tallymark.node.fleet.Site;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import dev.tallymark.seal.Time;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
 
 /**
- * Tells whether this node has again the progress that an earlier life of it may have delivered. The
- * disk cannot say, since it may be empty or an old copy. But closes only grow, so what the depots
- * have closed at any moment after the start is far enough.
+ * Tells how far subscribers may have come that this node's logs know nothing of: those of its own
+ * earlier lives, and those of tally nodes that have been removed. The disk cannot say, since it may
+ * be empty or an old copy. But whatever they had follows from the depots' logs as those are at any
+ * later moment. So it asks each depot once, and vouches for a program that has given all of that
+ * here again (I4).
  */
 final class RestartRecovery {
-  private final Consumer<Consumer<DepotLogs>> depots;
+  private static final long ASK_AGAIN_MILLIS = 1_000;
+
+  /** Each drain repeats the closes of all depots to every twin. */
+  private static final int MAX_DRAINS = 32;
+
+  /** A drain that has lasted so long gives way to others, and is begun again if need be. */
+  private static final long DRAIN_MILLIS = 6_000;
+
+  private final Clock clock;
+  private final Catalog catalog;
+  private final Genesis genesis;
+  private final Supplier<Questions> questions;
   private final Function<Deployment, Planned> plans;
   private final Answers answers;
 
-  /** By stream, the least close that any depot has told of. */
-  private final Map<Integer, Long> closed = new HashMap<>();
+  /** Programs with later origins had no subscriber that is unknown here. */
+  private long lastDoubtfulOrigin = Long.MAX_VALUE;
 
-  /** The origins of the programs that have come that far. */
+  private int removedNodes;
+  private List<String> tallies;
+
+  /** The first reply of each depot since then. */
+  private SortedMap<String, LogEnd> ends = new TreeMap<>();
+
+  /** Those replies, once every open depot has given one. */
+  private @Nullable DepotLogs logs;
+
+  /** The origins of the programs that have given all that follows from those logs. */
   private final Set<Long> regained = new HashSet<>();
 
-  private boolean asking;
+  // By the ids of their runs.
+  private final Set<Long> drained = new HashSet<>();
+  private final Map<Long, Runnable> draining = new TreeMap<>();
 
   RestartRecovery(
-      Consumer<Consumer<DepotLogs>> depots, Function<Deployment, Planned> plans, Answers answers) {
-    this.answers = answers;
-    this.depots = depots;
+      Clock clock,
+      Catalog catalog,
+      Genesis genesis,
+      Supplier<Questions> questions,
+      Function<Deployment, Planned> plans,
+      Answers answers) {
+    this.clock = clock;
+    this.catalog = catalog;
+    this.genesis = genesis;
+    this.questions = questions;
     this.plans = plans;
+    this.answers = answers;
+    tallies = catalog.current().tallies();
+    removedNodes = catalog.current().membership().removed().size();
   }
 
-  /** A suspended program comes no further, and must still be replaceable. */
-  boolean hasRegained(long origin, Fleet fleet) {
-    if (regained.contains(origin)) {
-      return true;
-    }
-    for (Deployment program : fleet.programs().values()) {
-      if (program.origin() == origin && answers.suspended(program).isEmpty()) {
-        long progress = Math.max(answers.progress(program), program.requestedStart().start());
-        if (progress < target(program)) {
-          askDepots();
-          return false;
-        }
-        regained.add(origin);
-      }
-    }
-    return true;
+  /**
+   * To be called once a quorum has confirmed the catalog. The depots are asked now, and not when a
+   * replacement comes, so that a later outage of one holds nothing up.
+   */
+  void begin() {
+    lastDoubtfulOrigin = catalog.current().version();
+    ends = new TreeMap<>();
+    logs = null;
+    regained.clear();
+    drained.clear();
+    draining.values().forEach(Runnable::run);
+    draining.clear();
+    askDepots(ends);
   }
 
-  /** Asking again can only lower the targets, if a depot that is behind was silent before. */
-  void askDepots() {
-    if (!asking) {
-      asking = true;
-      depots.accept(this::note);
+  /** A tally node that is removed takes with it the knowledge of what it has delivered. */
+  void follow(Fleet fleet) {
+    if (lastDoubtfulOrigin != Long.MAX_VALUE && hasLostTally(fleet)) {
+      begin();
+    }
+    tallies = fleet.tallies();
+    removedNodes = fleet.membership().removed().size();
+  }
+
+  /**
+   * A time that those subscribers have not passed, unless the program's log here has too. It is
+   * empty while that is not known, and asking again may then help.
+   */
+  OptionalLong unknownHighWater(Deployment program) {
+    if (program.origin() > lastDoubtfulOrigin || regained.contains(program.origin())) {
+      return OptionalLong.of(Time.NEVER);
+    }
+    if (!(logs instanceof DepotLogs known)) {
+      return OptionalLong.empty();
+    }
+    long newest = ends.values().stream().mapToLong(LogEnd::newest).max().orElse(Time.NEVER);
+    boolean suspended = answers.suspended(program).isPresent();
+    if (hasPassed(program, newest) || (!suspended && isDrained(program, known))) {
+      regained.add(program.origin());
+      return OptionalLong.of(Time.NEVER);
+    }
+    // A suspended program comes no further, so all that it could have given counts. A close for
+    // ever puts no bound on that.
+    return suspended && newest != Time.FOR_EVER && !hasCloseForEver(known.closes())
+        ? OptionalLong.of(answers.highWaterFrom(program, newest))
+        : OptionalLong.empty();
+  }
+
+  /** One may have come and gone between two versions that this node has seen. */
+  private boolean hasLostTally(Fleet fleet) {
+    return !fleet.tallies().containsAll(tallies)
+        || fleet.membership().removed().size() > removedNodes;
+  }
+
+  /** Then each close that its progress rests on is later in its log than all that was there. */
+  private boolean hasPassed(Deployment program, long newest) {
+    long begins = Math.max(program.tenure().from(), program.requestedStart().start());
+    return answers.progress(program) > Math.max(newest, begins);
+  }
+
+  private boolean isDrained(Deployment program, DepotLogs known) {
+    List<Deployment> left =
+        program.versionRuns().stream().filter(run -> !drained.contains(run.id())).toList();
+    left.forEach(run -> drain(run, known));
+    long progress = Math.max(answers.progress(program), program.requestedStart().start());
+    return left.isEmpty()
+        && !answers.holdsBack(program)
+        && progress >= target(program, known.closes());
+  }
+
+  private void drain(Deployment run, DepotLogs known) {
+    long id = run.id();
+    if (draining.size() == MAX_DRAINS || draining.containsKey(id)) {
+      return;
+    }
+    Runnable giveUp =
+        questions
+            .get()
+            .drain(
+                run,
+                plans.apply(run).plan().stages().size(),
+                known,
+                () -> {
+                  drained.add(id);
+                  draining.remove(id);
+                });
+    if (!drained.contains(id)) {
+      draining.put(id, giveUp);
+      clock.after(
+          DRAIN_MILLIS,
+          () -> {
+            giveUp.run();
+            draining.remove(id, giveUp);
+          });
     }
   }
 
   /** Each version reads its own streams, and progress enters one only at the end of the last. */
-  private long target(Deployment program) {
+  private long target(Deployment program, Cut closes) {
     for (Deployment run : program.versionRuns()) {
-      long through = closedFor(plans.apply(run).streams());
+      Planned planned = plans.apply(run);
+      long through = planned.plan().ticks() ? closes.ticksKnownThrough() : Time.FOR_EVER;
+      for (int stream = 0; stream < closes.streams(); stream++) {
+        if (planned.streams().isEmpty() || planned.streams().contains(stream)) {
+          through = Math.min(through, closes.through(stream));
+        }
+      }
       if (through < run.tenure().until()) {
         return through;
       }
@@ -77,21 +199,63 @@ final class RestartRecovery {
     return Time.FOR_EVER;
   }
 
-  private long closedFor(List<Integer> streams) {
-    return closed.entrySet().stream()
-        .filter(stream -> streams.isEmpty() || streams.contains(stream.getKey()))
-        .mapToLong(Map.Entry::getValue)
-        .min()
-        .orElse(Time.FOR_EVER);
-  }
-
-  private void note(DepotLogs logs) {
-    asking = false;
-    Cut closes = logs.closes();
-    for (String depot : logs.lengths().keySet()) {
-      for (int stream = 0; stream < closes.streams(); stream++) {
-        closed.merge(stream, closes.through(stream, depot), Math::min);
+  private static boolean hasCloseForEver(Cut closes) {
+    for (int stream = 0; stream < closes.streams(); stream++) {
+      for (String depot : closes.roster().names()) {
+        if (closes.through(stream, depot) == Time.FOR_EVER) {
+          return true;
+        }
       }
     }
+    return false;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // each beginning has its own replies
+  private void askDepots(SortedMap<String, LogEnd> heard) {
+    Fleet fleet = catalog.current();
+    if (heard != ends
+        || fleet.programs().values().stream().allMatch(one -> one.origin() > lastDoubtfulOrigin)) {
+      return;
+    }
+    questions
+        .get()
+        .pollDepots(
+            polled -> {
+              polled.ends().forEach(heard::putIfAbsent);
+              List<Site> sites =
+                  catalog.current().sites().values().stream()
+                      .filter(site -> site.joinedAt().isPresent())
+                      .toList();
+              if (sites.stream().anyMatch(one -> one.isOpen() && !heard.containsKey(one.depot()))) {
+                clock.after(ASK_AGAIN_MILLIS, () -> askDepots(heard));
+              } else if (heard == ends) {
+                logs = logsOf(sites);
+              }
+            });
+  }
+
+  /** A depot that has left, or is written off, is closed for ever, and need not reply. */
+  private DepotLogs logsOf(List<Site> sites) {
+    var roster = new Roster(sites.stream().map(Site::depot).toList());
+    var lengths = new TreeMap<String, Long>();
+    sites.stream()
+        .filter(Site::isOpen)
+        .forEach(
+            site -> lengths.put(site.depot(), requireNonNull(ends.get(site.depot())).position()));
+    var closes =
+        new Cut(
+            roster,
+            genesis.schema().streams().size(),
+            ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER),
+            (stream, depot) -> closeOf(roster.names().get(depot), stream, lengths.keySet()));
+    return new DepotLogs(closes, lengths, List.of(), ends);
+  }
+
+  private long closeOf(String depot, int stream, Set<String> open) {
+    if (!open.contains(depot)) {
+      return Time.FOR_EVER;
+    }
+    List<Long> closes = requireNonNull(ends.get(depot)).closes();
+    return stream < closes.size() ? closes.get(stream) : Time.NEVER;
   }
 }

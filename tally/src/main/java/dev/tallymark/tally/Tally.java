@@ -66,6 +66,14 @@ public interface Tally {
      */
     List<Event> poll(int max);
 
+    /**
+     * Runs the task, perhaps at once, when all that has been polled would outlive a power cut. Only
+     * then may it be passed on.
+     */
+    default void whenDurable(Runnable task) {
+      task.run();
+    }
+
     /** How many of the answers that this node has now are still to be polled, at most. */
     default long unread() {
       return 0;

@@ -1,5 +1,7 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.tally.replace.Witnesses;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Relation;
@@ -81,15 +83,10 @@ public final class TallyNode implements Tally {
   private final Lookout lookout;
   private final Questions questions;
   private final RestartRecovery recovery;
+  private final Witnesses witnesses;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
-
-  /** The first that a quorum has confirmed. No earlier life of this node knew a later program. */
-  private long confirmedVersion = Long.MAX_VALUE;
-
-  /** Whether its twins have worked through the log of every depot since it started. */
-  private boolean hasBeenWhole;
 
   public TallyNode(Host host, Genesis genesis, Catalog catalog) {
     this(host, genesis, catalog, Runtime.getRuntime().maxMemory());
@@ -121,8 +118,11 @@ public final class TallyNode implements Tally {
     inquiries = new Inquiries(host, catalog, this::askTwin);
     disclosures = new Disclosures(host, catalog);
     progressPoll = new ProgressPoll(host, catalog, answers);
+    witnesses = new Witnesses(host, catalog);
+    recovery =
+        new RestartRecovery(host.clock(), catalog, genesis, this::questions, this::planOf, answers);
     replacements =
-        new Replacements(host, genesis, catalog, answers, this::hasCaughtUp, this::hasLostNothing);
+        new Replacements(host, genesis, catalog, answers, witnesses, done -> questions().pollDepots(done), this::hasCaughtUp, recovery::unknownHighWater);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
     Lane.BY_PRIORITY.forEach(
@@ -130,7 +130,6 @@ public final class TallyNode implements Tally {
     sites = new SiteReports(host, catalog);
     lookout = new Lookout(host, catalog, sites, new Here());
     new Understudy(host, catalog, answers);
-    recovery = new RestartRecovery(done -> questions().pollDepots(done), this::planOf, answers);
     endPreviousRuns();
     shards.values().forEach(shard -> shard.follow(catalog.current()));
     catalog.watch(this::follow);
@@ -275,6 +274,9 @@ public final class TallyNode implements Tally {
     if (versionAtStart.isEmpty()) {
       return catalogHealth();
     }
+    if (!witnesses.isSure()) {
+      return new Health.NotServing("asking whether programs were replaced while it was away");
+    }
     OptionalInt behind = answers.in(lane).shardBehind(versionAtStart.getAsLong());
     return behind.isPresent()
         ? new Health.NotServing(
@@ -295,26 +297,6 @@ public final class TallyNode implements Tally {
     return replacements;
   }
 
-  /** Progress is told before it is durable, and a silent depot keeps it from being made again. */
-  private boolean hasLostNothing(long origin) {
-    return origin > confirmedVersion
-        || (noteIfWhole() && recovery.hasRegained(origin, catalog.current()));
-  }
-
-  private boolean noteIfWhole() {
-    Fleet fleet = catalog.current();
-    if (!hasBeenWhole
-        && fleet.shards().stream().anyMatch(twins -> twins.contains(host.name()))
-        && isWhole()) {
-      hasBeenWhole = true;
-      // Now, and not when it is asked, so that a later outage of a depot holds nothing up.
-      if (fleet.programs().values().stream().anyMatch(one -> one.origin() <= confirmedVersion)) {
-        recovery.askDepots();
-      }
-    }
-    return hasBeenWhole;
-  }
-
   private boolean hasCaughtUp(Lane lane) {
     return versionAtStart.isPresent() && health(lane) instanceof Health.Serving;
   }
@@ -327,14 +309,17 @@ public final class TallyNode implements Tally {
     }
   }
 
-  /** Without a quorum its own copy will do, unless that is empty, as after the loss of its disk. */
+  /**
+   * Without a quorum its own copy will do, unless that is empty, as after the loss of its disk. But
+   * it takes no answers until other nodes have shown that the copy lacks no replacement.
+   */
   private void askForVersion() {
     catalog.refresh(
         fresh -> {
           if (fresh || catalog.current().version() > 0) {
             versionAtStart = OptionalLong.of(catalog.current().version());
-            answers.listen();
             confirmVersion(fresh);
+            witnesses.inquire(answers::listen);
           } else {
             host.clock().after(ASK_AGAIN_MILLIS, this::askForVersion);
           }
@@ -343,7 +328,9 @@ public final class TallyNode implements Tally {
 
   private void confirmVersion(boolean fresh) {
     if (fresh) {
-      confirmedVersion = catalog.current().version();
+      witnesses.confirm();
+      answers.listen();
+      recovery.begin();
     } else {
       host.clock().after(CONFIRM_AGAIN_MILLIS, () -> catalog.refresh(this::confirmVersion));
     }
@@ -352,6 +339,7 @@ public final class TallyNode implements Tally {
   private void follow(Fleet fleet) {
 
     answers.follow(fleet);
+    recovery.follow(fleet);
     replacements.follow(fleet);
     restarts.follow(fleet);
     plans.follow(fleet, compiled -> shards.values().forEach(shard -> shard.follow(compiled)));
@@ -359,7 +347,6 @@ public final class TallyNode implements Tally {
 
   /** Any node may say that a new lane has caught up. If it is wrong, answers only come later. */
   private void endPreviousRuns() {
-    var _ = noteIfWhole();
     answers
         .caughtUpInNewLanes()
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));

@@ -1,5 +1,7 @@
 package dev.tallymark.node.fleet;
 
+import dev.tallymark.seal.Time;
+
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -54,6 +56,16 @@ public record Site(
   /** From the moment that a write-off begins, since it cannot be undone. */
   public boolean isWrittenOff() {
     return status.writeOff().isPresent();
+  }
+
+  /** Whether the catalog knows that it has closed every stream for ever. */
+  public boolean hasLeft() {
+    return status.closedAhead().filter(ahead -> ahead.through() == Time.FOR_EVER).isPresent();
+  }
+
+  /** Whether it has joined, and may still take facts. */
+  public boolean isOpen() {
+    return joinedAt.isPresent() && !isWrittenOff() && !hasLeft();
   }
 
   public List<String> nodes() {

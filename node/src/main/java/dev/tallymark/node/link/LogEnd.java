@@ -1,5 +1,7 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.seal.Time;
+
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import java.util.List;
@@ -10,8 +12,10 @@ import java.util.List;
  * @param round as the tally node gave it
  * @param closes by stream number
  * @param horizon the greatest finite close
+ * @param newest the latest clock of a fact, or finite close. It is for ever if the depot's build
+ *     does not say.
  */
-public record LogEnd(long round, long position, List<Long> closes, long horizon) {
+public record LogEnd(long round, long position, List<Long> closes, long horizon, long newest) {
   public static byte[] encodeRequest(long round) {
     return new Out().fixed(round).toBytes();
   }
@@ -25,12 +29,12 @@ public record LogEnd(long round, long position, List<Long> closes, long horizon)
         .fixed(round)
         .natural(position)
         .list(closes, (close, out) -> out.signed(close))
-        .signed(horizon)
+        .signed(horizon).signed(newest)
         .toBytes();
   }
 
   public static LogEnd decode(byte[] body) {
     var in = new In(body);
-    return new LogEnd(in.fixed(), in.natural(), in.list(In::signed), in.signed());
+    return new LogEnd(in.fixed(), in.natural(), in.list(In::signed), in.signed(), in.hasMore() ? in.signed() : Time.FOR_EVER);
   }
 }

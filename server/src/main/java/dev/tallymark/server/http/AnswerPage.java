@@ -65,6 +65,11 @@ final class AnswerPage {
       throw new Problem(404, "The program has been removed.");
     }
     rest.put("more", more).put("next", session.<String>ask(_ -> subscription.cursor()));
+    session.<Boolean>await(
+        (_, done) -> subscription.whenDurable(() -> done.accept(true)), _ -> reply());
+  }
+
+  private void reply() {
     session
         .exchange()
         .reply(

@@ -28,6 +28,11 @@ final class AnswerStream {
   private boolean scheduled;
   private boolean spoke;
 
+  /** Whether a batch waits for the disk, and whether there was more to do meanwhile. */
+  private boolean syncing;
+
+  private boolean wokenMeanwhile;
+
   AnswerStream(Session<Tally> session, Supplier<Schema> schema) {
     this.session = session;
     this.schema = schema;
@@ -74,6 +79,10 @@ final class AnswerStream {
 
   private void pump() {
     scheduled = false;
+    if (syncing) {
+      wokenMeanwhile = true;
+      return;
+    }
     exchange.requireValidToken();
     Tally.Subscription source = requireNonNull(subscription);
     if (session.ask(_ -> source.ended())) {
@@ -88,8 +97,19 @@ final class AnswerStream {
             .filter(filter::passes)
             .toList();
     if (!events.isEmpty()) {
-      spoke = true;
-      exchange.response().write(Events.text(schema.get(), since, events));
+      syncing = true;
+      session.<Boolean>await(
+          (_, done) -> source.whenDurable(() -> done.accept(true)), _ -> send(events));
+    }
+  }
+
+  private void send(List<Tally.Event> events) {
+    syncing = false;
+    spoke = true;
+    exchange.response().write(Events.text(schema.get(), since, events));
+    if (wokenMeanwhile) {
+      wokenMeanwhile = false;
+      wake();
     }
   }
 

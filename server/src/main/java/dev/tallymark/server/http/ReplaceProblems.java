@@ -1,5 +1,7 @@
 package dev.tallymark.server.http;
 
+import java.util.List;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.fleet.ProgramQuota;
 import dev.tallymark.node.fleet.Revisions;
@@ -45,7 +47,21 @@ final class ReplaceProblems {
                   .formatted(String.join(" or ", nodes)));
       case ReplaceOutcome.Unsure _ ->
           throw Problem.unavailable(
-              "every tally node has restarted, and one must hear every depot and catch up with their closes before it knows how far subscribers had come. Nothing was changed");
+              "a tally node has restarted or was removed, so it is not yet known how far subscribers had come. Every depot must be heard, and the programs must work through what the depots hold, so a suspended one may have to be resumed or deleted. Nothing was changed");
+      case ReplaceOutcome.TooFewDepots _ ->
+          throw Problem.unavailable(
+              "half of the open depots must take note of the change, and fewer replied. Nothing was changed");
+      case ReplaceOutcome.SwitchedOff(var depots) ->
+          throw Problem.unavailable(
+              "the new versions would stand still until they have read facts of %s, which closed ahead and gave no reply. Switch those depots on, or give a later `%s`. Nothing was changed"
+                  .formatted(String.join(" and ", depots), parameter));
+      case ReplaceOutcome.Closed(long through) ->
+          throw new Problem(
+                  409,
+                  "A depot has closed through %d, so final answers may rest on the table of that time.%s Give a `%s` of %d or later, or leave it out."
+                      .formatted(through, UNCHANGED, parameter, through))
+              .with("programs", Json.tree(List.of()))
+              .with("earliest", Json.tree(through));
       case ReplaceOutcome.Unknown _ -> throw Problem.noQuorum();
     };
   }

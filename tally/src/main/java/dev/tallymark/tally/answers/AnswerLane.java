@@ -213,6 +213,10 @@ public final class AnswerLane {
     Optional.ofNullable(runs.remove(id)).ifPresent(holding::forget);
   }
 
+  boolean holdsBack(long id) {
+    return id <= lostThrough || !(runs.get(id) instanceof ProgramRun run) || run.heldCount() > 0;
+  }
+
   Optional<String> stopped(long id) {
     return Optional.ofNullable(runs.get(id)).flatMap(ProgramRun::stopped);
   }

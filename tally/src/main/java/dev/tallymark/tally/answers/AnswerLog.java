@@ -48,6 +48,7 @@ final class AnswerLog {
   private static final int TOMBSTONES = 4;
 
   static final int MILESTONES = 5;
+  private static final int EARLY = 16;
 
   private final Disk disk;
   private final long origin;
@@ -55,6 +56,7 @@ final class AnswerLog {
   private final long name;
 
   private final Tail tail;
+  private final EarlyAnswers early;
 
   private final Clerk clerk;
 
@@ -69,8 +71,10 @@ final class AnswerLog {
   private boolean anyLost;
   private long resumedFrom = Time.NEVER;
   private long savedResumption = Time.NEVER;
+  private long durableLength;
+  private long durableProgress = Time.NEVER;
   private int version;
-  private VersionStarts starts = VersionStarts.of(List.of());
+  private VersionStarts starts = VersionStarts.NONE;
 
   /** How far each run has come that began beyond the log's progress, by where it began. */
   private final TreeMap<Long, Long> beyondGaps = new TreeMap<>();
@@ -86,6 +90,7 @@ final class AnswerLog {
     this.plan = plan;
     this.name = name;
     tail = new Tail(clerk, this::keyOf);
+    early = new EarlyAnswers(disk, keyOf(EARLY).toBytes());
 
     expiredThrough =
         disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
@@ -148,7 +153,7 @@ final class AnswerLog {
   void runsAs(Deployment program, Supplier<Planned> itsPlan) {
     plan = itsPlan;
     planned = null;
-    starts = VersionStarts.of(program.history());
+    starts = VersionStarts.of(program);
     resumedFrom = program.versionRuns().getFirst().resumedFrom();
     if (version != program.tenure().version()) {
       // A tenure may have been cut short. The runs that go on say again how far they have come.
@@ -172,6 +177,49 @@ final class AnswerLog {
   /** No subscriber of this log has had an answer or a progress past this time. */
   long highWater() {
     return Math.max(progress(), tail.latestStamp());
+  }
+
+  /** The time that a version must reach, once it has given an answer from its tables alone. */
+  long heldThrough(int ofVersion) {
+    return starts.heldThrough(ofVersion);
+  }
+
+  /** The most that {@link #highWater} can have been, with no fact or close after a time. */
+  long highWaterFrom(long newest) {
+    return Math.max(newest, starts.heldThroughBy(Math.max(newest, clerk.presentTime())));
+  }
+
+  /** Gives the answers from tables alone whose versions have begun meanwhile. */
+  void giveEarlyAnswers() {
+    giveEarlyAnswers(progress());
+  }
+
+  /** For a copy of this log. */
+  EarlyAnswers earlyAnswers() {
+    return early;
+  }
+
+  private void giveEarlyAnswers(long through) {
+    for (int waiting : early.versions()) {
+      if (hasBegun(waiting, through)) {
+        early.read(
+            waiting,
+            entries -> {
+              entries.forEach(entry -> append(entry.output, entry.tuple, entry.version));
+              tail.write();
+            });
+        early.remove(waiting);
+        wake();
+      } else if (starts.overridden().contains(waiting)) {
+        early.remove(waiting);
+      }
+    }
+  }
+
+  /** Behind a fence, the time of day begins no version. */
+  private boolean hasBegun(int ofVersion, long through) {
+    return starts.hasBegun(ofVersion, through)
+        || (!clerk.isFenced(origin) && starts.hasBegun(ofVersion, clerk.presentTime()));
   }
 
   /** Whether some site is written off, so that twins may have had different facts. */
@@ -250,15 +298,24 @@ final class AnswerLog {
   }
 
   private boolean offer(int output, Tuple tuple, int ofVersion) {
-    // A version that has given an answer from its tables alone must be in force for some time.
-    long begins = tuple.stamp() == Time.NEVER ? starts.firstInstant(ofVersion) : Time.FOR_EVER;
+    if (tuple.stamp() == Time.NEVER && !hasBegun(ofVersion, progress())) {
+      early.add(output, tuple, ofVersion);
+      return false;
+    }
+    if (tuple.stamp() == Time.NEVER) {
+      giveEarlyAnswers(); // A row bears the first version that gives it.
+    }
+    return append(output, tuple, ofVersion);
+  }
+
+  private boolean append(int output, Tuple tuple, int ofVersion) {
     return tail.offer(
         identityOf(output, tuple),
         output,
         planned().plan().outputs().get(output),
         tuple,
         ofVersion,
-        begins == Time.FOR_EVER ? tuple.stamp() : begins);
+        tuple.stamp() == Time.NEVER ? heldThrough(ofVersion) : tuple.stamp());
   }
 
   /**
@@ -269,13 +326,18 @@ final class AnswerLog {
     if (from > progress()) {
       beyondGaps.merge(from, through, Math::max);
     } else if (through > progress()) {
-      tail.progressed(through);
+      reach(through);
       while (!beyondGaps.isEmpty() && beyondGaps.firstKey() <= progress()) {
-        tail.progressed(Math.max(progress(), beyondGaps.pollFirstEntry().getValue()));
+        reach(Math.max(progress(), beyondGaps.pollFirstEntry().getValue()));
       }
       saveIfResumed();
       wake();
     }
+  }
+
+  private void reach(long through) {
+    giveEarlyAnswers(through);
+    tail.progressed(through);
   }
 
   /** Whether it lacks answers of earlier runs, which the present run will not give again. */
@@ -290,6 +352,23 @@ final class AnswerLog {
   /** Writes its answers and its progress. They are durable after the next sync. */
   void save() {
     tail.write();
+  }
+
+  /** Runs the task once so many answers, and a progress through that time, are durable. */
+  void whenDurable(long answers, long through, Runnable task) {
+    if (removed || (answers <= durableLength && through <= durableProgress)) {
+      task.run();
+      return;
+    }
+    long savedLength = length();
+    long savedProgress = progress();
+    save();
+    disk.sync(
+        () -> {
+          durableLength = Math.max(durableLength, savedLength);
+          durableProgress = Math.max(durableProgress, savedProgress);
+          task.run();
+        });
   }
 
   /** After a restart, no twin would state the progress of an earlier run again. */

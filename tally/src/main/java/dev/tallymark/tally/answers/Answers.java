@@ -43,6 +43,7 @@ public final class Answers {
   private static final long QUIET_MILLIS = 400;
 
   private final Host host;
+  private final Genesis genesis;
   private final Function<Deployment, Planned> plans;
   private final EvidenceStore evidence;
   private final Clerk clerk;
@@ -67,6 +68,7 @@ public final class Answers {
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended) {
     this.host = host;
+    this.genesis = genesis;
     this.plans = plans;
     this.fleet = fleet;
     clerk = new Clerk(host);
@@ -85,6 +87,7 @@ public final class Answers {
     List<Deployment> gone = fleet.programsNotIn(newer);
     List<Deployment> added = newer.programsNotIn(fleet);
     fleet = newer;
+    clerk.follow(fleet, genesis);
     var ended = new TreeSet<>(early);
     gone.forEach(program -> ended.add(program.origin()));
     gone.forEach(program -> moving.remove(program.origin()));
@@ -109,6 +112,7 @@ public final class Answers {
 
   /** To be called once this node has all the changes that the catalog had when it started. */
   public void listen() {
+    clerk.listen();
     lanes.values().forEach(AnswerLane::listen);
   }
 
@@ -125,6 +129,7 @@ public final class Answers {
     var marks = new ArrayList<LogMark>();
     for (long origin : origins) {
       if (byOrigin.get(origin) instanceof AnswerLog log) {
+        log.giveEarlyAnswers();
         log.save();
         marks.add(new LogMark(log.progress(), log.highWater()));
       } else {
@@ -132,6 +137,17 @@ public final class Answers {
       }
     }
     host.disk().sync(() -> done.accept(marks));
+  }
+
+  /** How far a program's subscribers can have come, with no fact or close after a time. */
+  public long highWaterFrom(Deployment program, long newest) {
+    return logOf(program).highWaterFrom(newest);
+  }
+
+  /** Whether this node may have answers or progress of a program that its log has yet to get. */
+  public boolean holdsBack(Deployment program) {
+    return clerk.isFenced(program.origin())
+        || program.versionRuns().stream().anyMatch(run -> in(run.priority()).holdsBack(run.id()));
   }
 
   /** The ids of the programs that no longer need their previous runs. To be asked now and then. */
@@ -255,6 +271,7 @@ public final class Answers {
 
   /** After the answers that they describe, and confirmed to the twins only once durable (I4). */
   private void savePlaces() {
+    byOrigin.values().forEach(AnswerLog::giveEarlyAnswers);
     lanes.values().forEach(AnswerLane::confirm);
     List<Runnable> saves =
         lanes.values().stream().flatMap(lane -> lane.notePlaces().stream()).toList();

@@ -146,8 +146,7 @@ final class ProgramRun {
 
   /** An answer that follows from no fact counts as the first of its version. */
   private long timeOf(Tuple answer) {
-    boolean timeless = answer.stamp() == Time.NEVER && tenure.from() != Time.NEVER;
-    return timeless ? tenure.from() + 1 : answer.stamp();
+    return answer.stamp() == Time.NEVER ? log.heldThrough(tenure.version()) : answer.stamp();
   }
 
   private void addToLog(List<Item.Derived> answers) {

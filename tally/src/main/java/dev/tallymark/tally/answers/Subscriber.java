@@ -112,6 +112,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   }
 
   @Override
+  public void whenDurable(Runnable task) {
+    log.whenDurable(position, told, task);
+  }
+
+  @Override
   public long unread() {
     return log.isRemoved() ? 0 : log.length() - position;
   }

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.node.fleet.StaticTable;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallymark.analyzer.Analysis;
@@ -130,9 +132,11 @@ public final class Ask {
     List<Tally.Answer> answers =
         batch.answers().stream().filter(it -> period.includes(it.stamp()) && isNew(it)).toList();
     if (batch.state() instanceof Question.Running) {
+      requireSameTables();
       return new Question.Batch(answers, batch.state());
     }
     run.close();
+    requireSameTables();
     long reached = period.until();
     if (reached >= through) {
       return new Question.Batch(answers, batch.state());
@@ -140,6 +144,22 @@ public final class Ask {
     period = periodAfter(reached);
     run = run(plan(new StartPoint(reached, covered.since())));
     return new Question.Batch(answers, new Question.Running(reached));
+  }
+
+  /** A question that waits for closes can be overtaken by a table that begins before them. */
+  private void requireSameTables() {
+    if (statics.isEmpty()) {
+      return;
+    }
+    Revisions now = caller.fleet().revisions();
+    for (String name : statics) {
+      int known = revisions.tablesOf(name).stream().mapToInt(StaticTable::version).max().orElse(1);
+      if (now.tablesOf(name).stream().anyMatch(it -> it.version() > known && it.from() < through)) {
+        throw new QuestionFailed(
+            QuestionFailed.Kind.UNAVAILABLE,
+            "`%s` got a new table while the question was waiting. Ask again.".formatted(name));
+      }
+    }
   }
 
   private Tenure periodAfter(long time) {

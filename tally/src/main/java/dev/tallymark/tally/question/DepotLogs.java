@@ -1,5 +1,7 @@
 package dev.tallymark.tally.question;
 
+import dev.tallymark.node.link.LogEnd;
+
 import dev.tallymark.seal.Cut;
 import java.util.List;
 import java.util.SortedMap;
@@ -10,5 +12,6 @@ import java.util.SortedMap;
  * @param closes has nothing closed at a depot that is silent
  * @param lengths of the logs of the depots that replied
  * @param silent the depots that did not reply, without those that are written off
+ * @param ends the replies, by depot
  */
-public record DepotLogs(Cut closes, SortedMap<String, Long> lengths, List<String> silent) {}
+public record DepotLogs(Cut closes, SortedMap<String, Long> lengths, List<String> silent, SortedMap<String, LogEnd> ends) {}

@@ -68,6 +68,12 @@ final class Drain {
     startedAt = clock.steadyMillis();
   }
 
+  /** A reply to an earlier drain of the same program must not pass for one to this. */
+  void beginAfter(long earlierAttempt) {
+    attempt = earlierAttempt;
+    begin();
+  }
+
   void begin() {
     logs = null;
     attempt++;

@@ -70,6 +70,9 @@ public final class Questions {
   private final Map<String, Question> open = new TreeMap<>();
   private final Map<Long, Question> byProgram = new HashMap<>();
 
+  /** The drains of runs that are not questions, by their ids. */
+  private final Map<Long, Drain> runDrains = new HashMap<>();
+
   /** For each other node with questions in the catalog, when it last showed that it lives. */
   private final Map<String, Long> lastHeard = new HashMap<>();
 
@@ -113,6 +116,31 @@ public final class Questions {
     return question;
   }
 
+  /**
+   * Calls back if this node comes to have every answer of a run that follows from those logs. The
+   * task that it returns gives that up.
+   */
+  public Runnable drain(Deployment run, int stages, DepotLogs logs, Runnable done) {
+    long id = run.id();
+    var drain =
+        new Drain(
+            host.clock(),
+            new Draining(run.priority(), polled -> polled.accept(logs)),
+            id,
+            stages - 1,
+            catalog.current().shards().size(),
+            _ -> {
+              runDrains.remove(id);
+              done.run();
+            });
+    runDrains.put(id, drain);
+    drain.beginAfter(host.random().nextLong(1L << 60));
+    return () -> {
+      drain.stop();
+      runDrains.remove(id, drain);
+    };
+  }
+
   /** Calls back once it has left the catalog, or the catalog has failed to reply. */
   public void close(Question question, Runnable done) {
     question.stop();
@@ -153,7 +181,7 @@ public final class Questions {
       question.drainBy(
           new Drain(
               host.clock(),
-              new Draining(),
+              new Draining(Lane.BACKGROUND, depots::ask),
               program.id(),
               stages - 1,
               catalog.current().shards().size(),
@@ -216,18 +244,21 @@ public final class Questions {
         Out reply = message(Kind.MET).natural(check.program()).natural(attempt);
         reply.natural(check.stage()).natural(shard);
         twins.check(
-            new LaneShard(Lane.BACKGROUND, shard),
+            new LaneShard(in.hasMore() ? Lane.read(in) : Lane.BACKGROUND, shard),
             check,
             ends -> send(from, reply.list(ends, Place::write)));
       }
       case MET -> {
-        Question question = byProgram.get(in.natural());
+        long program = in.natural();
+        Question question = byProgram.get(program);
         long attempt = in.natural();
         int stage = in.index();
         int shard = in.index();
         List<Place> ends = in.list(Place::read);
         if (question != null && !ends.isEmpty()) {
           question.drain().ifPresent(drain -> drain.met(attempt, stage, shard, ends));
+        } else if (runDrains.get(program) instanceof Drain drain && !ends.isEmpty()) {
+          drain.met(attempt, stage, shard, ends);
         }
       }
     }
@@ -242,20 +273,28 @@ public final class Questions {
   }
 
   private final class Draining implements Drain.Fleet {
+    private final Lane lane;
+    private final Consumer<Consumer<DepotLogs>> logs;
+
+    Draining(Lane lane, Consumer<Consumer<DepotLogs>> logs) {
+      this.lane = lane;
+      this.logs = logs;
+    }
+
     @Override
     public void pollDepots(Consumer<DepotLogs> done) {
-      depots.ask(done);
+      logs.accept(done);
     }
 
     @Override
     public void check(long attempt, int shard, DrainCheck check) {
-      Out message = check.write(message(Kind.CHECK).natural(attempt).natural(shard));
+      Out message = lane.write(check.write(message(Kind.CHECK).natural(attempt).natural(shard)));
       catalog.current().shards().get(shard).forEach(node -> send(node, message));
     }
 
     @Override
     public boolean hasAnswers(List<Place> sent) {
-      return answers.in(Lane.BACKGROUND).inbox().hasAll(sent);
+      return answers.in(lane).inbox().hasAll(sent);
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.node.fleet.Site;
+
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
@@ -31,7 +34,8 @@ import java.util.stream.LongStream;
  *       passed, that is the end, and no subscriber has noticed.
  *   <li>The new runs are planned.
  *   <li>An {@link AnswerFence} goes into the catalog, and every tally node is asked again from
- *       behind it. Now no subscriber can pass the time.
+ *       behind it. Now no subscriber can pass the time. Half of the sites save the fence too, as
+ *       {@link Witnesses} for a node that goes back to an old disk.
  *   <li>One change of the catalog gives all the programs their runs and lifts the fence. It is
  *       refused if the fence has gone.
  * </ol>
@@ -41,7 +45,7 @@ import java.util.stream.LongStream;
  */
 final class Cutover {
   /** What all of a node's cutovers work with. */
-  record Context(Host host, Genesis genesis, Answers answers, LogPoll poll, Workers workers) {}
+  record Context(Host host, Genesis genesis, Answers answers, LogPoll poll, Witnesses witnesses, Consumer<Consumer<DepotLogs>> depots, Workers workers) {}
 
   private record Finding(Deployment program, boolean concerned, Optional<String> objection) {}
 
@@ -64,6 +68,7 @@ final class Cutover {
   private Fleet fleet;
   private List<Deployment> programs = List.of();
   private List<Long> unaffected = List.of();
+  private ClosedPast past = ClosedPast.NONE;
   private int attempts;
 
   /** Whether a change has been proposed whose outcome is not known. */
@@ -104,23 +109,54 @@ final class Cutover {
           unaffected =
               findings.stream().filter(one -> !one.concerned).map(one -> one.program.id()).toList();
           if (objections.isEmpty()) {
-            poll(Optional.empty(), this::begin);
+            pollDepots(() -> poll(Optional.empty(), this::begin));
           } else {
             finish(new ReplaceOutcome.CannotStart(objections));
           }
         });
   }
 
+  private void pollDepots(Runnable then) {
+    if (revision.relation().isEmpty()) {
+      awaitSites(0, then);
+      return;
+    }
+    context.depots.accept(
+        logs -> {
+          past = ClosedPast.of(logs, fleet, context.host.clock().wallMillis());
+          long open = fleet.sites().values().stream().filter(Site::isOpen).count();
+          if (2L * logs.ends().size() < open) {
+            finish(new ReplaceOutcome.TooFewDepots());
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  private void awaitSites(long version, Runnable then) {
+    context.witnesses.awaitSites(
+        version,
+        enough -> {
+          if (enough) {
+            then.run();
+          } else {
+            finish(new ReplaceOutcome.TooFewDepots());
+          }
+        });
+  }
+
   private void begin(LogPoll.Replies first) {
-    if (revision.at().isPresent()) {
+    if (revision.at().orElse(Time.FOR_EVER) < past.closed()) {
+      finish(new ReplaceOutcome.Closed(past.closed()));
+    } else if (revision.at().isPresent()) {
       long at = revision.at().getAsLong();
       plan(first, at, schedules -> fence(at, (fence, _) -> commit(fence, at, schedules)));
     } else {
       fence(
           Time.NEVER,
           (fence, replies) -> {
-            long at =
-                revision.earliest(highWater(replies).max().orElse(Time.NEVER), programs, fleet);
+            long reached = highWater(replies).max().orElse(Time.NEVER);
+            long at = Math.max(revision.earliest(reached, programs, fleet), past.seen());
             plan(replies, at, schedules -> commit(fence, at, schedules));
           });
     }
@@ -129,7 +165,7 @@ final class Cutover {
   /** Goes on only if every node has replied, and none has passed the time. */
   private void poll(Optional<AnswerFence> fence, Consumer<LogPoll.Replies> then) {
     if (programs.isEmpty()) {
-      then.accept(new LogPoll.Replies(Collections.emptySortedMap(), List.of(), true));
+      then.accept(new LogPoll.Replies(Collections.emptySortedMap(), List.of(), List.of()));
       return;
     }
     context.poll.ask(
@@ -148,7 +184,7 @@ final class Cutover {
             finish(new ReplaceOutcome.TooLate(passed));
           } else if (!replies.silent().isEmpty()) {
             finish(new ReplaceOutcome.Silent(replies.silent()));
-          } else if (!replies.complete()) {
+          } else if (!replies.unsure().isEmpty()) {
             finish(new ReplaceOutcome.Unsure());
           } else {
             then.accept(replies);
@@ -199,7 +235,7 @@ final class Cutover {
         outcome -> {
           Optional<AnswerFence> fence = catalog.current().revisions().fenceWith(mine);
           if (fence.isPresent()) {
-            poll(fence, replies -> then.accept(fence.get(), replies));
+            poll(fence, replies -> awaitSites(programs.isEmpty() ? 0 : fence.get().id(), () -> then.accept(fence.get(), replies)));
           } else if (outcome == Catalog.Outcome.UNKNOWN) {
             finish(new ReplaceOutcome.Unknown());
           } else {

@@ -1,5 +1,11 @@
 package dev.tallymark.tally.replace;
 
+import java.util.function.Function;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import dev.tallymark.seal.Time;
+import java.util.TreeSet;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
@@ -36,9 +42,9 @@ final class LogPoll {
   /**
    * The marks of each node that has replied, in the order of the origins that were asked about.
    *
-   * @param complete whether some node has lost nothing of these programs' progress in a restart
+   * @param unsure the nodes that cannot tell yet how far subscribers had come before a restart
    */
-  record Replies(SortedMap<String, List<LogMark>> byNode, List<String> silent, boolean complete) {
+  record Replies(SortedMap<String, List<LogMark>> byNode, List<String> silent, List<String> unsure) {
     LongStream of(int index, ToLongFunction<LogMark> part) {
       return byNode.values().stream().mapToLong(marks -> part.applyAsLong(marks.get(index)));
     }
@@ -59,14 +65,15 @@ final class LogPoll {
       byte[] question,
       List<String> nodes,
       SortedMap<String, List<LogMark>> replies,
-      Set<String> complete,
+      Set<String> unsure,
+      boolean waitsForUnsure,
       Consumer<Replies> done) {}
 
   private final Host host;
   private final Catalog catalog;
   private final Answers answers;
   private final Predicate<Lane> hasCaughtUp;
-  private final LongPredicate hasLostNothing;
+  private final Function<Deployment, OptionalLong> unknownHighWater;
   private final Map<Long, Poll> open = new HashMap<>();
   private final Alarm look;
 
@@ -84,8 +91,8 @@ final class LogPoll {
       Catalog catalog,
       Answers answers,
       Predicate<Lane> hasCaughtUp,
-      LongPredicate hasLostNothing) {
-    this.hasLostNothing = hasLostNothing;
+      Function<Deployment, OptionalLong> unknownHighWater) {
+    this.unknownHighWater = unknownHighWater;
     this.host = host;
     this.catalog = catalog;
     this.answers = answers;
@@ -110,16 +117,34 @@ final class LogPoll {
 
   /** Calls back once all have replied, or after so long. Each reply comes after a sync. */
   void ask(List<Long> origins, Optional<AnswerFence> behind, long millis, Consumer<Replies> done) {
+    ask(origins, behind, true, millis, done);
+  }
+
+  /** The same, but only the progress in the replies means anything. */
+  void askProgress(List<Long> origins, long millis, Consumer<Replies> done) {
+    ask(origins, Optional.empty(), false, millis, done);
+  }
+
+  private void ask(
+      List<Long> origins,
+      Optional<AnswerFence> behind,
+      boolean highWater,
+      long millis,
+      Consumer<Replies> done) {
     long name = host.random().nextLong();
     byte[] question =
         start(Kind.QUESTION, name)
             .natural(catalog.current().version())
             .natural(behind.map(AnswerFence::id).orElse(NO_FENCE))
             .list(origins, (origin, out) -> out.natural(origin))
+            .flag(highWater)
             .toBytes();
+    // Behind a fence, no node can make up for what it has forgotten.
+    boolean waits = highWater && behind.isEmpty();
     open.put(
         name,
-        new Poll(question, catalog.current().tallies(), new TreeMap<>(), new HashSet<>(), done));
+        new Poll(
+            question, catalog.current().tallies(), new TreeMap<>(), new TreeSet<>(), waits, done));
     askAgain(name, now() + millis);
   }
 
@@ -136,7 +161,7 @@ final class LogPoll {
     if (now() >= deadline) {
       finish(name, poll);
     } else {
-      silent(poll).forEach(node -> host.network().send(node, Topic.VERSIONS, poll.question));
+      awaited(poll).forEach(node -> host.network().send(node, Topic.VERSIONS, poll.question));
       host.clock().after(ROUND_MILLIS, () -> askAgain(name, deadline));
     }
   }
@@ -146,15 +171,17 @@ final class LogPoll {
     Kind kind = in.constant(Kind.values());
     long name = in.fixed();
     switch (kind) {
-      case QUESTION -> reply(from, name, in.natural(), in.natural(), in.list(In::natural));
+      case QUESTION -> reply(from, name, in.natural(), in.natural(), in.list(In::natural), !in.hasMore() || in.flag());
       case FENCE_IN_USE -> heardAt.replace(name, now());
       case REPLY -> {
-        if (open.get(name) instanceof Poll poll && silent(poll).contains(from)) {
+        if (open.get(name) instanceof Poll poll && awaited(poll).contains(from)) {
           if (in.flag()) {
-            poll.complete.add(from);
+            poll.unsure.remove(from);
+          } else {
+            poll.unsure.add(from);
           }
           poll.replies.put(from, in.list(_ -> new LogMark(in.signed(), in.signed())));
-          if (silent(poll).isEmpty()) {
+          if (awaited(poll).isEmpty()) {
             finish(name, poll);
           }
         }
@@ -163,17 +190,27 @@ final class LogPoll {
   }
 
   /** The sync also makes the fence durable here, so it holds across a restart. */
-  private void reply(String to, long name, long version, long fence, List<Long> origins) {
+  private void reply(
+      String to, long name, long version, long fence, List<Long> origins, boolean highWater) {
     Fleet fleet = catalog.current();
     if (fence == NO_FENCE
         ? fleet.version() >= version && hasCaughtUpWith(origins, fleet)
         : vouched.contains(fence)) {
-      boolean complete = origins.stream().allMatch(hasLostNothing::test);
+      var wanted = new HashSet<>(origins);
+      var unknown = new HashMap<Long, OptionalLong>();
+      fleet.programs().values().stream()
+          .filter(program -> highWater && wanted.contains(program.origin()))
+          .forEach(program -> unknown.put(program.origin(), unknownHighWater.apply(program)));
+      boolean sure = unknown.values().stream().allMatch(OptionalLong::isPresent);
       answers.saveMarks(
           origins,
           marks -> {
-            Out out = start(Kind.REPLY, name).flag(complete);
-            out.list(marks, (mark, o) -> o.signed(mark.progress()).signed(mark.highWater()));
+            Out out = start(Kind.REPLY, name).flag(sure).natural(marks.size());
+            for (int i = 0; i < marks.size(); i++) {
+              OptionalLong beyond = unknown.getOrDefault(origins.get(i), OptionalLong.empty());
+              out.signed(marks.get(i).progress())
+                  .signed(Math.max(marks.get(i).highWater(), beyond.orElse(Time.NEVER)));
+            }
             host.network().send(to, Topic.VERSIONS, out.toBytes());
           });
     }
@@ -200,7 +237,13 @@ final class LogPoll {
 
   private void finish(long name, Poll poll) {
     open.remove(name);
-    poll.done.accept(new Replies(poll.replies, silent(poll), !poll.complete.isEmpty()));
+    poll.done.accept(new Replies(poll.replies, silent(poll), List.copyOf(poll.unsure)));
+  }
+
+  private static List<String> awaited(Poll poll) {
+    return poll.waitsForUnsure
+        ? Stream.concat(silent(poll).stream(), poll.unsure.stream()).toList()
+        : silent(poll);
   }
 
   private static List<String> silent(Poll poll) {

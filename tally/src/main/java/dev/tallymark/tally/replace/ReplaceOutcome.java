@@ -26,8 +26,17 @@ public sealed interface ReplaceOutcome {
   /** These tally nodes did not say how far their subscribers have come. */
   record Silent(List<String> nodes) implements ReplaceOutcome {}
 
-  /** Every tally node has restarted, and none has yet worked out again how far it had come. */
+  /** Some tally node has not yet worked out again how far subscribers had come. */
   record Unsure() implements ReplaceOutcome {}
+
+  /** Too few depots replied. */
+  record TooFewDepots() implements ReplaceOutcome {}
+
+  /** The new versions would need facts of these depots, which have closed ahead and are off. */
+  record SwitchedOff(List<String> depots) implements ReplaceOutcome {}
+
+  /** The table would begin before this time, through which a depot has closed. */
+  record Closed(long through) implements ReplaceOutcome {}
 
   /** The catalog did not answer. The same request again tells whether it was made. */
   record Unknown() implements ReplaceOutcome {}

@@ -1,5 +1,9 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.tally.question.DepotLogs;
+import java.util.function.Function;
+import java.util.OptionalLong;
+
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
@@ -38,19 +42,21 @@ public final class Replacements {
 
   /**
    * @param hasCaughtUp whether this node has caught up with a lane since it started
-   * @param hasLostNothing whether a program, by its origin, has come as far here as it had before
-   *     that
+   * @param unknownHighWater how far subscribers of a program may have come, beyond what its log
+   *     here shows, if that is known
    */
   public Replacements(
       Host host,
       Genesis genesis,
       Catalog catalog,
       Answers answers,
+      Witnesses witnesses,
+      Consumer<Consumer<DepotLogs>> depots,
       Predicate<Lane> hasCaughtUp,
-      LongPredicate hasLostNothing) {
+      Function<Deployment, OptionalLong> unknownHighWater) {
     this.catalog = catalog;
-    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, hasLostNothing);
-    context = new Cutover.Context(host, genesis, answers, poll, new Workers(host));
+    var poll = new LogPoll(host, catalog, answers, hasCaughtUp, unknownHighWater);
+    context = new Cutover.Context(host, genesis, answers, poll, witnesses, depots, new Workers(host));
     poll.follow(catalog.current());
     host.clock().after(LOOK_MILLIS, this::endFinishedRuns);
   }
@@ -123,9 +129,8 @@ public final class Replacements {
     }
     context
         .poll()
-        .ask(
+        .askProgress(
             runs.stream().map(Deployment::origin).toList(),
-            Optional.empty(),
             POLL_MILLIS,
             replies -> {
               List<Long> ids =

@@ -283,6 +283,9 @@ final class DepotSource implements Inlink.Receiver {
     if (claim.coverage().usual().horizon() > coverage().usual().horizon()) {
       context.owner.closed(claim.coverage().usual().horizon());
     }
+    if (!claim.coverage().usual().marks().equals(coverage().usual().marks())) {
+      context.furthest.heardClose();
+    }
     progress.claimed(claim, context.owner.programs().size(), now());
     Coverage coverage = coverage();
     heard = true;

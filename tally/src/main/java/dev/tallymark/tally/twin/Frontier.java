@@ -122,6 +122,10 @@ final class Frontier implements DepotSource.Owner {
     cuts = new ProgramCuts(context, sources.values(), this::roster);
   }
 
+  FurthestPoints furthest() {
+    return furthest;
+  }
+
   /**
    * New programs start at the start of every log. {@code meant} are the reigns of those that run,
    * which this node's catalog may not have heard of if the twin is a copy.

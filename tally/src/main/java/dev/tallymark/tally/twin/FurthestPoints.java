@@ -1,5 +1,10 @@
 package dev.tallymark.tally.twin;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import dev.tallymark.node.Network;
+import dev.tallymark.node.Topic;
+
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
@@ -20,9 +25,15 @@ final class FurthestPoints {
   /** Long enough to keep the write out of the way of the answers to a close. */
   private static final long SAVE_DELAY_MILLIS = 100;
 
+  /** A task that waits until so many closes are durable. */
+  private record Waiter(long closes, Runnable task) {}
+
   private final Disk disk;
   private final Alarm saving;
   private final SortedMap<String, LogPoint> unsaved = new TreeMap<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private long closesHeard;
+  private long closesDurable;
 
   FurthestPoints(Host host) {
     disk = host.disk();
@@ -38,12 +49,72 @@ final class FurthestPoints {
     saving.within(SAVE_DELAY_MILLIS);
   }
 
+  /** The point that was heard last has a new close before it. */
+  void heardClose() {
+    closesHeard++;
+  }
+
+  /**
+   * The same host, whose messages leave in order, each once the points of the closes that were
+   * heard before it are durable. So after any power cut, a site that lacks a close on which an
+   * answer rests is known for an old copy.
+   */
+  Host behindCloses(Host host) {
+    var network =
+        new Network() {
+          @Override
+          public void send(String to, Topic topic, byte[] body) {
+            whenDurable(() -> host.network().send(to, topic, body));
+          }
+
+          @Override
+          public void listen(Topic topic, Listener listener) {
+            host.network().listen(topic, listener);
+          }
+        };
+    return new Host(
+        host.name(),
+        host.clock(),
+        host.random(),
+        network,
+        host.disk(),
+        host.threads(),
+        host.watchdog(),
+        host.trace());
+  }
+
+  private void whenDurable(Runnable task) {
+    if (waiters.isEmpty() && closesDurable == closesHeard) {
+      task.run();
+      return;
+    }
+    waiters.add(new Waiter(closesHeard, task));
+    if (waiters.size() == 1) {
+      sync();
+    }
+  }
+
+  private void sync() {
+    long closes = closesHeard;
+    save();
+    disk.sync(
+        () -> {
+          closesDurable = closes;
+          while (!waiters.isEmpty() && waiters.getFirst().closes <= closes) {
+            waiters.removeFirst().task.run();
+          }
+          if (!waiters.isEmpty()) {
+            sync();
+          }
+        });
+  }
+
   private void save() {
     var batch = new Batch();
     unsaved.forEach(
         (depot, point) -> {
           // The node's other twins write the same keys, and this one may be catching up.
-          if (point.position() > saved(depot).position()) {
+          if (point.position() >= saved(depot).position()) {
             var value = new Out();
             point.write(value);
             batch.put(keyOf(depot), value.toBytes());

@@ -36,12 +36,12 @@ final class Outboxes {
   private long shardsDue = Long.MIN_VALUE;
 
   /** {@code saved} has the lengths that {@link #write} wrote, if there was a checkpoint. */
-  Outboxes(Host host, LaneShard place, int shards, Optional<In> saved) {
+  Outboxes(Host host, FurthestPoints points, LaneShard place, int shards, Optional<In> saved) {
     shard = place.shard();
     for (int to = 0; shards > 1 && to < shards; to++) {
       toShards.add(new Outbox(host, place.to(to), saved.map(In::natural).orElse(0L)));
     }
-    toAnswers = new Outbox(host, place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
+    toAnswers = new Outbox(points.behindCloses(host), place.to(Route.ANSWERS), saved.map(In::natural).orElse(0L));
   }
 
   void write(Out out) {

@@ -1,0 +1,75 @@
+package dev.tallymark.node.link;
+
+import dev.tallymark.node.fleet.AnswerFence;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.Host;
+import dev.tallymark.seal.In;
+import java.util.stream.LongStream;
+import dev.tallymark.seal.Out;
+import dev.tallymark.node.Topic;
+
+/**
+ * What a node has on its disk of the replacements of programs, as it tells a tally node that asks.
+ *
+ * @param round as the tally node gave it
+ * @param version of the node's copy of the catalog
+ * @param lastRevision a copy of this version has every fence and replacement that the node's has
+ * @param sure whether it is a tally node that is known to have missed no fence
+ */
+public record RevisionReport(long round, long version, long lastRevision, boolean sure) {
+  public static byte[] encodeRequest(long round) {
+    return new Out().flag(true).fixed(round).toBytes();
+  }
+
+  /** Replies to the tally nodes' requests, each time after a sync, and hands on the replies. */
+  public static void serve(
+      Host host,
+      Catalog catalog,
+      BooleanSupplier sure,
+      BiConsumer<String, RevisionReport> replies) {
+    host.network()
+        .listen(
+            Topic.REVISIONS,
+            (from, body) -> {
+              var in = new In(body);
+              boolean isRequest = in.flag();
+              long round = in.fixed();
+              Fleet fleet = catalog.current();
+              if (!isRequest) {
+                replies.accept(
+                    from, new RevisionReport(round, in.natural(), in.natural(), in.flag()));
+              } else if (fleet.tallies().contains(from)) {
+                byte[] reply =
+                    new RevisionReport(
+                            round, fleet.version(), lastRevision(fleet), sure.getAsBoolean())
+                        .encode();
+                host.disk().sync(() -> host.network().send(from, Topic.REVISIONS, reply));
+              }
+            });
+  }
+
+  /** A fence has its version for an id, and the newest run that takes its place has a later one. */
+  private static long lastRevision(Fleet fleet) {
+    return LongStream.concat(
+            fleet.revisions().fences().values().stream().mapToLong(AnswerFence::id),
+            fleet.programs().values().stream()
+                .filter(program -> program.tenure().version() > 1)
+                .mapToLong(Deployment::id))
+        .max()
+        .orElse(0);
+  }
+
+  private byte[] encode() {
+    return new Out()
+        .flag(false)
+        .fixed(round)
+        .natural(version)
+        .natural(lastRevision)
+        .flag(sure)
+        .toBytes();
+  }
+}

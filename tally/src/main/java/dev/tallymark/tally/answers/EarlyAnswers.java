@@ -1,0 +1,89 @@
+package dev.tallymark.tally.answers;
+
+import dev.tallymark.node.Batch;
+import java.util.function.Consumer;
+import dev.tallymark.node.Disk;
+import dev.tallymark.seal.In;
+import java.util.List;
+import dev.tallymark.seal.Out;
+import java.util.SortedSet;
+import dev.tallymark.node.Space;
+import java.util.TreeSet;
+import dev.tallymark.engine.Tuple;
+
+/**
+ * The answers of one program that follow from tables alone, and whose versions have not begun. They
+ * are kept on disk, apart from the log, since a version may be weeks away and no twin sends them
+ * again. Until it begins it can be overridden, and then no subscriber has had them.
+ */
+final class EarlyAnswers {
+  private static final int ITEMS_A_READ = 512;
+  private static final int BYTES_A_READ = 256 << 10;
+
+  private final Disk disk;
+  private final byte[] prefix;
+  private final SortedSet<Integer> versions = new TreeSet<>();
+
+  EarlyAnswers(Disk disk, byte[] prefix) {
+    this.disk = disk;
+    this.prefix = prefix;
+    for (List<Disk.Item> next = scan(prefix, Space.after(prefix), 1); !next.isEmpty(); ) {
+      int version = entryOf(next.getFirst()).version();
+      versions.add(version);
+      next = scan(keyOf(version + 1).toBytes(), Space.after(prefix), 1);
+    }
+  }
+
+  /** Those of which it has answers, in order. */
+  List<Integer> versions() {
+    return List.copyOf(versions);
+  }
+
+  void add(int output, Tuple tuple, int version) {
+    versions.add(version);
+    var value = new Out().natural(version).natural(output);
+    tuple.write(value);
+    byte[] key = keyOf(version).natural(output).raw(tuple.values()).toBytes();
+    disk.write(new Batch().put(key, value.toBytes()));
+  }
+
+  /** Hands on the answers of a version, some at a time. */
+  void read(int version, Consumer<List<AnswerLog.Entry>> reader) {
+    byte[] end = keyOf(version + 1).toBytes();
+    List<Disk.Item> items = scan(keyOf(version).toBytes(), end, ITEMS_A_READ);
+    while (!items.isEmpty()) {
+      reader.accept(items.stream().map(EarlyAnswers::entryOf).toList());
+      items = scan(after(items.getLast().key()), end, ITEMS_A_READ);
+    }
+  }
+
+  /** The next of any version, after a key that an earlier call gave, or after an empty one. */
+  List<Disk.Item> itemsAfter(byte[] key) {
+    return versions.isEmpty()
+        ? List.of()
+        : scan(key.length == 0 ? prefix : after(key), Space.after(prefix), ITEMS_A_READ);
+  }
+
+  void remove(int version) {
+    versions.remove(version);
+    disk.write(new Batch().deletePrefix(keyOf(version).toBytes()));
+  }
+
+  static AnswerLog.Entry entryOf(Disk.Item item) {
+    var in = new In(item.value());
+    int version = in.index();
+    return new AnswerLog.Entry(0, in.index(), Tuple.read(in), version);
+  }
+
+  private List<Disk.Item> scan(byte[] from, byte[] to, int max) {
+    return disk.scan(from, to, max, BYTES_A_READ);
+  }
+
+  private Out keyOf(int version) {
+    return new Out().raw(prefix).fixed(version);
+  }
+
+  private static byte[] after(byte[] key) {
+    return new Out().raw(key).octet(0).toBytes();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tallymark.tally.replace;
+
+import dev.tallymark.tally.question.DepotLogs;
+import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.link.LogEnd;
+import dev.tallymark.analyzer.lookback.LookBack;
+import java.util.Map;
+import dev.tallymark.node.fleet.Site;
+import dev.tallymark.seal.Time;
+
+/**
+ * How far the depots had come when a table was asked for. Questions, and programs that have been
+ * removed, leave no mark in any answer log, so only the depots can say what they may have had.
+ *
+ * @param closed no table may begin before this
+ * @param seen the fleet chooses no earlier time, since answers may have streamed up to it
+ */
+record ClosedPast(long closed, long seen) {
+  static final ClosedPast NONE = new ClosedPast(Time.NEVER, Time.NEVER);
+
+  /**
+   * One depot that is ahead, for a holiday or by mistake, does not put the table off. It counts
+   * only up to the time of day, and not at all if it has said that it closed ahead.
+   */
+  static ClosedPast of(DepotLogs logs, Fleet fleet, long wallMillis) {
+    long closed = logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER);
+    long seen = closed;
+    for (Map.Entry<String, LogEnd> reply : logs.ends().entrySet()) {
+      LogEnd end = reply.getValue();
+      boolean ahead =
+          fleet.sites().get(reply.getKey()) instanceof Site site
+              && site.status().closedAhead().filter(it -> it.horizon() >= end.horizon()).isPresent();
+      if (!ahead) {
+        closed = Math.max(closed, Math.min(end.horizon(), wallMillis));
+        seen = Math.max(seen, Math.min(end.newest(), wallMillis));
+      }
+    }
+    return new ClosedPast(Math.min(closed, LookBack.LAST_CLOCK), Math.max(closed, seen));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tallymark.tally.replace;
+
+import java.util.function.BiConsumer;
+import dev.tallymark.node.fleet.Catalog;
+import java.util.function.Consumer;
+import dev.tallymark.node.fleet.Fleet;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.tallymark.node.Host;
+import java.util.List;
+import java.util.Map;
+import dev.tallymark.node.link.RevisionReport;
+import java.util.Set;
+import dev.tallymark.node.fleet.Site;
+import java.util.stream.Stream;
+import dev.tallymark.node.Topic;
+
+/**
+ * Keeps a node on an old disk from giving the answers of rules that have been replaced (I4).
+ *
+ * <p>A replacement is made only once every tally node, and both members of half of the open sites,
+ * have its fence on disk. So a node that starts, and reaches no quorum, can still tell that it has
+ * missed none: from one tally node that is sure of that, or from more than half of the sites.
+ */
+public final class Witnesses {
+  private static final long FENCE_ROUND_MILLIS = 50;
+  private static final long FENCE_PATIENCE_MILLIS = 3_000;
+  private static final long START_ROUND_MILLIS = 500;
+
+  private final Host host;
+  private final Catalog catalog;
+  private final Map<Long, BiConsumer<String, RevisionReport>> rounds = new HashMap<>();
+  private boolean sure;
+
+  public Witnesses(Host host, Catalog catalog) {
+    this.host = host;
+    this.catalog = catalog;
+    RevisionReport.serve(
+        host,
+        catalog,
+        () -> sure,
+        (from, report) -> {
+          if (rounds.get(report.round()) instanceof BiConsumer<String, RevisionReport> round) {
+            round.accept(from, report);
+          }
+        });
+  }
+
+  /** Whether this node has every fence that was confirmed before it started, or what followed. */
+  public boolean isSure() {
+    return sure;
+  }
+
+  /** A quorum has confirmed this node's copy of the catalog. */
+  public void confirm() {
+    sure = true;
+  }
+
+  /** Asks the other nodes until it is sure. It calls back if their word has made it so. */
+  public void inquire(Runnable then) {
+    long name = host.random().nextLong();
+    var reports = new HashMap<String, RevisionReport>();
+    rounds.put(name, reports::put);
+    inquire(name, reports, then);
+  }
+
+  /** Calls back once, and says whether enough sites have this version of the catalog on disk. */
+  void awaitSites(long version, Consumer<Boolean> done) {
+    long name = host.random().nextLong();
+    var saved = new HashSet<String>();
+    List<Site> sites = openSites();
+    Consumer<Boolean> finish =
+        enough -> {
+          if (rounds.remove(name) != null) {
+            done.accept(enough);
+          }
+        };
+    rounds.put(
+        name,
+        (from, report) -> {
+          if (report.version() >= version && saved.add(from) && isHalf(sites, saved)) {
+            finish.accept(true);
+          }
+        });
+    askSites(name, sites, saved, FENCE_PATIENCE_MILLIS / FENCE_ROUND_MILLIS, finish);
+  }
+
+  private void askSites(
+      long name, List<Site> sites, Set<String> saved, long left, Consumer<Boolean> finish) {
+    if (left == 0 || sites.isEmpty()) {
+      finish.accept(sites.isEmpty());
+    } else if (rounds.containsKey(name)) {
+      sites.stream()
+          .flatMap(Witnesses::members)
+          .filter(node -> !saved.contains(node))
+          .forEach(node -> ask(node, name));
+      host.clock().after(FENCE_ROUND_MILLIS, () -> askSites(name, sites, saved, left - 1, finish));
+    }
+  }
+
+  private static boolean isHalf(List<Site> sites, Set<String> saved) {
+    return 2 * sites.stream().filter(site -> members(site).allMatch(saved::contains)).count()
+        >= sites.size();
+  }
+
+  private void inquire(long name, Map<String, RevisionReport> reports, Runnable then) {
+    if (sure) {
+      rounds.remove(name);
+    } else if (missesNothing(reports)) {
+      rounds.remove(name);
+      sure = true;
+      then.run();
+    } else {
+      List<String> tallies = catalog.current().tallies();
+      Stream.concat(tallies.stream(), openSites().stream().flatMap(Witnesses::members))
+          .filter(node -> tallies.contains(node) || !reports.containsKey(node))
+          .forEach(node -> ask(node, name));
+      host.clock().after(START_ROUND_MILLIS, () -> inquire(name, reports, then));
+    }
+  }
+
+  private boolean missesNothing(Map<String, RevisionReport> reports) {
+    Fleet fleet = catalog.current();
+    List<Site> sites = openSites();
+    List<RevisionReport> ofTallies =
+        fleet.tallies().stream().flatMap(node -> Stream.ofNullable(reports.get(node))).toList();
+    if (ofTallies.stream().anyMatch(one -> one.sure() && one.lastRevision() <= fleet.version())) {
+      return true;
+    }
+    long heard = sites.stream().filter(site -> members(site).anyMatch(reports::containsKey)).count();
+    return 2 * heard > sites.size()
+        && reports.values().stream().allMatch(one -> one.lastRevision() <= fleet.version());
+  }
+
+  private void ask(String node, long name) {
+    host.network().send(node, Topic.REVISIONS, RevisionReport.encodeRequest(name));
+  }
+
+  private List<Site> openSites() {
+    return catalog.current().sites().values().stream().filter(Site::isOpen).toList();
+  }
+
+  private static Stream<String> members(Site site) {
+    return Stream.of(site.owner(), site.replica());
+  }
+}
