@@ -1,0 +1,93 @@
+package dev.tallymark.simulator;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.Health;
+import java.util.List;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.Reviser.hits;
+
+/** A tally node goes back to a disk from before a replacement, and reaches no quorum (W10). */
+class OldDiskRulesTest {
+  private final ScriptedFleet fleet = new ScriptedFleet(3, 3, 1);
+  private final Reviser admin = new Reviser(fleet, "t1");
+  private final Deployment program = admin.deploy("hit", hits("arrive"));
+
+  @Test
+  void itGivesNoAnswerOfTheReplacedRules() {
+    replaceAndGoBack(() -> {});
+
+    assertThat(admin.rowsAt("t0", program)).isEmpty();
+    assertThat(admin.progressAt("t0", program)).isLessThanOrEqualTo(2_000);
+    assertThat(fleet.tally("t0").node().health()).isInstanceOf(Health.NotServing.class);
+    expectHealing();
+  }
+
+  @Test
+  void oneDepotThatIsAsStaleDoesNotMisleadIt() {
+    List<String> stale = ScriptedFleet.site("d000");
+    stale.forEach(node -> fleet.catalog.setCutOff(node, true));
+
+    replaceAndGoBack(
+        () ->
+            List.of("d001", "d002")
+                .forEach(depot -> fleet.world.network().cut(List.of("t0"), ScriptedFleet.site(depot))));
+
+    assertThat(admin.rowsAt("t0", program)).isEmpty();
+    stale.forEach(node -> fleet.catalog.setCutOff(node, false));
+    expectHealing();
+  }
+
+  @Test
+  void aReplacementWaitsUntilHalfOfTheSitesKnowOfIt() {
+    Stream.of("d000", "d001")
+        .flatMap(depot -> ScriptedFleet.site(depot).stream())
+        .forEach(node -> fleet.catalog.setCutOff(node, true));
+
+    assertThat(admin.replace(program, hits("depart"), 2_000))
+        .isEqualTo(new ReplaceOutcome.TooFewDepots());
+    assertThat(admin.now("hit")).isEqualTo(program);
+  }
+
+  @Test
+  void aNodeThatHasMissedNothingGoesOnWithoutAQuorum() {
+    admin.replace(program, hits("depart"), 2_000);
+    fleet.catalog.setDown(true);
+    List.of("t0", "t1", "t2").forEach(node -> fleet.tally(node).crash());
+    fleet.tally("t0").start();
+    fleet.scan("new", "d000", 3_000, "depart");
+    fleet.close(4_000, "d000", "d001", "d002");
+    fleet.world.run(20_000);
+
+    assertThat(admin.rowsAt("t0", program)).containsExactly("new v2");
+  }
+
+  private void replaceAndGoBack(Runnable beforeTheStart) {
+    fleet.close(1_000, "d000", "d001", "d002");
+    fleet.world.run(20_000);
+    var old = fleet.tally("t0").disk().copy();
+    assertThat(admin.replace(program, hits("depart"), 2_000)).isEqualTo(done(2_000, "hit"));
+    fleet.catalog.setCutOff("t0", true);
+    fleet.world.network().cut(List.of("t0"), List.of("t1", "t2"));
+    fleet.tally("t0").restore(old);
+    beforeTheStart.run();
+    fleet.tally("t0").start();
+    fleet.scan("old", "d000", 3_000, "arrive");
+    fleet.scan("new", "d000", 3_000, "depart");
+    fleet.world.run(15_000);
+  }
+
+  private void expectHealing() {
+    fleet.catalog.setCutOff("t0", false);
+    fleet.world.network().heal();
+    fleet.close(4_000, "d000", "d001", "d002");
+    fleet.world.run(30_000);
+    for (String node : List.of("t0", "t1", "t2")) {
+      assertThat(admin.rowsAt(node, program)).containsExactly("new v2");
+    }
+  }
+}

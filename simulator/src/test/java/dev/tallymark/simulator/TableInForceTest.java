@@ -1,0 +1,114 @@
+package dev.tallymark.simulator;
+
+import dev.tallymark.node.fleet.Deployment;
+import java.util.List;
+import dev.tallymark.analyzer.lookback.LookBack;
+import java.util.OptionalLong;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import dev.tallymark.analyzer.lookback.StartPoint;
+import org.junit.jupiter.api.Test;
+import dev.tallymark.seal.Time;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.tallymark.simulator.Reviser.done;
+import static dev.tallymark.simulator.Reviser.tooLate;
+
+/** No answer comes from a table that is not in force, and no table rewrites the past (W5). */
+class TableInForceTest {
+  private static final long FIRST_CLOCK = -LookBack.LAST_CLOCK;
+  private static final String NAMED =
+      ".decl named(region: symbol)\n.output named\nnamed(r) :- region(_, r).\n";
+
+  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+  private final Reviser admin = new Reviser(fleet, "t0");
+
+  @Test
+  void aTableThatIsScheduledGivesNothingAndCanBeCorrected() {
+    admin.putRegion("north");
+    Deployment program = admin.deploy("named", NAMED);
+    assertThat(admin.putRegion("typo", 1_000)).isEqualTo(done(1_000, "named"));
+    fleet.close(999, "d000", "d001");
+    fleet.settle();
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1");
+
+    assertThat(admin.putRegion("west", 1_000)).isEqualTo(done(1_000, "named"));
+    fleet.close(2_000, "d000", "d001");
+    fleet.settle();
+
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1", "west v3");
+  }
+
+  @Test
+  void whatWaitsForItsTableOutlivesARestartAndIsCopied() {
+    admin.putRegion("north");
+    Deployment program = admin.deploy("named", NAMED);
+    admin.putRegion("west", 1_000);
+    // Long enough for the twins to drop what every node has saved.
+    fleet.world.run(120_000);
+    fleet.tally("t1").powerCut();
+    fleet.tally("t1").start();
+    fleet.wipeAndStart("t2");
+    fleet.world.run(30_000);
+
+    fleet.close(2_000, "d000", "d001");
+    fleet.settle();
+
+    for (String node : List.of("t0", "t1", "t2")) {
+      assertThat(admin.rowsAt(node, program)).containsExactly("north v1", "west v2");
+    }
+  }
+
+  /** Seeds 70160, 303758, 1300958 and 1307472. */
+  @Test
+  void aFirstVersionThatHasAnsweredIsInForceForSomeTime() {
+    admin.putRegion("north");
+    Deployment program = admin.deploy("named", NAMED);
+
+    assertThat(admin.putRegion("west", Time.NEVER)).isEqualTo(tooLate("named", FIRST_CLOCK));
+    assertThat(admin.putRegion("west")).isEqualTo(done(FIRST_CLOCK, "named"));
+
+    assertThat(admin.rowsAt("t2", program)).containsExactly("north v1", "west v2");
+    assertThat(admin.rowsAt("t2", admin.deploy("again", NAMED)))
+        .containsExactly("north v1", "west v2");
+  }
+
+  @Test
+  void aProgramThatStartsLaterGivesNothingOfATableThatEndsBeforeThat() {
+    admin.putRegion("north");
+    Deployment program = admin.deploy("named", NAMED, new StartPoint(1_000, OptionalLong.empty()));
+    assertThat(admin.rowsAt("t2", program)).isEmpty();
+
+    assertThat(admin.putRegion("west", 500)).isEqualTo(done(500, "named"));
+    fleet.close(1_000, "d000", "d001");
+    fleet.settle();
+
+    assertThat(admin.rowsAt("t2", program)).containsExactly("west v2");
+    assertThat(admin.putRegion("east", 1_000)).isEqualTo(tooLate("named", 1_001));
+  }
+
+  @Test
+  void aTableThatNoProgramReadsDoesNotBeginInTheClosedPast() {
+    fleet.close(500, "d000");
+    fleet.close(700, "d001");
+
+    assertThat(admin.putRegion("north", 699)).isEqualTo(new ReplaceOutcome.Closed(700));
+    assertThat(admin.putRegion("north")).isEqualTo(done(700));
+  }
+
+  @Test
+  void aDepotThatHasClosedAheadDoesNotPutATableOff() {
+    fleet.close(500, "d000");
+    fleet.closeAhead(900_000, "d001");
+
+    assertThat(admin.putRegion("north")).isEqualTo(done(500));
+  }
+
+  @Test
+  void noTableIsTakenWhileMostDepotsCannotSayWhatTheyHaveClosed() {
+    fleet.close(500, "d000", "d001");
+    fleet.world.network().isolate(ScriptedFleet.site("d000"));
+    fleet.world.network().isolate(ScriptedFleet.site("d001"));
+
+    assertThat(admin.putRegion("north")).isEqualTo(new ReplaceOutcome.TooFewDepots());
+  }
+}
