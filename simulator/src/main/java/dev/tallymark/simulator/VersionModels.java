@@ -71,6 +71,12 @@ final class VersionModels {
     return stretches().stream().anyMatch(one -> one.model.followingFrom(through).contains(row));
   }
 
+  /** No version is in force before the program's start. */
+  long beginningOf(int number) {
+    Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
+    return Math.max(version(number).from(), last.requestedStart().start());
+  }
+
   boolean isInModel(Row row, int number) {
     return of(number).followingFrom(Time.FOR_EVER).contains(row);
   }
@@ -90,8 +96,7 @@ final class VersionModels {
         from != Time.NEVER && model.coveredBy(from).contains(row) && model.hasExactStamps();
     if (model.coveredBy(Time.NEVER).contains(row)) {
       // It follows from tables alone, so it is the version's if that is ever in force.
-      Deployment last = requireNonNull(lastFleet().programs().get(program.name()));
-      return Math.max(from, last.requestedStart().start()) < until;
+      return beginningOf(number) < until;
     }
     return model.coveredBy(until).contains(row) && !early;
   }

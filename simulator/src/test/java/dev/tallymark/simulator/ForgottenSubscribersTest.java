@@ -105,6 +105,17 @@ class ForgottenSubscribersTest {
   }
 
   @Test
+  void aLogThatEndsInFactsIsDrainedToo() {
+    fleet.close(1_000, "d000", "d001");
+    fleet.scan("A", "d001", 3_000, "depart");
+    fleet.tally("t2").crash();
+    fleet.tally("t2").start();
+    fleet.settle();
+
+    assertThat(admin.replace(program, hits("depart"))).isEqualTo(done(1_000, "hit"));
+  }
+
+  @Test
   void aDepotThatHasLeftIsNotWaitedFor() {
     fleet.close(1_000, "d000");
     fleet.closeAhead(Time.FOR_EVER, "d001");

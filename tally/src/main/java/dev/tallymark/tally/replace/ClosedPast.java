@@ -20,7 +20,7 @@ record ClosedPast(long closed, long seen) {
 
   /**
    * One depot that is ahead, for a holiday or by mistake, does not put the table off. It counts
-   * only up to the time of day, and not at all if it has said that it closed ahead.
+   * only if it is not past the time of day, and has not said that it closed ahead.
    */
   static ClosedPast of(DepotLogs logs, Fleet fleet, long wallMillis) {
     long closed = logs.ends().values().stream().mapToLong(LogEnd::horizon).min().orElse(Time.NEVER);
@@ -30,9 +30,9 @@ record ClosedPast(long closed, long seen) {
       boolean ahead =
           fleet.sites().get(reply.getKey()) instanceof Site site
               && site.status().closedAhead().filter(it -> it.horizon() >= end.horizon()).isPresent();
-      if (!ahead) {
-        closed = Math.max(closed, Math.min(end.horizon(), wallMillis));
-        seen = Math.max(seen, Math.min(end.newest(), wallMillis));
+      if (!ahead && end.horizon() <= wallMillis) {
+        closed = Math.max(closed, end.horizon());
+        seen = end.newest() <= wallMillis ? Math.max(seen, end.newest()) : seen;
       }
     }
     return new ClosedPast(Math.min(closed, LookBack.LAST_CLOCK), Math.max(closed, seen));

@@ -1,0 +1,20 @@
+# W9: a change began behind a subscriber
+
+**How it showed.** One tally node delivered an answer or a `progress`, and then was killed or lost its disk while a depot was silent. A replacement was accepted at an earlier time, so the answer was withdrawn, or the subscriber's cursor skipped
+the new version's answers. The same happened to an answer beyond the closes that was still being derived again, and to all the past of a suspended program (seed 1303896).
+
+**The cause.** One node's word was enough, though it need not have got what another had delivered. A restarted node went by the closes alone, and excused a suspended program.
+
+**The fix.** Every tally node must vouch. After its start, and after the removal of any tally node, it asks each open depot once where its log ends, since whatever anybody had follows from those logs. `RestartRecovery` then vouches for a program if
+
+- the program was added later, or its `progress` is beyond every fact and close in those logs; or
+- each of its runs has been drained to the ends of those logs, as a question is. That is done only when a change asks for it; or
+- it is suspended. Then the latest fact or close in those logs counts as delivered.
+
+Otherwise the change gets 503. A depot now also seals its last facts within 2 s when no further entry comes, since a drain waits for that.
+
+**The tests.** `ForgottenSubscribersTest`.
+
+**What it cost.** A restart or removal of a tally node during the outage or holiday of a depot blocks changes until that depot is back. A depot that has left with a close ahead, or is written off, is not waited for.
+A program that was suspended before a restart can be replaced only from the time of that restart, and its old version must run up to there. If some depot has closed for ever there is no such bound, and it must be resumed or deleted.
+Three messages have a new last field.
