@@ -24,7 +24,7 @@ MISTAKES = {
 }
 # What each fault must not hold up.
 ACKS_DURING = {"lost member": "F9", "cut-off site": "F10", "no quorum": "F10 P5"}
-PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5"}
+PROGRESS_DURING = {"lost twin": "B7 H4", "holiday": "F13", "wrong clock": "F12", "no quorum": "P5", "heavy programs": "B9 P10"}
 SINKS = {"webhook": "C2", "postgres": "C3", "tail": "C4", "python": "C4", "source": "C1"}
 
 
@@ -42,7 +42,7 @@ def judge(entries):
 class WholeJudge(Judge):
     def run(self):
         super().run()
-        for check in (self.going_on, self.deadlines, self.sites, self.tokens, self.mistakes, self.trials, self.held, self.connectors):
+        for check in (self.going_on, self.deadlines, self.sites, self.tokens, self.mistakes, self.trials, self.held, self.origins, self.connectors):
             check()
 
     def is_troubled(self, node, begun, ended):
@@ -116,6 +116,8 @@ class WholeJudge(Judge):
         for stream in self.of["revoked stream"]:
             if not self.is_troubled(stream["node"], stream["revoked"], stream["t"]):
                 self.expect(stream["ended"], "S6", "the stream of a revoked token stayed open", self.at(stream), stream["node"])
+        for call in self.of["sign-in"]:
+            self.expect(call["status"] in ((401, 403) if call["flaw"] else (200,)) + UNKNOWN, "S9", "an OIDC token was judged wrongly", self.at(call), call["flaw"], call["status"])
         logs = {log["node"]: set(log["calls"]) for log in self.of["audit log"]}
         for call in self.of["revoke"] + self.of["forbidden"]:
             is_audited = call["call"].startswith(("DELETE", "GET /v1/facts", "PUT /v1/retention", "POST /v1/tokens"))
@@ -148,6 +150,13 @@ class WholeJudge(Judge):
                 self.expect(held["final"] is False and held["awaits"] and self.history.programs["alert"].row(held["row"]) in candidates, "A10",
                             "held lists a row as final, or one that no fact gives", self.at(call), held)
 
+    def origins(self):
+        holders = {}
+        for call in self.of["origin"]:
+            if call["status"] == 200:
+                holder = holders.setdefault((call["holder"].split("#")[0], call["reply"]["origin"]), call["holder"])
+                self.expect(holder == call["holder"], "A15", "two programs of one name have the same origin", self.at(call), holder, call["holder"])
+
     def connectors(self):
         for sunk in self.of["sunk"]:
             program, promises, where = self.history.programs[sunk["program"]], SINKS[sunk["sink"]], (self.at(sunk), sunk["sink"])
@@ -161,6 +170,8 @@ class WholeJudge(Judge):
         for ended in self.of["client ended"]:
             if ended["name"] in SINKS:
                 self.expect(ended["by_itself"] is None, SINKS[ended["name"]], "a client or connector stopped by itself", self.at(ended), ended["name"], ended["log"])
+        for verified in self.of["verified"]:
+            self.expect(verified["exit"] == (1 if verified["miscount"] else 0), "A14 C5", "verify judged a seal wrongly", verified["miscount"], "exit", verified["exit"])
         for ingested in self.of["ingested"]:
             self.expect(ingested["exit"] == 0, "C5", "ingest failed on a good file", self.at(ingested), ingested["exit"])
 

@@ -8,6 +8,13 @@ from machines import flip_a_bit
 
 PATIENCE_SECONDS = 30  # for what is promised within seconds, on a machine that may be loaded
 HOUR = 3600
+HEAVY = """.decl n(x: number, at: time)
+.decl out(x: number, at: time)
+.output out
+n(0, t) :- scan{at: t}.
+n(x + 1, t) :- n(x, t), x < 40000.
+out(x, t) :- n(x, t), x %% 39999 = %d, !{ dispatch{at: u}, t < u, u <= t + 2s }.
+"""
 
 
 class MachineFaults(Faults):
@@ -169,6 +176,16 @@ class MachineFaults(Faults):
         with self.cut(depot):
             time.sleep(3)
             self.demand_acks("cut-off site", [depot])
+
+    def heavy_programs(self):
+        """Recursions that feed a negation, in the lane of `local`. They need tens of thousands of steps for each scan."""
+        names = [f"heavy{now()}-{number}" for number in range(3)]
+        for number, name in enumerate(names):
+            self.run.insist("attack's deploy", self.fleet.tallies, "PUT", f"/v1/programs/{name}", HEAVY % number, token=self.fleet.cluster["analyst_token"], program=name)
+        time.sleep(4)
+        self.demand_progress("heavy programs", ["alert", "local"])
+        for name in names:
+            self.run.insist("delete", self.fleet.tallies, "DELETE", f"/v1/programs/{name}", program=name)
 
     def no_quorum(self):
         """The fleet has one shard, and only one of its twins can be reached."""
