@@ -47,10 +47,10 @@ public final class Analyzer {
   }
 
   /**
-   * For an accepted program that has been given an end. Its bounds can make a need seem earlier
-   * than a tick, but it still gives only those answers of the program that are final by that end.
+   * For an accepted program that has been given a start or an end. Its guards can make a need seem
+   * earlier than a tick, but it still gives only answers of that program.
    */
-  static Result<Analysis> analyzeWithEnd(Program guarded) {
+  static Result<Analysis> analyzeGuarded(Program guarded) {
     return new Analyzer(guarded).run(false);
   }
 

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.RestrictedProgram;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.lookback.SinceWarnings;
+import dev.tallymark.analyzer.lookback.StartGuards;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
@@ -20,7 +21,6 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The row of passes from source text to plan. */
@@ -72,9 +72,10 @@ public final class Compiler {
   /** The plan and its explanation, which has a warning for each window that a `since` cuts. */
   public static Result<Explained> compileAndExplain(
       Result<Program> checked, Layout layout, StartPoint startPoint) {
+    Result<Analysis> written =
+        checked.then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())));
     Result<Compiled> result =
-        checked
-            .then(program -> Analyzer.analyze(ScopedProgram.of(program, startPoint.scope())))
+        written
             .then(analysis -> Result.of(analysis, SinceWarnings.find(analysis, startPoint)))
             .then(analysis -> plan(analysis, layout, startPoint));
     return new Result<>(
@@ -85,17 +86,41 @@ public final class Compiler {
                     new Explained(
                         compiled.plan,
                         compiled.lookBack,
-                        Explainer.explain(compiled.analysis, compiled.plan, result.diagnostics()))),
+                        Explainer.explain(
+                            written.orElseThrow(), compiled.plan, result.diagnostics()))),
         result.diagnostics());
   }
 
-  /** Whoever runs a plan with an end must still drop the answers that are stamped later. */
+  /**
+   * Whoever runs the plan must still drop the answers that are stamped up to its start, or after
+   * its end. Either all derivations of a row are dropped so, or none is.
+   */
   static Result<Compiled> plan(Analysis whole, Layout layout, StartPoint startPoint) {
     long until = startPoint.scope().until();
-    return until == Time.FOR_EVER || ExactStamps.holdFor(whole)
-        ? planFromStart(whole, layout, startPoint)
-        : Analyzer.analyzeWithEnd(EndGuards.apply(whole, until))
-            .then(guarded -> planFromStart(guarded, layout, startPoint));
+    if ((until == Time.FOR_EVER && startPoint.start() == Time.NEVER)
+        || ExactStamps.holdFor(whole)) {
+      return planFromStart(whole, layout, startPoint);
+    }
+    Result<Analysis> ended =
+        until == Time.FOR_EVER
+            ? Result.of(whole, List.of())
+            : Analyzer.analyzeGuarded(EndGuards.apply(whole, until));
+    return ended.then(analysis -> planInexact(analysis, layout, startPoint));
+  }
+
+  private static Result<Compiled> planInexact(
+      Analysis whole, Layout layout, StartPoint startPoint) {
+    if (startPoint.start() == Time.NEVER) {
+      return planFromStart(whole, layout, startPoint);
+    }
+    if (StartGuards.onlyStreams(whole)) {
+      RestrictedProgram restricted = RestrictedProgram.of(whole, startPoint);
+      if (restricted.lookBack().earliest() > startPoint.start()) {
+        return plan(whole, layout, restricted);
+      }
+    }
+    return Analyzer.analyzeGuarded(StartGuards.apply(whole, startPoint.start()))
+        .then(guarded -> planFromStart(guarded, layout, startPoint));
   }
 
   private static Result<Compiled> planFromStart(
@@ -109,13 +134,10 @@ public final class Compiler {
 
   private static Result<Compiled> plan(
       Analysis whole, Layout layout, RestrictedProgram restricted) {
-    boolean hasEnd = restricted.lookBack().startPoint().scope().until() != Time.FOR_EVER;
-    Function<Program, Result<Analysis>> analyzer =
-        hasEnd ? Analyzer::analyzeWithEnd : Analyzer::analyze;
     Optional<Analysis> analyzed =
         restricted.program().equals(whole.program())
             ? Optional.of(whole)
-            : analyzer.apply(restricted.program()).value();
+            : Analyzer.analyzeGuarded(restricted.program()).value();
     return new Result<>(analyzed, List.of())
         .then(
             analysis ->

@@ -110,7 +110,9 @@ public final class Printer {
             case NUMBER, TIME, SYMBOL -> Long.toString(bits);
           };
       case Term.Call call
-          when call.functor() == Functor.WRAPPING || call.functor() == Functor.AT_PERCENTILE ->
+          when call.functor() == Functor.WRAPPING
+              || call.functor() == Functor.WAIT_TIME
+              || call.functor() == Functor.AT_PERCENTILE ->
           print(call.arguments().getFirst(), context);
       case Term.Call(var functor, var parts, _) when functor == Functor.IF ->
           "if(%s, %s, %s)"

@@ -5,14 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.analyzer.rewrite.Points;
-import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Rule;
-import dev.tallymark.language.core.Span;
-import dev.tallymark.language.core.Term;
-import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Time;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +22,7 @@ import java.util.Map;
 public final class EndGuards {
   private final Program program;
   private final long until;
+  private final StampTests tests = new StampTests("end");
   private final Map<Literal.Point, List<Wait>> needs = new IdentityHashMap<>();
 
   private EndGuards(Analysis analysis, long until) {
@@ -60,24 +56,15 @@ public final class EndGuards {
       }
       guarded.add(literal);
       if (literal instanceof Literal.Point point) {
-        requireNonNull(needs.get(point)).forEach(wait -> guarded.add(noLater(wait.through())));
+        requireNonNull(needs.get(point))
+            .forEach(wait -> guarded.add(tests.noLater(wait, point.outer(), until)));
       } else if (literal instanceof Literal.Atom atom) {
         int clock = LookBackAnalysis.clockOf(program.relation(atom.relation()));
         if (clock >= 0) {
-          guarded.add(noLater(List.of(atom.arguments().get(clock))));
+          guarded.add(StampTests.noLater(List.of(atom.arguments().get(clock)), until));
         }
       }
     }
     return List.copyOf(guarded);
-  }
-
-  /** Holds if the least of the times is not after the end. With no time, it never holds. */
-  private Literal noLater(List<Term> times) {
-    Term least =
-        times.stream()
-            .reduce((a, b) -> new Term.Call(Functor.MIN, List.of(a, b), Type.TIME))
-            .orElse(new Term.Numeric(Time.FOR_EVER, Type.TIME));
-    return new Literal.Comparison(
-        Literal.Operator.LESS_OR_EQUAL, least, new Term.Numeric(until, least.type()), Span.NOWHERE);
   }
 }

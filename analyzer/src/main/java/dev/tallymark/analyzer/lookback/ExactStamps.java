@@ -19,8 +19,8 @@ import java.util.Map;
 
 /**
  * Shows that all derivations of any one answer have the same stamp. Such a program can be ended at
- * a time while it runs, by dropping the answers with later stamps. Any other needs {@link
- * EndGuards}.
+ * a time while it runs, by dropping the answers with later stamps, and be started likewise. Any
+ * other needs {@link EndGuards} and {@link StartGuards}.
  *
  * <p>The closes that settle a row bound its stamps from above. So it is enough that each rule has a
  * fact, a tick or a need which is as late as that bound.
@@ -30,7 +30,7 @@ public final class ExactStamps {
   private final Needs needs;
   private final Map<String, Boolean> known = new HashMap<>();
 
-  private ExactStamps(Analysis analysis) {
+  public ExactStamps(Analysis analysis) {
     this.analysis = analysis;
     needs = analysis.needs();
   }
@@ -40,7 +40,7 @@ public final class ExactStamps {
     return analysis.program().outputs().stream().allMatch(new ExactStamps(analysis)::isExact);
   }
 
-  private boolean isExact(String name) {
+  public boolean isExact(String name) {
     Relation relation = analysis.program().relation(name);
     if (needs.timeless(name) || LookBackAnalysis.clockOf(relation) >= 0) {
       return true;
@@ -82,7 +82,9 @@ public final class ExactStamps {
       if (verdict instanceof Analysis.Waits point
           && point.rule().equals(rule)
           && rule.body().contains(point.point())) {
-        waits.addAll(point.need());
+        point.need().stream()
+            .filter(wait -> AwaitedDepots.exist(wait, point.point().outer(), rule.body(), needs))
+            .forEach(waits::add);
       }
     }
     return waits.stream()
@@ -92,7 +94,7 @@ public final class ExactStamps {
         .toList();
   }
 
-  private List<Wait> settling(Literal.Atom atom) {
+  List<Wait> settling(Literal.Atom atom) {
     return needs.settle(List.of(atom), Variables.of(atom));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -67,7 +69,7 @@ public final class ScopedProgram {
     return new Relation(name, relation.columns(), kind, relation.span());
   }
 
-  private static Rule copy(Relation output, String table) {
+  static Rule copy(Relation output, String table) {
     List<Term> row =
         output.columns().stream()
             .<Term>map(column -> new Term.Variable(column.name(), column.type()))
@@ -76,6 +78,28 @@ public final class ScopedProgram {
         new Literal.Atom(output.name(), row, output.span()),
         List.of(new Literal.Atom(table, row, output.span())),
         output.span());
+  }
+
+  /** The program with these relations, and those of the rules that its outputs depend on. */
+  static Program withUsedRules(Program program, Map<String, Relation> relations, List<Rule> rules) {
+    Map<String, Relation> fixed = Collections.unmodifiableMap(relations);
+    var all = new Program(program.schema(), fixed, List.copyOf(rules), program.outputs());
+    Set<String> used = Dependencies.of(all).beneath(program.outputs(), _ -> false);
+    return new Program(
+        program.schema(),
+        fixed,
+        rules.stream().filter(rule -> used.contains(rule.head().relation())).toList(),
+        program.outputs(),
+        program.directives());
+  }
+
+  static Rule renamed(Rule rule, Map<String, String> names) {
+    Literal.Atom head = rule.head();
+    return new Rule(
+        new Literal.Atom(
+            names.getOrDefault(head.relation(), head.relation()), head.arguments(), head.span()),
+        renamed(rule.body(), names),
+        rule.span());
   }
 
   private static List<Literal> renamed(List<Literal> body, Map<String, String> tables) {

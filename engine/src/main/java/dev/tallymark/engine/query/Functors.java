@@ -65,7 +65,7 @@ final class Functors {
               (x, y) ->
                   Numbers.fromDouble(
                       StrictMath.pow(Numbers.toDouble(x, type), Numbers.toDouble(y, type)), type));
-      case WRAPPING, AT_PERCENTILE -> unary(x -> x);
+      case WRAPPING, AT_PERCENTILE, WAIT_TIME -> unary(x -> x);
       case IF -> throw new IllegalArgumentException("a conditional is compiled with its branches");
       case IS_EQUAL, IS_LESS, IS_AT_MOST, IS_MATCH, IS_CONTAINED -> comparison();
       case ABS ->

@@ -8,6 +8,7 @@ import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -129,6 +130,8 @@ public final class Scope {
           constant(type == Type.FLOAT ? Values.bits(Double.longBitsToDouble(bits)) : bits);
       case Term.Call call when call.functor() == Functor.IF ->
           conditional(call.arguments(), checks, overflowOf(call, around));
+      case Term.Call call when call.functor() == Functor.WAIT_TIME ->
+          waitTime(call.arguments().getFirst(), checks);
       case Term.Call call -> {
         Overflow overflow = overflowOf(call, around);
         int[] arguments =
@@ -139,6 +142,19 @@ public final class Scope {
         yield result;
       }
     };
+  }
+
+  private int waitTime(Term term, List<Check> checks) {
+    var own = new ArrayList<Check>();
+    int time = compileTime(term, own);
+    Check[] compute = own.toArray(Check[]::new);
+    int result = fresh();
+    checks.add(
+        registers -> {
+          registers[result] = Check.all(compute, registers) ? registers[time] : Time.NEVER;
+          return true;
+        });
+    return result;
   }
 
   /** Only the chosen branch is evaluated, so the other need not have a value. */

@@ -80,7 +80,12 @@ public enum Functor {
   START_OF,
   END_OF,
   PART_OF,
-  FORMAT_TIME;
+  FORMAT_TIME,
+  /**
+   * Its argument, computed as the time of a wait is, or the earliest of all times if it has no
+   * value. No program can spell it, and no analysis takes a bound from it.
+   */
+  WAIT_TIME;
 
   /** The comparison that this makes into a number, if it is one of those. */
   public Optional<Literal.Operator> comparison() {

@@ -441,12 +441,11 @@ public final class Twin {
   }
 
   /**
-   * Nobody has asked for a streamed answer that follows from facts up to the start alone. Twins may
-   * differ in which of them they derive, so one twin's progress could not speak for the other's.
+   * Nobody has asked for an answer that was final at the start. The plan sees to it that this holds
+   * for every derivation of a row or for none, so it does not matter which came first.
    */
   private static boolean isBeforeStart(Planned planned, Tuple answer) {
-    return answer.need().parts().isEmpty()
-        && answer.stamp() != Time.NEVER
+    return answer.stamp() != Time.NEVER
         && answer.stamp() <= planned.program().startPoint().start();
   }
 
