@@ -96,13 +96,8 @@ class Judge:
         for s in self.r["subscriptions"]:
             entry = self.r["programs"][s["name"]]
             if s.get("last") and not entry.get("stopped"):
-                gone = {row for row in given[s["name"]] - rows(s, FOREVER) if not self.streamed_before_start(s["name"], row)}
+                gone = given[s["name"]] - rows(s, FOREVER)
                 self.hold("not-withdrawn", not gone, lambda: f"{s['name']} ({entry}) at {s['node']} lacks {len(gone)} that were given, such as {min(gone)}")
-
-    def streamed_before_start(self, name, row):
-        """docs/known-issues.md says that two nodes may differ in whether they give such an answer."""
-        start = self.r["programs"][name].get("start")
-        return start is not None and any(last <= start and not needs for last, needs in self.model(name).get(row, ()))
 
     def could_have_closed(self, depot, stream, when):
         times, throughs = self.closes[depot, stream]
@@ -215,6 +210,7 @@ class Judge:
                 gone = max(gone, data["through"])
                 self.hold("expiry", data["through"] <= self.may_forget(when), f"{where}: {data}; the limit is {self.may_forget(when)}")
             elif kind in ("suspended", "resumed"):
+                self.hold("not-suspended", "an answer came after the progress" not in data.get("reason", ""), f"{where}: {kind} {data}")
                 lost = "state is lost" in data.get("reason", "")
                 excused = any(name == s["name"] and start <= when and (kind == "resumed" or lost == bool(for_loss))
                               for name, start, for_loss in self.r["suspensions"])

@@ -1,5 +1,6 @@
 package dev.tallymark.node;
 
+import dev.tallymark.seal.Invariant;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -26,6 +27,14 @@ public interface Watchdog {
 
   /** Runs the step. One that has much state to reorganize is allowed more time and memory. */
   <T> T watch(long subject, long stateBytes, Supplier<T> step);
+
+  /**
+   * Hears of a defect of Tallymark's that a node can confine to one program. A real node logs it
+   * and goes on. Anywhere else it is a broken invariant, so that no test can overlook it.
+   */
+  default void sawDefect(String what) {
+    Invariant.check(false, what);
+  }
 
   /** Why the subject must not run on this node again, in words for its author. */
   Optional<String> verdict(long subject);

@@ -1,8 +1,7 @@
 package dev.tallymark.simulator;
 
-import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
-import dev.tallymark.analyzer.lookback.ExactStamps;
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.analyzer.plan.Send;
@@ -10,7 +9,6 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Values;
-import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
@@ -30,6 +28,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +44,8 @@ final class ProgramModel {
   private final Oracle oracle;
   private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
   private final Map<Long, Set<Row>> finals = new HashMap<>();
+  private final Map<List<Long>, Set<Row>> between = new HashMap<>();
+  private final Map<Long, Plan> plans = new HashMap<>();
   private @Nullable Plan inOneProcess;
   private @Nullable Model lastModel;
 
@@ -76,17 +77,35 @@ final class ProgramModel {
   Set<Row> coveredBy(long through) {
     return through == Time.FOR_EVER
         ? followingFrom(through)
-        : finals.computeIfAbsent(through, this::finalThrough);
+        : finals.computeIfAbsent(
+            through, _ -> finalThrough(planInOneProcess(), Time.NEVER, through));
   }
 
-  /** Whether a row that a progress covers cannot be derived again later. */
-  boolean hasExactStamps() {
-    return Language.check(
-            Revisions.schema(version.schemaRevision()), new Source("program", version.source()))
-        .then(Analyzer::analyze)
-        .value()
-        .filter(ExactStamps::holdFor)
-        .isPresent();
+  /**
+   * The answers that a run from a start has given by a progress, with one engine and the facts in
+   * one order. Only when every depot has closed for ever.
+   */
+  Set<Row> givenBetween(long start, long through) {
+    if (start == Time.NEVER) {
+      return coveredBy(through);
+    }
+    return between.computeIfAbsent(
+        List.of(start, through), _ -> finalThrough(planFrom(start), start, through));
+  }
+
+  private Plan planFrom(long start) {
+    var startPoint =
+        new StartPoint(start, since == 0 ? OptionalLong.empty() : OptionalLong.of(since));
+    return plans.computeIfAbsent(
+        start,
+        _ ->
+            Compiler.compile(
+                    Revisions.schema(version.schemaRevision()),
+                    new Source("program", version.source()),
+                    new Layout.OneProcess(),
+                    startPoint)
+                .orElseThrow()
+                .plan());
   }
 
   private Map<String, List<byte[]>> tuples() {
@@ -105,19 +124,19 @@ final class ProgramModel {
   }
 
   /** What one engine gives for the whole program, on the facts and closes up to a time. */
-  private Set<Row> finalThrough(long through) {
+  private Set<Row> finalThrough(Plan plan, long start, long through) {
     Genesis genesis = cluster.genesis().atRevision(version.schemaRevision());
-    Plan plan = planInOneProcess();
     Stage stage = plan.stages().getFirst();
     var rows = new HashSet<Row>();
     Engine engine =
         Engines.create(
             new Engine.Setup(genesis.schema(), stage, tuples(), since),
-            (send, tuple) ->
-                rows.add(
-                    rowOf(
-                        plan.outputs().get(((Send.Answer) stage.sends().get(send)).output()),
-                        tuple.values())));
+            (send, tuple) -> {
+              if (tuple.stamp() == Time.NEVER || tuple.stamp() > start) {
+                int output = ((Send.Answer) stage.sends().get(send)).output();
+                rows.add(rowOf(plan.outputs().get(output), tuple.values()));
+              }
+            });
     factsThrough(through)
         .forEach(
             fact ->

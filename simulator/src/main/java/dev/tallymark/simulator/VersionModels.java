@@ -86,15 +86,18 @@ final class VersionModels {
             .filter(later -> later.number() > number)
             .mapToLong(ProgramVersion::from)
             .reduce(Time.FOR_EVER, Math::min);
+    long start = Math.max(from, program.requestedStart().start());
     boolean early =
-        from != Time.NEVER && model.coveredBy(from).contains(row) && model.hasExactStamps();
+        model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row);
     return (model.coveredBy(until).contains(row) && !early)
         || model.coveredBy(Time.NEVER).contains(row);
   }
 
   private static boolean owes(Stretch stretch, Row row, long through) {
     return stretch.model.isFinalThrough(row, through)
-        && (stretch.after == Time.NEVER || !stretch.model.coveredBy(stretch.after).contains(row));
+        && (stretch.after == Time.NEVER
+            || !stretch.model.coveredBy(stretch.after).contains(row)
+            || stretch.model.givenBetween(stretch.after, through).contains(row));
   }
 
   private List<Stretch> stretches() {

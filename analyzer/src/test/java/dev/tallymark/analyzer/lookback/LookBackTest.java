@@ -63,15 +63,20 @@ class LookBackTest {
         "not_received",
         "worst_depot",
         "late_per_route",
-        "route_in_trouble",
         "no_deliveries",
         "cut_off",
-        "page_once",
-        "reached"
+        "page_once"
       })
   void theExamplesNeedNoGuard(String example) {
     assertThat(PlanText.of(compile(Analyzed.example(example).text()).plan()))
         .isEqualTo(PlanText.of(Plans.example(example, Plans.SHARDED)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"route_in_trouble", "reached"})
+  void anExampleWhoseRowsDoNotFixTheirStampsHasTheStartInItsRules(String example) {
+    assertThat(PlanText.of(compile(Analyzed.example(example).text()).plan()))
+        .contains(Long.toString(START));
   }
 
   @Test

@@ -113,6 +113,11 @@ public final class SamplingWatchdog implements Watchdog {
   }
 
   @Override
+  public void sawDefect(String what) {
+    LOG.error("a program is suspended, because this did not hold: {}", what);
+  }
+
+  @Override
   public Optional<String> verdict(long subject) {
     return verdicts.get(subject);
   }

@@ -55,6 +55,10 @@ public final class AnswerLane {
   private static final int BYTES_AN_ANSWER = 64;
   private static final int PROGRAMS_AN_ANSWER = 32;
 
+  private static final String LATE_ANSWER =
+      "an answer came after the progress that covers it, so subscribers may have missed answers."
+          + " This is a defect in Tallymark";
+
   private static final String LOST = Lacks.reason("no node has all of its answers");
 
   /** A lane with no programs repeats its receipts only once in so many times. */
@@ -193,7 +197,8 @@ public final class AnswerLane {
       known.setTenure(run.tenure());
       return false;
     }
-    runs.put(run.id(), new ProgramRun(run, plans, log, clerk, currentAt.length));
+    runs.put(
+        run.id(), new ProgramRun(run, plans, log, this::suspendForLateAnswer, currentAt.length));
     reports.clear();
     return true;
   }
@@ -350,14 +355,25 @@ public final class AnswerLane {
     List<List<String>> twins =
         IntStream.range(0, fleet.shards().size()).mapToObj(this::twinsThatCount).toList();
     for (Suspended one : suspensions.complete(twins)) {
-      if (runs.get(one.program()) instanceof ProgramRun run
-          && run.stop(one.reason() + fleet.retention().resumable(run.program().since()))) {
-        whenSuspended.accept(one);
-        if (run.speaksForProgram()) {
-          run.log().setSuspended(run.stopped());
-        }
+      if (runs.get(one.program()) instanceof ProgramRun run) {
+        suspend(run, one);
       }
     }
+  }
+
+  private void suspend(ProgramRun run, Suspended one) {
+    if (run.stop(one.reason() + fleet.retention().resumable(run.program().since()))) {
+      whenSuspended.accept(one);
+      if (run.speaksForProgram()) {
+        run.log().setSuspended(run.stopped());
+      }
+    }
+  }
+
+  /** The same answer reaches every node, so to halt on it would stop all programs everywhere. */
+  private void suspendForLateAnswer(ProgramRun run, String what) {
+    host.watchdog().sawDefect(what);
+    suspend(run, new Suspended(run.program().id(), LATE_ANSWER));
   }
 
   /** A node that is handing a shard over may be dead, and nothing would replace it. */

@@ -6,13 +6,13 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.node.link.Item;
-import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class ProgramRun {
   private final long resumedFrom;
   private final Function<Deployment, Planned> plans;
   private final AnswerLog log;
-  private final Clerk clerk;
+  private final BiConsumer<ProgramRun, String> whenBroken;
   private @Nullable Planned planned;
   private final long[] progressByShard;
 
@@ -38,6 +38,9 @@ final class ProgramRun {
 
   /** As much of that as the answers in the log bear out. */
   private long progress = Time.NEVER;
+
+  /** An answer has come after the progress that covers it, so it is told no more progress. */
+  private boolean isBroken;
 
   private boolean previous;
   private Optional<String> stopped = Optional.empty();
@@ -54,13 +57,13 @@ final class ProgramRun {
       Deployment program,
       Function<Deployment, Planned> plans,
       AnswerLog log,
-      Clerk clerk,
+      BiConsumer<ProgramRun, String> whenBroken,
       int shards) {
     this.program = program;
     resumedFrom = program.resumedFrom();
     tenure = program.tenure();
     this.plans = plans;
-    this.clerk = clerk;
+    this.whenBroken = whenBroken;
     this.log = log;
     progressByShard = new long[shards];
     Arrays.fill(progressByShard, Time.NEVER);
@@ -153,7 +156,7 @@ final class ProgramRun {
   private void addToLog(List<Item.Derived> answers) {
     boolean added = false;
     for (Item.Derived answer : answers) {
-      if (!tenure.includes(answer.tuple().stamp()) || isSurelyHeld(answer.tuple())) {
+      if (!tenure.includes(answer.tuple().stamp())) {
         continue;
       }
       int output = ((Send.Answer) planned().send(answer.stage(), answer.send())).output();
@@ -179,6 +182,9 @@ final class ProgramRun {
   }
 
   private void passProgress() {
+    if (isBroken) {
+      return;
+    }
     progress = reported;
     log.progressed(resumedFrom, Math.min(progress, tenure.until()));
   }
@@ -192,34 +198,16 @@ final class ProgramRun {
 
   /** Twins that had different parts of a lost site's log may overtake each other's progress. */
   private void checkIsAboveProgress(Tuple answer) {
-    if (isBelowProgress(answer) && !log.hasLostSites() && answer.need().writtenOff().isEmpty()) {
-      Invariant.check(
-          false,
+    if (!isBroken
+        && isBelowProgress(answer)
+        && !log.hasLostSites()
+        && answer.need().writtenOff().isEmpty()) {
+      isBroken = true;
+      whenBroken.accept(
+          this,
           "no answer comes after the progress that covers it: %s has one at %d, after %d"
               .formatted(program.name(), answer.stamp(), progress));
     }
-  }
-
-  /**
-   * A twin that catches up sends seconds of old answers at once, and looking each up would delay
-   * the live ones. Progress has promised that they are here; only a few thousand a second, over all
-   * programs, are held to that.
-   */
-  private boolean isSurelyHeld(Tuple answer) {
-    return answer.need().writtenOff().isEmpty()
-        && isBelowProgress(answer)
-        && (mayFollowFromBeforeStart(answer) || !clerk.mayCheck());
-  }
-
-  /**
-   * A twin withholds a streamed answer that it first derives from facts before the program's start,
-   * and then takes any later derivation for a repeat. The other twin may have met the later one
-   * first. If progress has passed such an answer, it is here already or nobody asked for it.
-   */
-  private boolean mayFollowFromBeforeStart(Tuple answer) {
-    return answer.need().parts().isEmpty()
-        && !log.hasLostSites()
-        && program.startPoint().start() != Time.NEVER;
   }
 
   /**

@@ -445,8 +445,7 @@ public final class Twin {
    * for every derivation of a row or for none, so it does not matter which came first.
    */
   private static boolean isBeforeStart(Planned planned, Tuple answer) {
-    return answer.stamp() != Time.NEVER
-        && answer.stamp() <= planned.program().startPoint().start();
+    return answer.stamp() != Time.NEVER && answer.stamp() <= planned.program().startPoint().start();
   }
 
   /** Seals what the engines have finished. Their tuples are in the outboxes by now. */
