@@ -86,7 +86,7 @@ final class VersionModels {
             .filter(later -> later.number() > number)
             .mapToLong(ProgramVersion::from)
             .reduce(Time.FOR_EVER, Math::min);
-    long start = Math.max(from, program.requestedStart().start());
+    long start = Math.max(from, stretches().getFirst().after);
     boolean early =
         model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row);
     return (model.coveredBy(until).contains(row) && !early)
