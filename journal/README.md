@@ -184,6 +184,8 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
+- [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
 - [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)
 - [D11: `salvage` reported success for output that it could not write](d11-salvage-hid-a-full-disk.md)
 - [M1: A power cut erased lines of the audit log](m1-a-power-cut-erased-the-audit-log.md)
