@@ -45,7 +45,7 @@ final class ProgramModel {
   private final Map<Long, Set<Row>> earlyModels = new HashMap<>();
   private final Map<Long, Set<Row>> finals = new HashMap<>();
   private final Map<List<Long>, Set<Row>> between = new HashMap<>();
-  private final Map<Long, Plan> plans = new HashMap<>();
+  private final Map<Long, Compiler.Compiled> plans = new HashMap<>();
   private @Nullable Plan inOneProcess;
   private @Nullable Model lastModel;
 
@@ -78,7 +78,7 @@ final class ProgramModel {
     return through == Time.FOR_EVER
         ? followingFrom(through)
         : finals.computeIfAbsent(
-            through, _ -> finalThrough(planInOneProcess(), Time.NEVER, through));
+            through, _ -> finalThrough(planInOneProcess(), since, Time.NEVER, through));
   }
 
   /**
@@ -89,11 +89,13 @@ final class ProgramModel {
     if (start == Time.NEVER) {
       return coveredBy(through);
     }
+    Compiler.Compiled compiled = planFrom(start);
+    long firstFact = Math.max(since, compiled.lookBack().earliest());
     return between.computeIfAbsent(
-        List.of(start, through), _ -> finalThrough(planFrom(start), start, through));
+        List.of(start, through), _ -> finalThrough(compiled.plan(), firstFact, start, through));
   }
 
-  private Plan planFrom(long start) {
+  private Compiler.Compiled planFrom(long start) {
     var startPoint =
         new StartPoint(start, since == 0 ? OptionalLong.empty() : OptionalLong.of(since));
     return plans.computeIfAbsent(
@@ -104,8 +106,7 @@ final class ProgramModel {
                     new Source("program", version.source()),
                     new Layout.OneProcess(),
                     startPoint)
-                .orElseThrow()
-                .plan());
+                .orElseThrow());
   }
 
   private Map<String, List<byte[]>> tuples() {
@@ -124,13 +125,13 @@ final class ProgramModel {
   }
 
   /** What one engine gives for the whole program, on the facts and closes up to a time. */
-  private Set<Row> finalThrough(Plan plan, long start, long through) {
+  private Set<Row> finalThrough(Plan plan, long firstFact, long start, long through) {
     Genesis genesis = cluster.genesis().atRevision(version.schemaRevision());
     Stage stage = plan.stages().getFirst();
     var rows = new HashSet<Row>();
     Engine engine =
         Engines.create(
-            new Engine.Setup(genesis.schema(), stage, tuples(), since),
+            new Engine.Setup(genesis.schema(), stage, tuples(), firstFact),
             (send, tuple) -> {
               if (tuple.stamp() == Time.NEVER || tuple.stamp() > start) {
                 int output = ((Send.Answer) stage.sends().get(send)).output();
