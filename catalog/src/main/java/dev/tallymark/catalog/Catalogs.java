@@ -30,7 +30,9 @@ public final class Catalogs {
     var herald = new Herald(host, copy);
     var survey = new Survey(host, copy, herald);
     Voter voter =
-        voters(genesis.fleet()).contains(host.name()) ? new Voter(host, copy, survey) : null;
+        voters(genesis.fleet()).contains(host.name())
+            ? new Voter(host, copy, survey, follower)
+            : null;
     host.network()
         .listen(
             Topic.CATALOG,

@@ -75,8 +75,19 @@ final class Ledger {
     }
   }
 
+  /** For a leader that could not ask every node before it went on from this version. */
+  void skipVersionsAfter(long version) {
+    var _ = change(new Proposal(0, version, new Change.SkipVersions(version)));
+  }
+
   /** Whether it, or its caller's second try, may have happened and been undone already. */
   private boolean isOvertaken(Proposal proposal) {
+    // The change of this pair that won may be among those that were lost.
+    if (proposal.byCurrentRules()
+        && proposal.change() instanceof Change.ChangePair
+        && proposal.basis() < forgottenThrough) {
+      return true;
+    }
     return Proposal.subject(proposal.change())
         .filter(
             subject ->
@@ -92,7 +103,7 @@ final class Ledger {
     }
     Fleet before = fleet;
     Transition transition =
-        proposal.historyGivesWay()
+        proposal.byCurrentRules()
             ? Transition.of(before, change, reign)
             : Transition.withHistoryCounted(before, change, reign);
     fleet = transition.fleet();
@@ -105,6 +116,7 @@ final class Ledger {
         case Change.ReplaceTwin _, Change.PlaceShard _, Change.Retain _ ->
             Proposal.subject(change).ifPresent(this::undone);
         case Change.RevokeToken(String hash) -> undone(Proposal.tokenSubject(hash));
+        case Change.SkipVersions _ -> forgottenThrough = fleet.version();
         default -> {}
       }
     }

@@ -7,6 +7,7 @@ import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -15,13 +16,18 @@ final class LedgerMachine implements StateMachine {
   private static final int NOTHING = 0;
   private static final int PROPOSAL = 1;
   private static final int NEW_LEADER = 2;
+  private static final int NEW_LEADER_IN_DOUBT = 3;
 
   private final Copy copy;
   private final RandomGenerator random;
   private final Consumer<Fleet> committed;
+  private final OptionalLong doubtfulAfter;
   private Ledger ledger;
 
-  LedgerMachine(Copy copy, RandomGenerator random, Consumer<Fleet> committed) {
+  /** {@code doubtfulAfter} is a version after which this voter may have lost changes. */
+  LedgerMachine(
+      Copy copy, RandomGenerator random, OptionalLong doubtfulAfter, Consumer<Fleet> committed) {
+    this.doubtfulAfter = doubtfulAfter;
     this.random = random;
     this.copy = copy;
     this.committed = committed;
@@ -42,11 +48,11 @@ final class LedgerMachine implements StateMachine {
     var outcome = Catalog.Outcome.ALREADY_SO;
     switch (in.octet()) {
       case PROPOSAL -> outcome = ledger.apply(Proposal.read(in));
-      case NEW_LEADER -> {
-        ledger.begin(in.fixed());
-        if (in.hasMore()) {
-          ledger.salvage(Delta.read(in).over(copy.genesis()));
-        }
+      case NEW_LEADER -> begin(in);
+      case NEW_LEADER_IN_DOUBT -> {
+        long after = in.natural();
+        begin(in);
+        ledger.skipVersionsAfter(after);
       }
       default -> {}
     }
@@ -54,10 +60,21 @@ final class LedgerMachine implements StateMachine {
     return outcome;
   }
 
+  private void begin(In in) {
+    ledger.begin(in.fixed());
+    if (in.hasMore()) {
+      ledger.salvage(Delta.read(in).over(copy.genesis()));
+    }
+  }
+
   /** A new leader cannot tell yet whether its log reaches its copy, so it offers the copy. */
   @Override
   public Object getNewTermOperation() {
-    Out out = new Out().octet(NEW_LEADER).fixed(random.nextLong());
+    Out out =
+        doubtfulAfter.isPresent()
+            ? new Out().octet(NEW_LEADER_IN_DOUBT).natural(doubtfulAfter.getAsLong())
+            : new Out().octet(NEW_LEADER);
+    out.fixed(random.nextLong());
     if (copy.version() > ledger.fleet().version()) {
       copy.whole().write(out);
     }
@@ -81,7 +98,11 @@ final class LedgerMachine implements StateMachine {
   static PlanBodies plansIn(Image image, Copy copy, RandomGenerator random) {
     var plans = new PlanBodies();
     var replay =
-        new LedgerMachine(copy, random, fleet -> fleet.programs().values().forEach(plans::add));
+        new LedgerMachine(
+            copy,
+            random,
+            OptionalLong.empty(),
+            fleet -> fleet.programs().values().forEach(plans::add));
     if (image.snapshot().index() > 0) {
       replay.installSnapshot(image.snapshot().index(), List.of(image.snapshot().bytes()));
     }

@@ -9,10 +9,10 @@ import java.util.Optional;
  * One call's wish for a change, however often it is sent.
  *
  * @param basis a version that was committed when the call was made
- * @param historyGivesWay false in the entries of older builds, which must have the same outcomes
+ * @param byCurrentRules false in the entries of older builds, which must have the same outcomes
  *     when they are replayed
  */
-record Proposal(long id, long basis, Change change, boolean historyGivesWay) {
+record Proposal(long id, long basis, Change change, boolean byCurrentRules) {
   Proposal(long id, long basis, Change change) {
     this(id, basis, change, true);
   }
@@ -48,6 +48,7 @@ record Proposal(long id, long basis, Change change, boolean historyGivesWay) {
           Change.ScheduleRuns _,
           Change.EndRuns _,
           Change.ShrinkTables _,
+          Change.SkipVersions _,
           Change.CreateLog _,
           Change.ChangePair _,
           Change.AddSite _,
@@ -73,7 +74,7 @@ record Proposal(long id, long basis, Change change, boolean historyGivesWay) {
 
   void write(Out out) {
     Forms.writeChange(change, out.fixed(id).natural(basis));
-    out.flag(historyGivesWay);
+    out.flag(byCurrentRules);
   }
 
   static Proposal read(In in) {

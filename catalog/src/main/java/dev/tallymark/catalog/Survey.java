@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.WrittenOffSites;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class Survey {
   private final Herald herald;
   private final Set<String> asked = new HashSet<>();
   private PlanBodies plans = new PlanBodies();
+  private OptionalLong doubtfulAfter = OptionalLong.empty();
 
   Survey(Host host, Copy copy, Herald herald) {
     this.host = host;
@@ -56,6 +58,11 @@ final class Survey {
   /** The news from a node that it {@link #awaits}, with the plans that a depot does not have. */
   Message.News complete(Message.News news) {
     return new Message.News(news.delta().withPlansFrom(plans));
+  }
+
+  /** The version that it went on from, if some node may hold a later one. */
+  OptionalLong doubtfulAfter() {
+    return doubtfulAfter;
   }
 
   boolean awaits(String node) {
@@ -85,6 +92,10 @@ final class Survey {
     } else if (waited < GRACE_MILLIS && !herald.audience().stream().allMatch(this::heard)) {
       host.clock().after(CHECK_MILLIS, () -> check(blind, waited + CHECK_MILLIS, done));
     } else {
+      if (copy.version() > 0
+          && (newest > copy.version() || !herald.audience().stream().allMatch(this::heard))) {
+        doubtfulAfter = OptionalLong.of(copy.version());
+      }
       asked.clear();
       plans = new PlanBodies();
       done.run();

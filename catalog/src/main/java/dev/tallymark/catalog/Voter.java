@@ -3,6 +3,7 @@ package dev.tallymark.catalog;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Invariant;
@@ -29,6 +30,7 @@ final class Voter implements Transport {
   /** Few, because an entry can hold a whole program, and a rejoin sends them all. */
   static final int SNAPSHOT_EVERY = 32;
 
+  private static final long ASK_AGAIN_MILLIS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
   /** By our clock: a heartbeat every 200 ms at most, and an election after 800 ms without one. */
@@ -46,6 +48,8 @@ final class Voter implements Transport {
 
   private final Host host;
   private final Copy copy;
+  private final Survey survey;
+  private final Catalog catalog;
   private final Turns turns;
   private final Store store;
   private final RaftForms forms;
@@ -60,7 +64,9 @@ final class Voter implements Transport {
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
   private Fleet committed;
 
-  Voter(Host host, Copy copy, Survey survey) {
+  Voter(Host host, Copy copy, Survey survey, Catalog catalog) {
+    this.survey = survey;
+    this.catalog = catalog;
     this.host = host;
     this.copy = copy;
     committed = copy.genesis();
@@ -172,11 +178,26 @@ final class Voter implements Transport {
             .setStore(store)
             .setStateMachine(
                 new LedgerMachine(
-                    copy, host.random(), fleet -> turns.whenDurable(() -> learn(fleet))))
+                    copy,
+                    host.random(),
+                    survey.doubtfulAfter(),
+                    fleet -> turns.whenDurable(() -> learn(fleet))))
             .build();
     raft = node;
     turns.take(node::start);
     checkAlive(node);
+    survey.doubtfulAfter().ifPresent(this::skipVersionsAfter);
+  }
+
+  /**
+   * A leader that shares the doubt does so in its first entry. One that stayed up has to be asked.
+   */
+  private void skipVersionsAfter(long version) {
+    if (copy.version() < version + Change.SkipVersions.COUNT) {
+      catalog.propose(
+          new Change.SkipVersions(version),
+          _ -> host.clock().after(ASK_AGAIN_MILLIS, () -> skipVersionsAfter(version)));
+    }
   }
 
   private void receive(String from, Wire.Kind kind, In in) {

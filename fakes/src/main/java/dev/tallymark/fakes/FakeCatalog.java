@@ -65,6 +65,17 @@ public final class FakeCatalog {
     return transition.outcome();
   }
 
+  /**
+   * As if the voters had lost every change since that fleet, and gone on without asking everybody.
+   */
+  public void loseChangesSince(Fleet old) {
+    Fleet next = old.with(fleet().version() + Change.SkipVersions.COUNT, old.retention());
+    while (versions.size() <= next.version()) {
+      versions.add(next);
+    }
+    views.values().forEach(View::hearLater);
+  }
+
   /** While it is down, no node changes it or hears from it. */
   public void setDown(boolean down) {
     this.down = down;

@@ -49,9 +49,42 @@ class ReusedIdTest {
     assertThat(fleet.answers("t0", add("departed", "depart"))).containsExactly(List.of("gone"));
   }
 
+  @Test
+  void oneStartFromAnOldDiskUsesNoIdAgainAndHealsByItself() {
+    FakeDisk.Copy backup = fleet.tally("t0").disk().copy();
+    Runnable mendFirst = deafen("d000");
+    Deployment lost = add("arrived", "arrive");
+    Runnable mendSecond = deafen("d001");
+    fleet.tally("t0").restore(backup);
+    mendFirst.run();
+    fleet.tally("t0").start();
+    fleet.settle();
+    Deployment departed = add("departed", "depart");
+    mendSecond.run();
+    scanAndExpectNothingWrong(departed);
+
+    assertThat(departed.id()).isGreaterThan(lost.id());
+    assertThat(fleet.answers("t0", departed)).containsExactly(List.of("gone"));
+  }
+
+  @Test
+  @KnownBug("the depot is served again")
+  void aSecondStartFromTheSameOldDiskHealsByItselfToo() {
+    Deployment departed = loseAProgramAndUseItsIdAgain();
+    scanAndExpectNothingWrong(departed);
+
+    assertThat(fleet.answers("t0", departed))
+        .as("the depot is served again")
+        .containsExactly(List.of("gone"));
+  }
+
   private Deployment loseAProgramAndUseItsIdAgain() {
     FakeDisk.Copy backup = fleet.tally("t0").disk().copy();
     Runnable mendFirst = deafen("d000");
+    // Both starts from this backup miss a depot, and so both skip to the same version.
+    fleet.tally("t0").restore(backup);
+    fleet.tally("t0").start();
+    fleet.settle();
     Deployment lost = add("arrived", "arrive");
     Runnable mendSecond = deafen("d001");
     fleet.tally("t0").restore(backup);

@@ -49,6 +49,7 @@ final class Failover {
   private final Self self;
   private final Peers peers;
   private final Silence outOfStep;
+  private final LostPairChanges lostChanges;
   private final Sessions sessions;
 
   /** This process knows that its log has all that was committed. */
@@ -70,7 +71,9 @@ final class Failover {
 
   private boolean fenceDurable = true;
 
-  Failover(Self self, Peers peers, Silence outOfStep, Sessions sessions) {
+  Failover(
+      Self self, Peers peers, Silence outOfStep, LostPairChanges lostChanges, Sessions sessions) {
+    this.lostChanges = lostChanges;
     this.outOfStep = outOfStep;
     this.self = self;
     this.peers = peers;
@@ -81,6 +84,7 @@ final class Failover {
     whole = self.isMember() && self.standing().registered();
     reconciledIn = self.pair().epoch();
     changesWithoutStep = 0;
+    lostChanges.ruleOut();
   }
 
   void pairChanged(Pair old, Pair next) {
@@ -105,8 +109,13 @@ final class Failover {
       }
     } else if (!asking && spareDue().isPresent()) {
       // Without the catalog no pair can change, and the old one is then the best hope.
-      ifCatalogAnswers(() -> spareDue().ifPresent(sessions::recruit), () -> {});
+      ifCatalogAnswers(() -> spareDue().ifPresent(this::recruit), () -> {});
     }
+  }
+
+  private void recruit(String spare) {
+    lostChanges.recruits(spare);
+    sessions.recruit(spare);
   }
 
   /** The spare has the whole log on its disk. */
@@ -114,8 +123,13 @@ final class Failover {
     // Only the catalog can lift a fence, and the copy may have taken long: so ask once more.
     ifCatalogAnswers(
         () -> {
-          if (!session.ended()) {
+          if (session.ended()) {
+            return;
+          }
+          if (lostChanges.areRuledOut()) {
             fence(session.peer);
+          } else {
+            sessions.reset();
           }
         },
         () -> {
@@ -135,6 +149,9 @@ final class Failover {
     }
     // Its partner's copy is not given up for one that may yet turn out to be damaged.
     if (!self.host.disk().isChecked() || self.oldCopies.lacking().isPresent()) {
+      return Optional.empty();
+    }
+    if (!lostChanges.areRuledOut()) {
       return Optional.empty();
     }
     long patience = STEP_PATIENCE_MILLIS << Math.max(0, changesWithoutStep - 1);
@@ -182,7 +199,8 @@ final class Failover {
 
       asking = true;
       self.catalog.propose(
-          change == null ? self.pair().renewed(self.depot) : change, _ -> asking = false);
+          change == null || !lostChanges.areRuledOut() ? self.pair().renewed(self.depot) : change,
+          _ -> asking = false);
     }
   }
 

@@ -34,6 +34,7 @@ public final class Member {
   private final Peers peers;
   private final Silence outOfStep;
   private final Orientation orientation;
+  private final LostPairChanges lostChanges;
   private final Failover failover;
   private final Listener listener;
   private final Steps steps = new Steps();
@@ -49,7 +50,8 @@ public final class Member {
     peers.follow(site, self.pair());
     outOfStep = new Silence(host.clock());
     orientation = new Orientation(self, peers, this::catalogChanged);
-    failover = new Failover(self, peers, outOfStep, steps);
+    lostChanges = new LostPairChanges(self, peers);
+    failover = new Failover(self, peers, outOfStep, lostChanges, steps);
   }
 
   public void start() {
@@ -182,6 +184,7 @@ public final class Member {
       session.receive(message);
       if (streaming()) {
         outOfStep.broken();
+        lostChanges.ruleOut();
         if (!wasInStep) {
           listener.changed();
         }
@@ -304,6 +307,7 @@ public final class Member {
     }
     if (session instanceof Lead lead) {
       lead.heartbeat();
+      lostChanges.mendCatalog();
       self.oldCopies.clear();
     }
     if (session instanceof Warm warm && peers.get(warm.peer).silence.lasted(IN_STEP_MILLIS)) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What this process has heard of the other nodes of its site. None of it is on disk. */
 final class Peers {
@@ -23,6 +24,9 @@ final class Peers {
 
     /** The last epoch in which it is known to have been fenced, as a recruited spare is. */
     long fencedIn = -1;
+
+    /** The pair that it last said it knows of. */
+    @Nullable Pair pair;
 
     boolean serving;
     long log;
@@ -88,6 +92,7 @@ final class Peers {
     peer.incarnation = beat.incarnation();
     peer.answered |= beat.echo() == ownIncarnation;
     peer.fencedIn = Math.max(peer.fencedIn, beat.fenced() ? beat.pair().epoch() : -1);
+    peer.pair = beat.pair();
     peer.serving = beat.serving();
     peer.log = beat.log();
     peer.length = beat.length();

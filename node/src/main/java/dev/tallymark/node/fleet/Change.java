@@ -115,6 +115,14 @@ public sealed interface Change {
   /** Stores these old tables in less room. Refused if a run reads one that would lose its rows. */
   record ShrinkTables(List<StaticTable> smaller) implements Change {}
 
+  /**
+   * The voters may have lost changes after this version, which a silent node still holds. So the
+   * next few thousand versions are left out, and that node's copy is overwritten when it returns.
+   */
+  record SkipVersions(long after) implements Change {
+    public static final long COUNT = 4_096;
+  }
+
   /** Refused for a depot that the fleet lacks. Tokens that expired by {@code now} make room. */
   record IssueToken(String hash, Bearer bearer, long now) implements Change {}
 

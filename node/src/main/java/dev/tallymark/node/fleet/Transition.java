@@ -71,6 +71,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.ScheduleRuns schedule -> VersionChanges.schedule(fleet, schedule, reign);
       case Change.EndRuns(List<Long> ids) -> VersionChanges.endRuns(fleet, ids);
       case Change.ShrinkTables(List<StaticTable> smaller) -> OldTables.shrink(fleet, smaller);
+      case Change.SkipVersions(long after) -> skipVersions(fleet, after);
       case Change.CreateLog create -> createLog(fleet, create);
       case Change.ChangePair pair -> changePair(fleet, pair);
       case Change.AddSite add -> addSite(fleet, add);
@@ -242,6 +243,12 @@ public record Transition(Fleet fleet, Outcome outcome) {
             fleet.programs(),
             held.name(),
             whole.id() == held.id() ? program : whole.withEarlierRuns(earlier)));
+  }
+
+  private static Transition skipVersions(Fleet fleet, long after) {
+    return fleet.version() >= after + Change.SkipVersions.COUNT
+        ? unchanged(fleet, true)
+        : changed(fleet.with(fleet.version() + Change.SkipVersions.COUNT, fleet.retention()));
   }
 
   private static Transition createLog(Fleet fleet, Change.CreateLog create) {
