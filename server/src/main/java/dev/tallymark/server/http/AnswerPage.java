@@ -48,9 +48,12 @@ final class AnswerPage {
     outputs.forEach(it -> rest.withObjectProperty("outputs").set(it.name(), AskJson.columns(it)));
     Optional<String> after = exchange.query("after");
     subscription =
-        session
-            .ask(machines -> AnswerStream.subscribe(machines.role(), program, after, () -> {}))
-            .orElseThrow(() -> new Problem(400, "`after` must be the `next` of an earlier page."));
+        AnswerStream.subscribe(
+            session,
+            program,
+            after,
+            () -> {},
+            "`after` must be the `next` of an earlier page, from this fleet.");
     session.whenFinished(subscription::cancel);
   }
 
@@ -86,7 +89,12 @@ final class AnswerPage {
         bytes += answer.values().length + JsonText.nameBytes(answer.relation());
         heapBytes += Events.heapBytes(answer);
       }
-      case Tally.Progress progress -> rest.put("through", progress.through());
+      case Tally.Progress progress -> {
+        rest.put("through", progress.through());
+        if (!progress.writtenOff().isEmpty()) {
+          rest.set("written_off", Json.tree(progress.writtenOff()));
+        }
+      }
       case Tally.Expired expired -> rest.put("expired_through", expired.through());
       case Tally.Status status -> status.suspended().ifPresent(why -> rest.put("suspended", why));
     }
