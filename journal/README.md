@@ -184,6 +184,8 @@ figures were measured and which options were only reasoned about. An entry descr
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 
+- [W1: a withheld derivation hid a later one](w1-a-withheld-derivation-hid-a-later-one.md)
+- [W4: the guards of an end dropped answers](w4-the-guards-of-an-end-dropped-answers.md)
 - [M4: tests that failed now and then](m4-tests-that-failed-now-and-then.md)
 - [D11: `salvage` reported success for output that it could not write](d11-salvage-hid-a-full-disk.md)
 - [M1: A power cut erased lines of the audit log](m1-a-power-cut-erased-the-audit-log.md)
@@ -218,3 +220,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N4: a message that did not fit a frame halted its sender](n4-messages-that-did-not-fit.md): defaults and held rows were not measured.
 - [X4: replies had no bound in bytes](x4-replies-had-no-bound-in-bytes.md): they were made whole, on the first thread, and nothing counted them.
 - [N5: two large bodies ended both members of a small depot](n5-two-large-bodies.md): each member counted its own bodies, but not their copies or its peer's.
+- [D12: lost changes forked the catalog](d12-lost-changes-forked-the-catalog.md)
