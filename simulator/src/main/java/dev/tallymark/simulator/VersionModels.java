@@ -92,8 +92,9 @@ final class VersionModels {
             .filter(later -> later.number() > number)
             .mapToLong(ProgramVersion::from)
             .reduce(Time.FOR_EVER, Math::min);
+    long start = Math.max(from, stretches().getFirst().after);
     boolean early =
-        from != Time.NEVER && model.coveredBy(from).contains(row) && model.hasExactStamps();
+        model.coveredBy(start).contains(row) && !model.givenBetween(start, until).contains(row);
     if (model.coveredBy(Time.NEVER).contains(row)) {
       // It follows from tables alone, so it is the version's if that is ever in force.
       return beginningOf(number) < until;
@@ -103,7 +104,9 @@ final class VersionModels {
 
   private static boolean owes(Stretch stretch, Row row, long through) {
     return stretch.model.isFinalThrough(row, through)
-        && (stretch.after == Time.NEVER || !stretch.model.coveredBy(stretch.after).contains(row));
+        && (stretch.after == Time.NEVER
+            || !stretch.model.coveredBy(stretch.after).contains(row)
+            || stretch.model.givenBetween(stretch.after, through).contains(row));
   }
 
   private List<Stretch> stretches() {
