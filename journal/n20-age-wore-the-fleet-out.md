@@ -15,6 +15,6 @@ Ended versions counted against the quotas, no table was ever removed, and a curs
 `HistoryRoomTest`; `ManyTablesTest`, in its two tests of room; and `ResumeLongLogTest`.
 
 ## What it cost
-- Proposals have a trailing flag. An entry without it is replayed under the old quotas, so it has the outcome that it had.
+- Proposals have a trailing flag. An entry without it is replayed under the old quotas, so it has the outcome that it had. While any voter runs an older build, the leader writes only such entries.
 - There is a new change, `ShrinkTables`, and a table has two new stored forms. Milestones have two more fields, and those of an older build are not skipped.
 - Tables that differ wholly from each other still fill the 4 MiB if facts never expire, since each is needed to derive answers again. The reply now gives that reason.

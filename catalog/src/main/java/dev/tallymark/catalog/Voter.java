@@ -18,6 +18,7 @@ import io.microraft.transport.Transport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -123,9 +124,17 @@ final class Voter implements Transport {
   }
 
   private void submit(RaftNode node, Message.Request request) {
+    Optional<Proposal> proposal =
+        rejoin.allKnowCurrentRules()
+            ? request.proposal()
+            : request.proposal().flatMap(Proposal::byOldRules);
+    if (proposal.isEmpty() && request.proposal().isPresent()) {
+      underWay.remove(request.id());
+      return;
+    }
     CompletableFuture<Ordered<Catalog.Outcome>> result =
-        request.proposal().isPresent()
-            ? node.replicate(LedgerMachine.operation(request.proposal().get()))
+        proposal.isPresent()
+            ? node.replicate(LedgerMachine.operation(proposal.get()))
             : node.query(
                 LedgerMachine.nothing(),
                 QueryPolicy.LINEARIZABLE,
@@ -180,7 +189,7 @@ final class Voter implements Transport {
                 new LedgerMachine(
                     copy,
                     host.random(),
-                    survey.doubtfulAfter(),
+                    rejoin.allKnowCurrentRules() ? survey.doubtfulAfter() : OptionalLong.empty(),
                     fleet -> turns.whenDurable(() -> learn(fleet))))
             .build();
     raft = node;
